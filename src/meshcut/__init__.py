@@ -1,0 +1,1 @@
+"""Meshcut runs a single-device JAX training step across many machines."""

@@ -1,0 +1,82 @@
+"""Everything that workers need to run a job, as plain data. It is compiled once, cached and shipped."""
+
+import math
+
+import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
+import msgspec
+import numpy as np
+
+from meshcut.layout import Layout, Links, Mesh, Transfer
+
+
+class Leaf(msgspec.Struct, frozen=True):
+    """An array as workers and the store see it. A typed key appears as its uint32 key data."""
+
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+    layout: Layout
+
+    @property
+    def block_shape(self) -> tuple[int, ...]:
+        return self.layout.block_shape(self.shape)
+
+    @property
+    def block_bytes(self) -> int:
+        return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
+
+
+class Move(msgspec.Struct, frozen=True):
+    transfer: Transfer
+    dtype: str
+
+
+class Executable(msgspec.Struct, frozen=True):
+    """One per-device function. It takes and returns each leaf's padded block."""
+
+    code: bytes
+    inputs: tuple[Leaf, ...]
+    outputs: tuple[Leaf, ...]
+    donated: int
+    """This many leading inputs are consumed, and their memory holds the same leading outputs."""
+    collectives: tuple[tuple[Move, ...], ...]
+    """What the code's collective calls refer to, by index. The moves of one call travel together."""
+    peak_bytes: int
+    """Bound on arguments, results, temporaries, kernel scratch and message buffers during one call."""
+
+
+class Bundle(msgspec.Struct, frozen=True):
+    """A training job has these functions; metrics are replicated.
+
+    init:      (key data) -> state
+    step:      (state..., batch...) -> (state..., metrics...), with the state donated
+    evaluate:  (state..., batch...) -> metrics, if the job has one
+
+    A plain function is a bundle with the single function "call".
+    """
+
+    plan_hash: str
+    program_hash: str
+    """Of the single-device program, whatever the mesh. A resumed run must match it."""
+    engine: str
+    mesh: Mesh
+    links: Links
+    numerics: dict[str, str]
+    functions: dict[str, Executable]
+    peak_bytes: int
+    """The worst function's peak, plus a snapshot of the state and the batches that are made ahead."""
+    process_bytes: int
+    sent_bytes: int
+    collectives: int
+
+    @property
+    def state(self) -> tuple[Leaf, ...]:
+        return self.functions["init"].outputs
+
+    @property
+    def batch(self) -> tuple[Leaf, ...]:
+        return self.functions["step"].inputs[len(self.state) :]
+
+    @property
+    def metrics(self) -> tuple[Leaf, ...]:
+        return self.functions["step"].outputs[len(self.state) :]

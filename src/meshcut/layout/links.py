@@ -1,0 +1,39 @@
+"""What the planner knows about the hardware. It is an explicit input, and is stored with every plan."""
+
+from dataclasses import dataclass
+
+from meshcut.layout.mesh import Mesh, Parts, block_index, ways
+
+
+@dataclass(frozen=True)
+class Link:
+    bytes_per_s: float = 1e9
+    """What one device can send while all of them are sending."""
+    latency_s: float = 5e-6
+
+
+@dataclass(frozen=True)
+class Links:
+    """By default all links are alike."""
+
+    devices_per_machine: int = 1
+    inside: Link = Link()
+    between: Link = Link()
+    flops_per_s: float = 1e11
+    memory_bytes_per_s: float = 2e10
+    inner_axis: str | None = None
+    """The mesh axis that is packed into machines first. None packs the last axes first."""
+
+    def inside_parts(self, mesh: Mesh) -> Parts:
+        """The parts along which devices share a machine, most significant first."""
+        chosen: Parts = ()
+        for part in sorted(mesh.parts, key=lambda part: (part.axis != self.inner_axis, part.stride)):
+            if self.devices_per_machine % (ways(chosen) * part.size) == 0:
+                chosen += (part,)
+        return tuple(sorted(chosen, reverse=True))
+
+    def placement(self, mesh: Mesh) -> list[int]:
+        """All devices, ordered so that those which should share a machine are adjacent."""
+        inside = self.inside_parts(mesh)
+        order = (*(part for part in mesh.parts if part not in inside), *inside)
+        return sorted(range(mesh.size), key=lambda device: block_index(order, device))

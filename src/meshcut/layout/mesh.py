@@ -1,0 +1,120 @@
+"""A named grid of devices, cut into prime-sized parts.
+
+Users name whole axes. The compiler only ever sees their parts, so "half of `model`" needs no special case:
+
+    Mesh.of({"data": 3, "model": 4}).parts      # data, model:hi2, model:lo2
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, NamedTuple
+
+from meshcut.errors import BadInput
+
+
+class Part(NamedTuple):
+    """One prime digit of the device number. Devices are numbered in row-major order of the mesh."""
+
+    stride: int
+    size: int
+    axis: str
+    axis_stride: int
+    axis_size: int
+
+    def coordinate(self, device: Any) -> Any:
+        """`device` may be an integer, a NumPy array or a traced JAX value."""
+        return device // self.stride % self.size
+
+
+Parts = tuple[Part, ...]
+
+
+def ways(parts: Iterable[Part]) -> int:
+    """How many blocks these parts cut a dimension into."""
+    return math.prod(part.size for part in parts)
+
+
+def block_index(parts: Iterable[Part], device: Any) -> Any:
+    """Which of those blocks `device` holds. The first part is the most significant."""
+    index = device * 0
+    for part in parts:
+        index = index * part.size + part.coordinate(device)
+    return index
+
+
+def describe_parts(parts: Iterable[Part]) -> str:
+    """Names parts as users do, joining neighbours: "data,model:hi2"."""
+    runs: list[Part] = []
+    for part in parts:
+        if runs and runs[-1].axis == part.axis and runs[-1].stride == part.stride * part.size:
+            runs[-1] = part._replace(size=runs[-1].size * part.size)
+        else:
+            runs.append(part)
+    return ",".join(_describe_run(run) for run in runs)
+
+
+def _describe_run(run: Part) -> str:
+    below = run.stride // run.axis_stride
+    if run.size == run.axis_size:
+        return run.axis
+    if below == 1:
+        return f"{run.axis}:lo{run.size}"
+    if below * run.size == run.axis_size:
+        return f"{run.axis}:hi{run.size}"
+    return f"{run.axis}:mid{run.size}@{below}"
+
+
+@dataclass(frozen=True)
+class Mesh:
+    axes: tuple[tuple[str, int], ...]
+
+    @staticmethod
+    def of(sizes: Mapping[str, int]) -> "Mesh":
+        for name, size in sizes.items():
+            if not isinstance(name, str) or not name or int(size) != size or size < 1:
+                raise BadInput(f"Mesh axis {name!r} has size {size!r}. Give each axis a name and a size of 1 or more.")
+        return Mesh(tuple((name, int(size)) for name, size in sizes.items()))
+
+    @property
+    def sizes(self) -> dict[str, int]:
+        return dict(self.axes)
+
+    @property
+    def size(self) -> int:
+        return math.prod(size for _, size in self.axes)
+
+    @property
+    def parts(self) -> Parts:
+        """Most significant first. An axis of size 1 has none."""
+        return _parts(self.axes)
+
+    def parts_of(self, axis: str) -> Parts:
+        return tuple(part for part in self.parts if part.axis == axis)
+
+    def __str__(self) -> str:
+        return ",".join(f"{name}={size}" for name, size in self.axes)
+
+
+@cache
+def _parts(axes: tuple[tuple[str, int], ...]) -> Parts:
+    parts, stride = [], 1
+    for name, size in reversed(axes):
+        axis_stride = stride
+        for prime in prime_factors(size):
+            parts.append(Part(stride, prime, name, axis_stride, size))
+            stride *= prime
+    return tuple(reversed(parts))
+
+
+def prime_factors(n: int) -> list[int]:
+    """In increasing order, with repeats."""
+    factors, prime = [], 2
+    while n > 1:
+        if n % prime == 0:
+            factors.append(prime)
+            n //= prime
+        else:
+            prime += 1
+    return factors

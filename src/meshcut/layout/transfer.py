@@ -1,0 +1,94 @@
+"""One movement of an array between devices. Every collective is a special case of it."""
+
+import enum
+from dataclasses import dataclass
+
+from meshcut.layout.layout import Layout
+from meshcut.layout.mesh import Parts, ways
+
+
+class Kind(enum.Enum):
+    SLICE = "slice"
+    ALL_GATHER = "all_gather"
+    REDUCE_SCATTER = "reduce_scatter"
+    ALL_REDUCE = "all_reduce"
+    ALL_TO_ALL = "all_to_all"
+    PERMUTE = "permute"
+    EXCHANGE = "exchange"
+
+
+@dataclass(frozen=True)
+class Window:
+    """Along one dimension, block i wants the positions from starts[i] up to starts[i] + size.
+
+    Windows may overlap (halos) and may reach outside the array, where they hold padding.
+    """
+
+    starts: tuple[int, ...]
+    size: int
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """Each device holds its `source` block, and ends with its `target` block.
+
+    Terms along parts that are partial only in the source are combined on the way. Parts that are partial
+    in both stay apart: data moves only between devices that agree on them. No part is partial only in
+    the target.
+    """
+
+    shape: tuple[int, ...]
+    source: Layout
+    target: Layout
+    windows: tuple[Window | None, ...] = ()
+    """Empty, or for each dimension what to fetch in place of the target's regular block."""
+
+    @property
+    def reduced(self) -> Parts:
+        return tuple(part for part in self.source.partial if part not in self.target.partial)
+
+    @property
+    def source_shape(self) -> tuple[int, ...]:
+        return self.source.block_shape(self.shape)
+
+    @property
+    def target_shape(self) -> tuple[int, ...]:
+        return tuple(self.target_window(dim).size for dim in range(len(self.shape)))
+
+    def target_window(self, dim: int) -> Window:
+        if self.windows and (window := self.windows[dim]):
+            return window
+        count = ways(self.target.dims[dim])
+        block = -(-self.shape[dim] // count)
+        return Window(tuple(index * block for index in range(count)), block)
+
+    @property
+    def kind(self) -> Kind:
+        """The classic collective that does this, or EXCHANGE where there is none."""
+        changes = [change for change in zip(self.shape, self.source.dims, self.target.dims, strict=True)]
+        changes = [(size, old, new) for size, old, new in changes if old != new]
+        if any(self.windows):
+            return Kind.EXCHANGE
+        if not self.reduced and changes and all(ways(old) == ways(new) for _, old, new in changes):
+            return Kind.PERMUTE
+        if not all(_nests(size, old, new) for size, old, new in changes):
+            return Kind.EXCHANGE
+        removed = {part for _, old, new in changes for part in old[len(new) :]}
+        added = {part for _, old, new in changes for part in new[len(old) :]}
+        if self.reduced:
+            if not changes:
+                return Kind.ALL_REDUCE
+            return Kind.REDUCE_SCATTER if added == set(self.reduced) and not removed else Kind.EXCHANGE
+        if not removed:
+            return Kind.SLICE
+        if not added:
+            return Kind.ALL_GATHER
+        return Kind.ALL_TO_ALL if added == removed else Kind.EXCHANGE
+
+
+def _nests(size: int, one: Parts, other: Parts) -> bool:
+    """Whether each coarse block is exactly a run of fine blocks. Ten on 2x2 is not: 5,5 against 3,3,3,1."""
+    coarse, fine = sorted((one, other), key=len)
+    if fine[: len(coarse)] != coarse:
+        return False
+    return not coarse or -(-size // ways(coarse)) == -(-size // ways(fine)) * ways(fine[len(coarse) :])
