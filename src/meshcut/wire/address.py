@@ -1,0 +1,24 @@
+"""Where a process listens."""
+
+from typing import NamedTuple
+
+from meshcut.errors import BadInput
+
+LOOPBACK = "127.0.0.1"
+
+
+class Address(NamedTuple):
+    host: str = LOOPBACK
+    port: int = 0
+    """Listening on port 0 takes any free port."""
+
+    @staticmethod
+    def parse(text: str) -> "Address":
+        """Accepts "node3:7070", "[::1]:7070", and ":7070" for loopback."""
+        host, colon, port = text.strip().rpartition(":")
+        if not (colon and port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 2**16):
+            raise BadInput(f"{text!r} is not an address. Write it as HOST:PORT, such as node3:7070.")
+        return Address(host.strip("[]") or LOOPBACK, int(port))
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"

@@ -1,0 +1,63 @@
+"""The same frames on a blocking socket, for threads and processes that run no event loop."""
+
+import contextlib
+import socket
+import threading
+from typing import Any
+
+from meshcut.wire import frames
+from meshcut.wire.address import Address
+from meshcut.wire.channel import connection_failure
+from meshcut.wire.frames import ChannelClosed
+from meshcut.wire.secret import Secret, tls_context
+
+
+class BlockingChannel:
+    """Any thread may send, and one may receive. Over TLS, only one thread may use it at a time."""
+
+    def __init__(self, sock: socket.socket, incoming: Any) -> None:
+        self._socket = sock
+        self._incoming = incoming
+        self._sending = threading.Lock()
+
+    def send(self, message: Any) -> None:
+        frame = frames.encode(message)
+        try:
+            with self._sending:
+                self._socket.sendall(frame)
+        except OSError as error:
+            self.close()
+            raise ChannelClosed(str(error)) from None
+
+    def receive(self) -> Any:
+        try:
+            size = frames.body_bytes(self._read(frames.LENGTH.size))
+            return frames.decode(self._read(size), self._incoming)
+        except OSError as error:
+            self.close()
+            raise ChannelClosed(str(error)) from None
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # Wakes a thread that is receiving.
+        self._socket.close()
+
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        rest = memoryview(data)
+        while rest:
+            count = self._socket.recv_into(rest)
+            if not count:
+                raise ChannelClosed("the peer hung up")
+            rest = rest[count:]
+        return data
+
+
+def connect_blocking(address: Address, secret: Secret, incoming: Any, timeout_s: float) -> BlockingChannel:
+    """Whenever the peer is silent for `timeout_s` while it is being waited for, the channel closes."""
+    try:
+        with socket.create_connection(address, timeout_s) as plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            return BlockingChannel(tls_context(secret, server=False).wrap_socket(plain), incoming)
+    except OSError as error:
+        raise connection_failure(address, error) from None
