@@ -1,0 +1,91 @@
+"""Annotations: what the user says about an array's layout."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import jax
+from jax.extend.core import Primitive
+from jax.interpreters import ad, batching, mlir
+from jax.sharding import NamedSharding, PartitionSpec
+
+from meshcut.errors import BadInput
+from meshcut.layout import Mesh, Parts
+
+
+@dataclass(frozen=True)
+class Spec:
+    """For each dimension, the mesh axes that split it, or None where the compiler may choose."""
+
+    dims: tuple[tuple[str, ...] | None, ...]
+
+    @staticmethod
+    def parse(spec: Any, rank: int, place: str) -> "Spec":
+        """`place` names the leaf or line for error messages."""
+        spec = spec.spec if isinstance(spec, NamedSharding) else spec
+        if not isinstance(spec, PartitionSpec):
+            raise BadInput(f"The layout of {place} is {spec!r}. Write it as a jax.sharding.PartitionSpec.")
+        entries = tuple(spec)
+        if len(entries) > rank:
+            raise BadInput(
+                f"The layout {spec} of {place} has {len(entries)} entries, but the array has {rank} dimensions.\n"
+                "Give at most one entry for each dimension, or narrow the rule so that it skips this array."
+            )
+        dims = tuple(_parse_entry(entry) for entry in entries) + ((),) * (rank - len(entries))
+        names = [name for dim in dims for name in dim or ()]
+        if repeated := next((name for name in names if names.count(name) > 1), None):
+            raise BadInput(f'The layout {spec} of {place} uses axis "{repeated}" twice. Use each axis at most once.')
+        return Spec(dims)
+
+    @staticmethod
+    def open(rank: int) -> "Spec":
+        return Spec((None,) * rank)
+
+    @staticmethod
+    def replicated(rank: int) -> "Spec":
+        return Spec(((),) * rank)
+
+    @property
+    def axes(self) -> list[str]:
+        return [name for dim in self.dims for name in dim or ()]
+
+    def resolve(self, mesh: Mesh, place: str) -> tuple[Parts | None, ...]:
+        if unknown := next((name for name in self.axes if name not in mesh.sizes), None):
+            raise BadInput(
+                f'The layout {self} of {place} names axis "{unknown}", but the mesh is {mesh}.\n'
+                f'Add "{unknown}" to the mesh (size 1 will do), or correct the name.'
+            )
+        return tuple(
+            None if dim is None else tuple(part for name in dim for part in mesh.parts_of(name)) for dim in self.dims
+        )
+
+    def __str__(self) -> str:
+        def entry(dim: tuple[str, ...] | None) -> str:
+            return "UNCONSTRAINED" if dim is None else repr(dim if len(dim) > 1 else dim[0] if dim else None)
+
+        return f"P({', '.join(map(entry, self.dims))})"
+
+
+def _parse_entry(entry: Any) -> tuple[str, ...] | None:
+    if entry is PartitionSpec.UNCONSTRAINED:
+        return None
+    return () if entry is None else tuple(entry) if isinstance(entry, tuple | list) else (entry,)
+
+
+def constrain(x: Any, layout: PartitionSpec) -> Any:
+    """Asks for `x` (an array or a pytree), and its gradient, to have this layout. On one device it does nothing."""
+    return jax.tree.map(lambda leaf: constrain_p.bind(leaf, layout=layout), x)
+
+
+def _batch(operands: Any, batch_dims: Any, *, layout: PartitionSpec) -> tuple[Any, int]:
+    (x,), (dim,) = operands, batch_dims
+    entries = [*layout, *[None] * (dim - len(layout))]
+    entries.insert(dim, PartitionSpec.UNCONSTRAINED)
+    return constrain_p.bind(x, layout=PartitionSpec(*entries)), dim
+
+
+constrain_p = Primitive("constrain")
+constrain_p.def_impl(lambda x, *, layout: x)
+constrain_p.def_abstract_eval(lambda x, *, layout: x)
+mlir.register_lowering(constrain_p, lambda context, x, *, layout: [x])
+ad.deflinear2(constrain_p, lambda cotangent, x, *, layout: [constrain_p.bind(cotangent, layout=layout)])
+batching.primitive_batchers[constrain_p] = _batch

@@ -1,0 +1,64 @@
+"""A region as text, and a hash of it that does not depend on file names or the process."""
+
+import hashlib
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.ir.graph import Op, Region, Value
+
+_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
+
+
+def print_region(region: Region, sources: bool = True) -> str:
+    return "\n".join(_Printer(sources).lines(region, ""))
+
+
+def fingerprint(region: Region) -> str:
+    return hashlib.sha256(print_region(region, sources=False).encode()).hexdigest()[:16]
+
+
+def describe_constant(value: Value) -> str:
+    array = np.asarray(jax.random.key_data(value.constant) if value.type.is_key else value.constant)
+    if array.ndim == 0:
+        return f"{array.item()!r}:{value.type.dtype_name}"
+    return f"constant({value.type}, {hashlib.sha256(array.tobytes()).hexdigest()[:12]})"
+
+
+def describe_params(op: Op) -> str:
+    shown = {key: value for key, value in sorted(op.params.items()) if value is not None and "sharding" not in key}
+    text = ", ".join(f"{key}={_describe_param(value)}" for key, value in shown.items())
+    return f"[{text}]" if text else ""
+
+
+def _describe_param(value: Any) -> str:
+    if isinstance(value, frozenset | set):
+        return str(sorted(value))
+    return _ADDRESS.sub("", " ".join(str(value).split()))
+
+
+class _Printer:
+    def __init__(self, sources: bool):
+        self.sources = sources
+        self.numbers: dict[Value, int] = {}
+
+    def use(self, value: Value) -> str:
+        return describe_constant(value) if value.constant is not None else f"%{self.numbers[value]}"
+
+    def define(self, value: Value) -> str:
+        self.numbers[value] = len(self.numbers)
+        return f"{self.use(value)} : {value.type}" + (f' "{value.name}"' if value.name else "")
+
+    def lines(self, region: Region, indent: str) -> Iterator[str]:
+        yield f"{indent}({', '.join(map(self.define, region.params))}) {{"
+        for op in region.ops:
+            call = f"{op.name}{describe_params(op)}({', '.join(map(self.use, op.operands))})"
+            where = f"  {op.source}" if self.sources else ""
+            yield f"{indent}  {', '.join(map(self.define, op.results))} = {call}{where}"
+            for inner in op.regions:
+                yield from self.lines(inner, indent + "    ")
+        yield f"{indent}  return {', '.join(map(self.use, region.results))}"
+        yield f"{indent}}}"

@@ -1,0 +1,113 @@
+"""The per-device program: one list of instructions that every device runs, on its own blocks."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from meshcut.ir import ArrayType, Op, Source, Value
+from meshcut.layout import Kind, Layout, Mesh, Transfer
+from meshcut.rules import Rule, Strategy
+
+
+@dataclass(eq=False, slots=True)
+class Array:
+    """A value of the single-device program, in one particular layout."""
+
+    value: Value
+    layout: Layout
+
+    @property
+    def type(self) -> ArrayType:
+        return self.value.type
+
+    @property
+    def block_type(self) -> ArrayType:
+        return ArrayType(self.layout.block_shape(self.value.shape), self.value.dtype)
+
+    def __str__(self) -> str:
+        return self.type.dtype_name + self.layout.describe(self.value.shape)
+
+
+@dataclass(eq=False, slots=True)
+class Constant:
+    """Makes a replicated array from `Value.constant`."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+
+
+@dataclass(eq=False, slots=True)
+class Compute:
+    """Runs an operation's rule on blocks."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+    op: Op
+    rule: Rule
+    strategy: Strategy
+    transfers: list[tuple[Transfer, Any]] = field(default_factory=list)
+    """What the rule itself communicates, such as halos, in order and with dtypes."""
+
+
+@dataclass(eq=False, slots=True)
+class Reshard:
+    """Moves each operand into its result's layout. Several make a bucket, and travel as one collective."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+
+    @property
+    def transfers(self) -> list[tuple[Transfer, Any]]:
+        return [
+            (Transfer(old.value.shape, old.layout, new.layout), old.value.dtype)
+            for old, new in zip(self.operands, self.results, strict=True)
+        ]
+
+    @property
+    def is_local(self) -> bool:
+        return all(transfer.kind is Kind.SLICE for transfer, _ in self.transfers)
+
+
+@dataclass(eq=False, slots=True)
+class Unreduce:
+    """Makes a sum partial over more parts, with no communication: the first device keeps it, the rest hold zero."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+
+
+@dataclass(eq=False, slots=True)
+class Control:
+    """A scan, while, cond or barrier, as described in ir/graph.py. Layouts do not change across its edges."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+    op: Op
+    bodies: list["Body"]
+
+
+Instruction = Constant | Compute | Reshard | Unreduce | Control
+
+
+@dataclass(eq=False, slots=True)
+class Body:
+    params: list[Array]
+    instructions: list[Instruction]
+    results: list[Array]
+
+    def walk(self) -> Iterator[Instruction]:
+        for instruction in self.instructions:
+            yield instruction
+            for body in instruction.bodies if isinstance(instruction, Control) else ():
+                yield from body.walk()
+
+
+@dataclass(eq=False)
+class Program:
+    mesh: Mesh
+    main: Body
