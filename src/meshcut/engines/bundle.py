@@ -31,6 +31,14 @@ class Move(msgspec.Struct, frozen=True):
     dtype: str
 
 
+class Bucket(msgspec.Struct, frozen=True):
+    """Moves that travel together, as one collective."""
+
+    moves: tuple[Move, ...]
+    background: bool = False
+    """Whether arithmetic goes on while they travel."""
+
+
 class Executable(msgspec.Struct, frozen=True):
     """One per-device function. It takes and returns each leaf's padded block."""
 
@@ -39,8 +47,8 @@ class Executable(msgspec.Struct, frozen=True):
     outputs: tuple[Leaf, ...]
     donated: int
     """This many leading inputs are consumed, and their memory holds the same leading outputs."""
-    collectives: tuple[tuple[Move, ...], ...]
-    """What the code's collective calls refer to, by index. The moves of one call travel together."""
+    collectives: tuple[Bucket, ...]
+    """What the code's collective calls refer to, by index."""
     peak_bytes: int
     """Bound on arguments, results, temporaries, kernel scratch and message buffers during one call."""
 

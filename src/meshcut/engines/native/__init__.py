@@ -1,0 +1,1 @@
+"""The default engine on CPUs: one XLA executable whose collectives call our own transport."""

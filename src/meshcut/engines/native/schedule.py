@@ -1,0 +1,254 @@
+"""One device's part in a collective: rounds of what to send to whom, and where to put what arrives.
+
+The transport knows nothing of meshes or layouts. It runs these schedules over the buffers of one call, which are
+numbered: each move's source, then each move's target, then one scratch buffer.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import xxhash
+
+from meshcut.engines.bundle import Bucket, Move
+from meshcut.layout import Links, Mesh, Parts, Transfer, block_index, flows, ways
+from meshcut.layout.flows import Ints, Pieces, offsets, without
+
+PAGE_BYTES = 4096
+MIN_CHANNEL_BYTES = 2 * PAGE_BYTES
+MAX_CHANNEL_BYTES = 512 * 1024
+BUFFER_BUDGET_BYTES = 3 * 1024 * 1024
+SCRATCH_ALIGNMENT_BYTES = 64
+
+
+class Regions(NamedTuple):
+    """Strided boxes of one buffer, taken one after the other. Everything is counted in elements."""
+
+    buffer: int
+    itemsize: int
+    strides: tuple[int, ...]
+    rows: Ints
+    """For each box: its offset, the first and the number of its elements to take, then its extents."""
+
+
+class Send(NamedTuple):
+    peer: int
+    regions: Regions
+
+
+class Receive(NamedTuple):
+    """Fills `target` by combining the terms from left to right. A term comes from a peer, or from local memory."""
+
+    target: Regions
+    terms: list[int | Regions]
+    dtype: str
+    combiner: str
+
+
+@dataclass
+class Round:
+    """Each peer gets one message. A round starts when the one before has ended."""
+
+    sends: list[Send] = field(default_factory=list)
+    receives: list[Receive] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Schedule:
+    buffer_bytes: list[int]
+    padded: list[int]
+    """The targets of which some part is padding."""
+    rounds: list[Round]
+
+    @property
+    def peers(self) -> set[int]:
+        receivers = {send.peer for each in self.rounds for send in each.sends}
+        terms = (term for each in self.rounds for receive in each.receives for term in receive.terms)
+        return receivers | {term for term in terms if isinstance(term, int)}
+
+
+def bucket_key(bucket: Bucket) -> int:
+    """Names a bucket by its content, so that all functions of a bundle share one table of schedules."""
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(bucket))
+
+
+def schedule(bucket: Bucket, mesh: Mesh, links: Links, rank: int) -> Schedule:
+    count = len(bucket.moves)
+    *scratch_starts, scratch_total = _scratch_starts(bucket, mesh, links)
+    # With the widest elements first, every element of a message is aligned.
+    order = sorted(range(count), key=lambda index: -_itemsize(bucket.moves[index]))
+    rounds: list[Round] = []
+    for index in order:
+        buffers = _Buffers(index, count + index, 2 * count, scratch_starts[index])
+        steps = _MoveScheduler(bucket.moves[index], mesh, links, rank, buffers).rounds()
+        rounds += [Round() for _ in range(len(steps) - len(rounds))]
+        for merged, step in zip(rounds, steps, strict=False):
+            merged.sends += step.sends
+            merged.receives += step.receives
+    sizes = [math.prod(move.transfer.source_shape) * _itemsize(move) for move in bucket.moves]
+    sizes += [math.prod(move.transfer.target_shape) * _itemsize(move) for move in bucket.moves]
+    padded = [count + index for index, move in enumerate(bucket.moves) if _has_padding(move.transfer, rank)]
+    return Schedule([*sizes, scratch_total], padded, rounds)
+
+
+def scratch_bytes(bucket: Bucket, mesh: Mesh, links: Links) -> int:
+    """The size of a call's scratch buffer. It is the same on every device, and never zero."""
+    return _scratch_starts(bucket, mesh, links)[-1]
+
+
+def buffer_bytes(buckets: Iterable[Bucket], mesh: Mesh, links: Links) -> int:
+    """Bound on the message buffers of a worker that runs these buckets, shared memory included."""
+    distinct = set(buckets)
+    channels = 0
+    for background in (False, True):
+        transfers = {move.transfer for bucket in distinct if bucket.background == background for move in bucket.moves}
+        groups = {parts for transfer in transfers for parts in _groups_met(transfer, mesh, links)}
+        channels += min(mesh.size - 1, sum(ways(parts) - 1 for parts in groups))
+    wanted = channels * _useful_channel_bytes(distinct)
+    return max(min(wanted, BUFFER_BUDGET_BYTES), channels * MIN_CHANNEL_BYTES)
+
+
+def channel_bytes(buckets: Iterable[Bucket], channels: int) -> int:
+    """What a worker with this many channels gives to each, which keeps it within `buffer_bytes`."""
+    affordable = BUFFER_BUDGET_BYTES // max(channels, 1) // PAGE_BYTES * PAGE_BYTES
+    return max(min(_useful_channel_bytes(buckets), affordable), MIN_CHANNEL_BYTES)
+
+
+def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:
+    sizes = (sum(math.prod(move.transfer.source_shape) * _itemsize(move) for move in each.moves) for each in buckets)
+    return min(_round_up(max(sizes, default=0), PAGE_BYTES) + MIN_CHANNEL_BYTES, MAX_CHANNEL_BYTES)
+
+
+def _groups_met(transfer: Transfer, mesh: Mesh, links: Links) -> list[Parts]:
+    """For each round, the parts along which a device can differ from its peers."""
+    way = flows.route(transfer, mesh, links)
+    flow = flows.pieces(transfer, mesh, way)
+    crossed = [part for part in mesh.parts if np.any(part.coordinate(flow.owner) != part.coordinate(flow.holder))]
+    return [*way.combine, tuple(sorted({*crossed, *way.fetch_terms}, reverse=True)), *way.spread]
+
+
+def _scratch_starts(bucket: Bucket, mesh: Mesh, links: Links) -> list[int]:
+    sizes = (flows.staged_elements(move.transfer, mesh, links) * _itemsize(move) for move in bucket.moves)
+    *starts, total = itertools.accumulate((_round_up(size, SCRATCH_ALIGNMENT_BYTES) for size in sizes), initial=0)
+    return [*starts, max(total, 1)]
+
+
+def _target_origin(transfer: Transfer, rank: int) -> list[int]:
+    dims = enumerate(transfer.target.dims)
+    return [transfer.target_window(dim).starts[block_index(parts, rank)] for dim, parts in dims]
+
+
+def _has_padding(transfer: Transfer, rank: int) -> bool:
+    spans = zip(_target_origin(transfer, rank), transfer.target_shape, transfer.shape, strict=True)
+    return any(start < 0 or start + length > size for start, length, size in spans)
+
+
+def _itemsize(move: Move) -> int:
+    return np.dtype(move.dtype).itemsize
+
+
+def _round_up(size: int, multiple: int) -> int:
+    return -(-size // multiple) * multiple
+
+
+class _Buffers(NamedTuple):
+    source: int
+    target: int
+    scratch: int
+    scratch_start_bytes: int
+
+
+class _MoveScheduler:
+    """Picks one device's rows out of the pieces of a transfer, and turns them into rounds (see layout.flows)."""
+
+    def __init__(self, move: Move, mesh: Mesh, links: Links, rank: int, buffers: _Buffers):
+        self.move, self.rank, self.buffers = move, rank, buffers
+        self.transfer = transfer = move.transfer
+        self.route = flows.route(transfer, mesh, links)
+        self.pieces = flows.pieces(transfer, mesh, self.route)
+        self.target_origin = _target_origin(transfer, rank)
+
+        # The pieces that this device still has a term of, and where the terms are. Each combining round replaces both.
+        self.held = self.pieces[self._agree(transfer.reduced, self.pieces.holder)]
+        source_origin = [start for start, _ in transfer.source.box(transfer.shape, rank)]
+        self.terms = self._in_block(buffers.source, transfer.source_shape, source_origin, self.held)
+        self.scratch_used = buffers.scratch_start_bytes // _itemsize(move)
+
+    def rounds(self) -> list[Round]:
+        rounds = [self._combine(parts) for parts in self.route.combine]
+        rounds.append(self._fetch())
+        collected: Parts = ()
+        for parts in self.route.spread:
+            rounds.append(self._spread(parts, collected))
+            collected += parts
+        return rounds
+
+    def _combine(self, parts: Parts) -> Round:
+        """Each member of the group takes over the pieces whose owners agree with it along `parts`."""
+        group, mine = self._group(parts, self.rank), block_index(parts, self.rank)
+        taker = block_index(parts, self.held.owner)
+        step = Round()
+        for index, peer in enumerate(group):
+            if index != mine and np.any(taker == index):
+                step.sends.append(Send(peer, self._terms_of(taker == index)))
+        own = self._terms_of(taker == mine)
+        self.held = self.held[taker == mine]
+        self.terms = self._in_scratch(self.held.count)
+        if len(self.held.count):
+            step.receives.append(self._receive(self.terms, [own if peer == self.rank else peer for peer in group]))
+        return step
+
+    def _fetch(self) -> Round:
+        step = Round()
+        for row, owner in enumerate(self.held.owner.tolist()):
+            if owner != self.rank:
+                step.sends.append(Send(owner, self._terms_of(slice(row, row + 1))))
+        own = self._terms_of(self.held.owner == self.rank)
+        wanted = self.pieces[self.pieces.owner == self.rank]
+        targets = self._in_target(wanted)
+        for row, holder in enumerate(wanted.holder.tolist()):
+            terms = [own if peer == self.rank else peer for peer in self._group(self.route.fetch_terms, holder)]
+            step.receives.append(self._receive(targets._replace(rows=targets.rows[row : row + 1]), terms))
+        return step
+
+    def _spread(self, parts: Parts, collected: Parts) -> Round:
+        """Each member of the group gives the others all that it has collected so far."""
+        shared = self.pieces[self._agree(collected + parts, self.pieces.owner)]
+        regions, member = self._in_target(shared), block_index(parts, shared.owner)
+        group = self._group(parts, self.rank)
+        has = {peer: regions._replace(rows=regions.rows[member == index]) for index, peer in enumerate(group)}
+        own = has.pop(self.rank)
+        sends = [Send(peer, own) for peer in has if len(own.rows)]
+        return Round(sends, [self._receive(target, [peer]) for peer, target in has.items() if len(target.rows)])
+
+    def _agree(self, except_along: Parts, devices: Ints) -> np.ndarray:
+        return without(except_along, devices) == without(except_along, self.rank)
+
+    @staticmethod
+    def _group(parts: Parts, member: int) -> list[int]:
+        return (without(parts, member) + offsets(parts)).tolist()
+
+    def _receive(self, target: Regions, terms: list[int | Regions]) -> Receive:
+        return Receive(target, terms, self.move.dtype, self.transfer.source.combiner.value)
+
+    def _terms_of(self, rows: np.ndarray | slice) -> Regions:
+        return self.terms._replace(rows=self.terms.rows[rows])
+
+    def _in_target(self, pieces: Pieces) -> Regions:
+        return self._in_block(self.buffers.target, self.transfer.target_shape, self.target_origin, pieces)
+
+    def _in_block(self, buffer: int, shape: Sequence[int], origin: Sequence[int], pieces: Pieces) -> Regions:
+        strides = tuple(math.prod(shape[dim + 1 :]) for dim in range(len(shape)))
+        offset = (pieces.start - np.array(origin, np.int64)) @ np.array(strides, np.int64)
+        rows = np.column_stack([offset, pieces.first, pieces.count, pieces.extent])
+        return Regions(buffer, _itemsize(self.move), strides, rows)
+
+    def _in_scratch(self, counts: Ints) -> Regions:
+        offset = self.scratch_used + np.cumsum(counts) - counts
+        self.scratch_used += int(counts.sum())
+        rows = np.column_stack([offset, np.zeros_like(counts), counts, counts])
+        return Regions(self.buffers.scratch, _itemsize(self.move), (1,), rows)

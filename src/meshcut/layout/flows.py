@@ -1,0 +1,216 @@
+"""Who sends what to whom in a Transfer. Pure geometry, for all devices at once.
+
+What the devices want is cut into pieces. Each piece lies in one source block, and has one owner, which is the
+first device to hold its final value. Every transfer then takes the same three phases, each of zero or more rounds:
+
+    combine   devices that hold terms of a piece add them up, a few parts of the mesh in each round
+    fetch     each owner takes its pieces from their holders, and adds up the terms that remain
+    spread    owners pass pieces on to the replicas that want them too, a few parts in each round
+
+An all-to-all is a fetch alone. An all-reduce over 64 devices combines among 8, fetches from 8, and spreads to 8
+twice. Rounds only change the path: each device still receives every element that it lacks exactly once.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshcut.layout.links import Links
+from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ways
+from meshcut.layout.transfer import Transfer
+
+Ints = NDArray[np.int64]
+
+SMALL_RADIX, LARGE_RADIX = 8, 16
+"""The most devices that meet in one round. Small messages are not worth many connections."""
+LARGE_MESSAGE_ELEMENTS = 1 << 14
+
+
+@dataclass(frozen=True)
+class Route:
+    """The parts that each round works along. It depends only on the plan, and fixes the order of reductions."""
+
+    combine: tuple[Parts, ...]
+    fetch_terms: Parts
+    """The reduced parts that are left for the fetch."""
+    spread: tuple[Parts, ...]
+
+    @property
+    def spread_parts(self) -> Parts:
+        """Those of the first round come last, so that what it collects is adjacent."""
+        return tuple(part for parts in reversed(self.spread) for part in parts)
+
+
+@dataclass(frozen=True)
+class Pieces:
+    """One row for each piece: `count` elements of a box, from its `first` in row-major order. None is empty."""
+
+    owner: Ints
+    holder: Ints
+    """Of the devices that hold its terms, the one that agrees with the owner along the reduced parts."""
+    start: Ints
+    extent: Ints
+    first: Ints
+    count: Ints
+
+    def __getitem__(self, rows: NDArray[Any]) -> "Pieces":
+        return Pieces(*(column[rows] for column in vars(self).values()))
+
+
+def route(transfer: Transfer, mesh: Mesh, links: Links) -> Route:
+    """Reduces inside machines first and spreads inside them last, so that data crosses each slow link once."""
+    split = transfer.target.split_parts
+    shared = [part for part in transfer.reduced if part not in split]
+    if not _rotation(transfer)[0]:
+        shared += [part for part in transfer.source.split_parts if part not in split]
+    inside = links.inside_parts(mesh)
+    message = math.prod(transfer.source_shape) // ways(transfer.reduced)
+    radix = LARGE_RADIX if message >= LARGE_MESSAGE_ELEMENTS else SMALL_RADIX
+    spread = _rounds(shared, inside, radix)[::-1]
+    if not transfer.reduced:
+        return Route((), (), spread[1:])  # Reading straight from the holders does the first round's work.
+    *combine, fetch_terms = _rounds(list(transfer.reduced), inside, radix)
+    return Route(tuple(combine), fetch_terms, spread)
+
+
+def pieces(transfer: Transfer, mesh: Mesh, way: Route) -> Pieces:
+    """Each device takes what it holds from itself, and the rest from replicas chosen to share the work."""
+    source_parts = transfer.source.split_parts
+    followed = tuple(part for part in way.spread_parts if part in source_parts)
+    free = tuple(part for part in mesh.parts if part not in transfer.target.split_parts and part not in followed)
+    overlaps = [_overlaps(transfer, dim, followed) for dim in range(len(transfer.shape))]
+    choices = [*(len(table) for table in overlaps), ways(free)]
+    *picks, replica = np.indices(choices).reshape(len(choices), -1)
+    table = np.zeros((len(replica), len(overlaps), 4), np.int64)
+    for dim, pick in enumerate(picks):
+        table[:, dim] = overlaps[dim][pick]
+    owner = table[..., 0].sum(axis=1) + offsets(free)[replica]
+    holder = table[..., 1].sum(axis=1) + without(source_parts, owner)
+    extent = table[..., 3]
+
+    # Devices that would all combine the same terms take a share each instead.
+    sharing = tuple(part for part in way.spread_parts if part in transfer.reduced)
+    size = extent.prod(axis=1)
+    share = -(-size // ways(sharing))
+    first = block_index(sharing, owner) * share
+    count = np.minimum(share, size - first)
+    return Pieces(owner, _balance(transfer, owner, holder), table[..., 2], extent, first, count)[count > 0]
+
+
+@lru_cache(maxsize=1024)
+def sent_elements(transfer: Transfer, mesh: Mesh, links: Links = Links()) -> Ints:
+    """How many elements each device sends to others. The native transport sends exactly this."""
+    way = route(transfer, mesh, links)
+    flow = pieces(transfer, mesh, way)
+    devices = np.arange(mesh.size)
+    # Whatever the rounds, each device passes on its term of a piece once, unless it is the owner.
+    terms = _totals(without(transfer.reduced, flow.holder), flow.count, mesh)[without(transfer.reduced, devices)]
+    sent = terms - _totals(flow.owner, flow.count * (flow.owner == flow.holder), mesh)
+    held = _totals(flow.owner, flow.count, mesh)
+    for parts in way.spread:
+        sent += held * (ways(parts) - 1)
+        held = _totals(without(parts, devices), held, mesh)[without(parts, devices)]
+    sent.flags.writeable = False
+    return sent
+
+
+def staged_elements(transfer: Transfer, mesh: Mesh, links: Links) -> int:
+    """Room that any device needs for half-combined pieces, besides its source and target blocks."""
+    way = route(transfer, mesh, links)
+    if not way.combine:
+        return 0
+    flow = pieces(transfer, mesh, way)
+    remaining, total = transfer.reduced, 0
+    for parts in way.combine:
+        remaining = tuple(part for part in remaining if part not in parts)
+        total += int(_totals(without(remaining, flow.holder), flow.count, mesh).max())
+    return total
+
+
+def offsets(parts: Parts) -> Ints:
+    """What each block index of `parts` adds to a device's number."""
+    result = np.zeros(1, np.int64)
+    for part in parts:
+        result = np.add.outer(result, np.arange(part.size) * part.stride).ravel()
+    return result
+
+
+def without(parts: Parts, device: Any) -> Any:
+    """`device` with its coordinates along `parts` set to zero: the first of its group."""
+    return device - sum(part.coordinate(device) * part.stride for part in parts)
+
+
+def _totals(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
+    totals = np.zeros(mesh.size, np.int64)
+    np.add.at(totals, devices, amounts)
+    return totals
+
+
+def _overlaps(transfer: Transfer, dim: int, followed: Parts) -> Ints:
+    """Rows of (owner, holder, start, extent) for each window and source block that meet along one dimension.
+
+    The first two are this dimension's contribution to a device's number. Along the `followed` parts, the owner is
+    the one that agrees with the holder.
+    """
+    window, size, block = transfer.target_window(dim), transfer.shape[dim], max(transfer.source_shape[dim], 1)
+    starts = np.array(window.starts, np.int64)
+    low, high = np.clip(starts, 0, size), np.clip(starts + window.size, 0, size)
+    blocks_met = np.where(high > low, (high - 1) // block - low // block + 1, 0)
+    wanted = np.repeat(np.arange(len(starts)), blocks_met)
+    held = low[wanted] // block + np.arange(len(wanted)) - (np.cumsum(blocks_met) - blocks_met)[wanted]
+    start = np.maximum(low[wanted], held * block)
+    stop = np.minimum(high[wanted], (held + 1) * block)
+    holder = offsets(transfer.source.dims[dim])[held]
+    owner = offsets(transfer.target.dims[dim])[wanted] + holder - without(followed, holder)
+    return np.stack([owner, holder, start, stop - start], axis=1)
+
+
+def _rotation(transfer: Transfer) -> tuple[Parts, Parts]:
+    """Replica parts of the source that decide which block a device wants, and the source parts that they displace.
+
+    From [n/x] to [n/y], everyone who wants block i has y = i. Asking the nearest replica would leave all the
+    sending to device (i, i). Both are empty where that cannot happen.
+    """
+    taken = {*transfer.source.split_parts, *transfer.source.partial}
+    deciding: Parts = ()
+    displaced: Parts = ()
+    for old, new in zip(transfer.source.dims, transfer.target.dims, strict=True):
+        in_place = {(part, ways(new[:position])) for position, part in enumerate(new)}
+        moved = tuple(part for position, part in enumerate(old) if (part, ways(old[:position])) not in in_place)
+        arrived = tuple(part for part in new if part not in taken)
+        if moved and arrived:
+            deciding, displaced = deciding + arrived, displaced + moved
+    return deciding, displaced
+
+
+def _balance(transfer: Transfer, owner: Ints, holder: Ints) -> Ints:
+    """Sends the devices that want one block to different replicas of it. Its holders keep their own."""
+    deciding, displaced = _rotation(transfer)
+    turn = block_index(displaced, owner) - block_index(displaced, holder)
+    return without(deciding, holder) + offsets(deciding)[(block_index(deciding, owner) + turn) % ways(deciding)]
+
+
+def _rounds(parts: list[Part], inside: Parts, radix: int) -> tuple[Parts, ...]:
+    """Groups parts into rounds: first those inside a machine, then those between machines."""
+    ordered = sorted(parts, reverse=True)
+    near, far = [part for part in ordered if part in inside], [part for part in ordered if part not in inside]
+    return _even_groups(near, radix) + _even_groups(far, radix)
+
+
+def _even_groups(parts: list[Part], radix: int) -> tuple[Parts, ...]:
+    """The fewest groups that `radix` allows, as even as can be: 16 is 4 x 4, not 8 x 2."""
+    return min((_groups(parts, limit) for limit in range(2, radix + 1)), key=len)
+
+
+def _groups(parts: list[Part], limit: int) -> tuple[Parts, ...]:
+    groups: list[Parts] = []
+    for part in parts:
+        if groups and ways(groups[-1]) * part.size <= limit:
+            groups[-1] += (part,)
+        else:
+            groups.append((part,))
+    return tuple(groups)
