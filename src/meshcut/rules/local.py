@@ -81,9 +81,8 @@ class Local:
             return kernel(*blocks, **params)
         return self.op.primitive.bind(*blocks, **self.op.primitive.get_bind_params(params))
 
-    def fetch(self, index: int, block: jax.Array, windows: Mapping[int, Window]) -> jax.Array:
-        """Trades an operand's block for the given windows of it. What lies outside the array is undefined."""
-        placed = self.operand(index)
+    def fetch(self, placed: Placed, block: jax.Array, windows: Mapping[int, Window]) -> jax.Array:
+        """Trades a block for the given windows of its array. What lies outside the array is undefined."""
         wanted = tuple(windows.get(dim) for dim in range(len(placed.shape)))
         return self.transfer(Transfer(placed.shape, placed.layout, placed.layout, wanted), block)
 

@@ -1,0 +1,93 @@
+"""Merges two neighbouring dimensions of a split array into one, or cuts one into two.
+
+Both are free when the blocks are even. Otherwise each device's share is still one run of the merged dimension,
+only a slightly different one, so a window fetches it: 5 rows of 4 on two devices are 12 + 8, but 20 is 10 + 10.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import jax
+from jax import lax
+
+from meshcut.layout import Parts, Transfer, Window, ways
+from meshcut.rules.local import Local, Placed
+from meshcut.rules.windows import between, ceil_div, pick, read
+
+
+class Held(NamedTuple):
+    """An intermediate array, and this device's block of it."""
+
+    placed: Placed
+    block: jax.Array
+
+
+def drift(size: int, ways: int) -> float:
+    """The share of its block that a device sends when a dimension, split this many ways, is merged or cut."""
+    return min(-size % ways / ceil_div(size, ways), 1) if size else 0
+
+
+def with_dims(placed: Placed, dim: int, count: int, sizes: Sequence[int], parts: Sequence[Parts]) -> Placed:
+    """Puts other dimensions in the place of `count` that start at `dim`."""
+    shape = (*placed.shape[:dim], *sizes, *placed.shape[dim + count :])
+    dims = (*placed.layout.dims[:dim], *parts, *placed.layout.dims[dim + count :])
+    return replace(placed, shape=shape, layout=replace(placed.layout, dims=dims))
+
+
+def merge(local: Local, held: Held, dim: int) -> Held:
+    """Joins `dim` and the next dimension. The parts of both split the result, in order."""
+    runs = _in_runs(held.placed, dim)
+    (rows, columns), (major, minor) = runs.shape[dim : dim + 2], runs.layout.dims[dim : dim + 2]
+    merged = with_dims(runs, dim, 2, [rows * columns], [major + minor])
+    count, wanted = merged.ways(dim), merged.block_shape[dim]
+
+    # The blocks as they lie end to end, with a gap of padding after each row.
+    gap = -columns % ways(minor)
+    length = count * runs.block_shape[dim] * runs.block_shape[dim + 1]
+    buffers = with_dims(runs, dim, 2, [length], [major + minor])
+    block = lax.reshape(_move(local, held, runs), buffers.block_shape)
+
+    firsts = [index * wanted for index in range(count)]
+    starts = [first + first // columns * gap if first < rows * columns else length for first in firsts]
+    head = read(local, buffers, block, {dim: Window(tuple(starts), wanted)})
+    in_row = [min(columns - first % columns, wanted) for first in firsts]
+    if gap == 0 or min(in_row) == wanted:
+        return Held(merged, head)
+    # A run is then no longer than a row, so it crosses one gap at most.
+    beyond = tuple(start + gap if kept < wanted else length for start, kept in zip(starts, in_row, strict=True))
+    tail = read(local, buffers, block, {dim: Window(beyond, wanted)})
+    return Held(merged, lax.select(between(head.shape, dim, 0, pick(in_row, merged.index(dim))), head, tail))
+
+
+def divide(local: Local, held: Held, dim: int, columns: int, minor: Parts) -> Held:
+    """Cuts `dim` into rows and columns. The columns take `minor`, which are the last of its parts."""
+    parts = held.placed.layout.dims[dim]
+    major = parts[: len(parts) - len(minor)]
+    divided = with_dims(held.placed, dim, 1, [held.placed.shape[dim] // columns, columns], [major, minor])
+    runs = _in_runs(divided, dim)
+    height, width = runs.block_shape[dim : dim + 2]
+    starts = tuple(
+        row * height * columns + column * width for row in range(runs.ways(dim)) for column in range(runs.ways(dim + 1))
+    )
+    block = read(local, held.placed, held.block, {dim: Window(starts, height * width)})
+    return Held(divided, _move(local, Held(runs, lax.reshape(block, runs.block_shape)), divided))
+
+
+def reorder(local: Local, held: Held, dim: int, parts: Parts) -> Held:
+    target = with_dims(held.placed, dim, 1, [held.placed.shape[dim]], [parts])
+    return Held(target, _move(local, held, target))
+
+
+def _in_runs(placed: Placed, dim: int) -> Placed:
+    """The nearest layout in which a block of these two dimensions has whole rows, or a piece of only one."""
+    major, minor = placed.layout.dims[dim : dim + 2]
+    while minor and ways(major) < placed.shape[dim]:
+        major, minor = (*major, minor[0]), minor[1:]
+    return with_dims(placed, dim, 2, placed.shape[dim : dim + 2], [major, minor])
+
+
+def _move(local: Local, held: Held, target: Placed) -> jax.Array:
+    if held.placed.layout == target.layout:
+        return held.block
+    return local.transfer(Transfer(target.shape, held.placed.layout, target.layout), held.block)

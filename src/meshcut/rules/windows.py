@@ -1,0 +1,173 @@
+"""The range exchange that every operation which shifts data along a dimension is built on.
+
+Such an operation says which positions each block of its result needs (a Window), reads them, and then runs as
+it would on one device. `Sweep` works the windows out for slices, pads, convolutions and pools alike.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.layout import Window
+from meshcut.rules.local import Local, Placed
+
+
+def ceil_div(size: int, count: int) -> int:
+    return -(-size // count)
+
+
+def spaced(first: int, step: int, size: int, ways: int) -> Window:
+    return Window(tuple(first + index * step for index in range(ways)), size)
+
+
+def traffic(window: Window, size: int) -> int:
+    """The most positions that one device sends or receives to fetch `window` from a dimension of this size."""
+    ways = len(window.starts)
+    edges = np.minimum(np.arange(ways + 1) * ceil_div(size, ways), size)
+    starts = np.asarray(window.starts)
+    lows, highs = np.clip(starts, 0, size), np.clip(starts + window.size, 0, size)
+    kept = np.clip(highs, edges[:-1], edges[1:]) - np.clip(lows, edges[:-1], edges[1:])
+
+    def total_below_edges(bounds: np.ndarray) -> np.ndarray:
+        bounds = np.sort(bounds)
+        below = np.searchsorted(bounds, edges)
+        return np.append(0, np.cumsum(bounds))[below] + (ways - below) * edges
+
+    supplied = np.diff(total_below_edges(highs) - total_below_edges(lows))
+    return int(np.max(np.maximum(supplied, highs - lows) - kept))
+
+
+def read(local: Local, placed: Placed, block: jax.Array, windows: Mapping[int, Window], fill: Any = None) -> jax.Array:
+    """Trades a block for windows of its array. Outside the array they hold `fill`, or anything if that is None."""
+    if block.size == 0:
+        shape = [windows[dim].size if dim in windows else size for dim, size in enumerate(block.shape)]
+        return filled(shape, 0 if fill is None else fill, block.dtype)
+    offsets = {dim: _offset_at_home(window, placed.shape[dim]) for dim, window in windows.items()}
+    if remote := {dim: windows[dim] for dim, offset in offsets.items() if offset is None}:
+        block = local.fetch(placed, block, remote)
+    for dim, window in windows.items():
+        if (offset := offsets[dim]) is not None:
+            block = cut(block, dim, offset, window.size)
+        if fill is not None:
+            block = _fill_outside(placed, block, dim, window, fill)
+    return block
+
+
+def _offset_at_home(window: Window, size: int) -> int | None:
+    """Where the window starts in a device's own block, if that is the same everywhere and nothing need be sent."""
+    block = ceil_div(size, len(window.starts))
+    offsets = {start - index * block for index, start in enumerate(window.starts) if -window.size < start < size}
+    return None if len(offsets) > 1 or traffic(window, size) else min(offsets, default=0)
+
+
+def _fill_outside(placed: Placed, block: jax.Array, dim: int, window: Window, fill: Any) -> jax.Array:
+    lows = [min(max(-start, 0), window.size) for start in window.starts]
+    highs = [min(max(placed.shape[dim] - start, 0), window.size) for start in window.starts]
+    if max(lows) == 0 and min(highs) == window.size:
+        return block
+    inside = between(block.shape, dim, pick(lows, placed.index(dim)), pick(highs, placed.index(dim)))
+    return lax.select(inside, block, filled(block.shape, fill, block.dtype))
+
+
+def pick(values: Sequence[int], index: Any) -> Any:
+    """This device's entry. It stays a Python integer if all devices agree, so that even splits get static code."""
+    if len(set(values)) == 1:
+        return values[0]
+    return lax.dynamic_index_in_dim(jnp.asarray(values, np.int32), index, keepdims=False, allow_negative_indices=False)
+
+
+def between(shape: Sequence[int], dim: int, low: Any, high: Any) -> jax.Array:
+    positions = lax.broadcasted_iota(np.int32, shape, dim)
+    return (positions >= low) & (positions < high)
+
+
+def filled(shape: Sequence[int], value: Any, dtype: Any) -> jax.Array:
+    return lax.broadcast(value, shape) if isinstance(value, jax.Array) else lax.full(shape, value, dtype)
+
+
+def cut(block: jax.Array, dim: int, start: Any, size: int) -> jax.Array:
+    """A run of positions from a block. A static run may overhang the block; a traced one must lie inside it."""
+    if not isinstance(start, int):
+        return lax.dynamic_slice_in_dim(block, start, size, dim, allow_negative_indices=False)
+    after = start + size - block.shape[dim]
+    if start == after == 0:
+        return block
+    if start >= 0 and after <= 0:
+        return lax.slice_in_dim(block, start, start + size, axis=dim)
+    edges = [(-start, after, 0) if other == dim else (0, 0, 0) for other in range(block.ndim)]
+    return lax.pad(block, filled((), 0, block.dtype), edges)
+
+
+class Reach(NamedTuple):
+    """How the devices along one dimension share a sweep."""
+
+    window: Window
+    padding: tuple[int, int]
+    """What the local operation adds at each end of its dilated window."""
+    steps: int
+    """How many steps each device takes."""
+    skips: tuple[int, ...]
+    """For each device, how many steps come before those that are its own."""
+
+
+@dataclass(frozen=True)
+class Sweep:
+    """Step j reads `extent` positions, starting at j * stride - low, from a dimension that is first dilated."""
+
+    size: int
+    steps: int
+    low: int = 0
+    stride: int = 1
+    extent: int = 1
+    dilation: int = 1
+
+    @property
+    def is_trivial(self) -> bool:
+        return self == Sweep(self.size, self.size)
+
+    def reach(self, ways: int) -> Reach:
+        # One program serves all devices, so each must find the holes of the dilation in the same places.
+        # Those whose own steps start out of phase begin a little early.
+        period = self.dilation // math.gcd(self.stride, self.dilation)
+        own = max(ceil_div(self.steps, ways), 1)
+        skips = tuple(index * own % period for index in range(ways))
+        steps = own + max(skips)
+        origins = [(index * own - skip) * self.stride - self.low for index, skip in enumerate(skips)]
+        before = self.low % self.dilation
+        span = (steps - 1) * self.stride + self.extent - before
+        count = max(ceil_div(span, self.dilation), 1)
+        after = max(span - (count - 1) * self.dilation - 1, 0)
+        starts = tuple(ceil_div(origin, self.dilation) for origin in origins)
+        return Reach(Window(starts, count), (before, after), steps, skips)
+
+    def moved(self, ways: int) -> float:
+        return _sweep_traffic(self, ways) / max(ceil_div(self.size, ways), 1)
+
+
+@lru_cache(maxsize=1 << 14)
+def _sweep_traffic(sweep: Sweep, ways: int) -> int:
+    return traffic(sweep.reach(ways).window, sweep.size)
+
+
+def split_reaches(placed: Placed, sweeps: Mapping[int, Sweep]) -> dict[int, Reach]:
+    """The dimensions that need an exchange. On the others, the operation keeps its own parameters."""
+    split = {dim: sweep for dim, sweep in sweeps.items() if placed.ways(dim) > 1 and not sweep.is_trivial}
+    return {dim: sweep.reach(placed.ways(dim)) for dim, sweep in split.items()}
+
+
+def windows_of(reaches: Mapping[int, Reach]) -> dict[int, Window]:
+    return {dim: reach.window for dim, reach in reaches.items()}
+
+
+def own_steps(result: Placed, block: jax.Array, reaches: Mapping[int, Reach]) -> jax.Array:
+    """Drops the steps that a device took only to stay in phase."""
+    for dim, reach in reaches.items():
+        block = cut(block, dim, pick(reach.skips, result.index(dim)), result.block_shape[dim])
+    return block
