@@ -1,0 +1,35 @@
+"""A Meshcut mesh as a JAX mesh, with one axis for each part, so that a collective can name any set of parts."""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import jax
+import numpy as np
+from jax.sharding import NamedSharding, PartitionSpec
+
+from meshcut.layout import Mesh, Part
+
+
+def names(parts: Iterable[Part]) -> tuple[str, ...]:
+    return tuple(f"{part.axis}@{part.stride}" for part in parts)
+
+
+def all_names(mesh: Mesh) -> tuple[str, ...]:
+    """Indexed by these, a device's position is its rank."""
+    return names(mesh.parts) or ("only",)
+
+
+def stacked(mesh: Mesh, devices: Sequence[Any]) -> NamedSharding:
+    """JAX sees each array as a stack of blocks, one for each rank. It never learns what they are blocks of."""
+    grid = np.array(devices).reshape([part.size for part in mesh.parts] or [1])
+    return NamedSharding(jax.sharding.Mesh(grid, all_names(mesh)), PartitionSpec(all_names(mesh)))
+
+
+def on_stacks(function: Callable[..., Sequence[jax.Array]], sharding: NamedSharding) -> Callable[..., list[jax.Array]]:
+    """Turns a function of one device's blocks into a function of stacks of blocks."""
+
+    def on_one_device(*stacks: jax.Array) -> list[jax.Array]:
+        return [block[None] for block in function(*(stack[0] for stack in stacks))]
+
+    spec = sharding.spec
+    return jax.shard_map(on_one_device, mesh=sharding.mesh, in_specs=spec, out_specs=spec, check_vma=False)

@@ -1,0 +1,65 @@
+"""What `engines.emit` asks of an engine, answered inside a `shard_map`."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import jax
+import jax.numpy as jnp
+from jax import lax
+
+from meshcut.engines.jax import axes, collectives
+from meshcut.engines.jax.exchange import exchange
+from meshcut.layout import Kind, Mesh, Transfer
+
+SPARE_ELEMENTS = 1 << 12
+"""Padding that any collective may carry. Below this, one call is cheaper than many exact messages."""
+
+
+@dataclass(frozen=True)
+class Backend:
+    mesh: Mesh
+
+    def start(self) -> jax.Array:
+        return jnp.zeros((), jnp.int32)
+
+    def rank(self) -> jax.Array:
+        return lax.axis_index(axes.all_names(self.mesh))
+
+    def kernel(self, primitive_name: str) -> None:
+        """XLA's own kernels serve every primitive."""
+
+    def transfer(
+        self, token: jax.Array, moves: Sequence[tuple[Transfer, jax.Array]], after: Sequence[jax.Array] = ()
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        """The barriers keep the program's order, and stop XLA from merging a second gather with the first."""
+        token, blocks, _ = lax.optimization_barrier((token, [block for _, block in moves], list(after)))
+        moved = [self._move(transfer, block) for (transfer, _), block in zip(moves, blocks, strict=True)]
+        return lax.optimization_barrier((token, moved))
+
+    def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
+        if 0 in transfer.shape or 0 in transfer.target_shape:
+            return jnp.zeros(transfer.target_shape, block.dtype)
+        kind = Kind.EXCHANGE if _is_mostly_padding(transfer) else transfer.kind
+        if kind is Kind.REDUCE_SCATTER:
+            return collectives.reduce_scatter(transfer, block)
+        if transfer.reduced:
+            # Combining first gives every replica the same bits, which terms that arrive in rounds would not.
+            block = collectives.all_reduce(block, transfer.reduced, transfer.source.combiner)
+            rest = replace(transfer, source=replace(transfer.source, partial=transfer.target.partial))
+            return block if kind is Kind.ALL_REDUCE else self._move(rest, block)
+        if kind is Kind.ALL_GATHER:
+            return collectives.all_gather(transfer, block)
+        if kind is Kind.ALL_TO_ALL:
+            return collectives.all_to_all(transfer, block)
+        if kind is Kind.PERMUTE:
+            return collectives.permute(transfer, block, self.mesh)
+        return exchange(transfer, block, self.mesh, self.rank())
+
+
+def _is_mostly_padding(transfer: Transfer) -> bool:
+    """A classic collective carries padding too: for one row split 512 ways, it would hold 512 rows."""
+    if transfer.kind not in (Kind.ALL_GATHER, Kind.ALL_TO_ALL, Kind.REDUCE_SCATTER):
+        return False
+    larger_end = max(math.prod(transfer.source_shape), math.prod(transfer.target_shape))
+    return collectives.staged_elements(transfer) > 2 * larger_end + SPARE_ELEMENTS

@@ -1,0 +1,11 @@
+"""Settings for every test."""
+
+import jax
+import pytest
+
+VIRTUAL_DEVICES = 24
+
+# Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
+jax.config.update("jax_platforms", "cpu")
+jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
+pytest.register_assert_rewrite("tests.support")

@@ -1,0 +1,78 @@
+"""The jax engine's collectives, against NumPy."""
+
+from dataclasses import replace
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+from meshcut.engines.jax import axes
+from meshcut.engines.jax.backend import Backend
+from meshcut.layout import Combiner, Kind, Layout, Mesh, Transfer, Window, ways
+from tests.support.transfers import all_layouts, check_on_jax
+
+MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
+X, Y, Z = MESH.parts
+DTYPES = ["float32", "bfloat16", "float16", "float64", "complex64", "int8", "uint16", "int32", "uint64", "bool"]
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+def test_every_combiner_on_every_dtype(dtype):
+    moves = []
+    for combiner in Combiner:
+        source = Layout(((), (Z,)), (X, Y), combiner)
+        targets = [replace(source, partial=()), Layout(((Y, X), (Z,))), Layout(((Z,), (X,)), (Y,), combiner)]
+        moves += [(Transfer((7, 5), source, target), jnp.dtype(dtype)) for target in targets]
+    assert {transfer.kind for transfer, _ in moves} == {Kind.ALL_REDUCE, Kind.REDUCE_SCATTER, Kind.EXCHANGE}
+    with jax.enable_x64():
+        check_on_jax(moves, MESH)
+
+
+@pytest.mark.parametrize("kind", Kind)
+@pytest.mark.parametrize("shape", [(12, 12, 12), (7, 1, 10)])
+def test_each_kind_where_several_dimensions_change(kind, shape):
+    layouts, rng = list(all_layouts(MESH, 3, partial=True)), np.random.default_rng(0)
+    transfers = [
+        Transfer(shape, old, new) for old in layouts for new in layouts if set(new.partial) <= set(old.partial)
+    ]
+    of_kind = [transfer for transfer in transfers if transfer.kind is kind]
+    check_on_jax([(of_kind[i], jnp.dtype(jnp.bfloat16)) for i in rng.choice(len(of_kind), 15)], MESH)
+
+
+def test_windows_that_overlap_and_leave_the_array():
+    layouts, rng = list(all_layouts(MESH, 2)), np.random.default_rng(0)
+    moves = []
+    for _ in range(20):
+        source, target = (layouts[index] for index in rng.choice(len(layouts), 2))
+        windows = tuple(
+            Window(tuple(rng.integers(-4, 12, ways(parts)).tolist()), int(rng.integers(1, 8))) for parts in target.dims
+        )
+        moves.append((Transfer((11, 9), source, target, windows), np.dtype(np.int32)))
+    check_on_jax(moves, MESH)
+
+
+def test_scalars_and_empty_arrays():
+    scalars = [Transfer((), Layout((), (X, Y), combiner), Layout(())) for combiner in Combiner]
+    empty = Transfer((0, 5), Layout(((X,), (Y,))), Layout(((Y,), ())))
+    check_on_jax([(transfer, np.dtype(np.int32)) for transfer in (*scalars, empty)], MESH)
+
+
+def run_one(transfer):
+    backend = Backend(MESH)
+    sharding = axes.stacked(MESH, jax.devices()[: MESH.size])
+    return jax.jit(axes.on_stacks(lambda block: backend.transfer(backend.start(), [(transfer, block)])[1], sharding))
+
+
+@pytest.mark.parametrize("combiner", [Combiner.MAX, Combiner.MIN])
+def test_extremes_keep_a_nan_from_any_device(combiner):
+    terms = np.where(np.eye(MESH.size), np.nan, 1).astype(np.float32)
+    transfer = Transfer((MESH.size,), Layout(((),), MESH.parts, combiner), Layout.replicated(1))
+    assert np.isnan(run_one(transfer)(terms)[0]).all()
+
+
+def test_a_dimension_smaller_than_its_axis_is_not_padded_out():
+    transfer = Transfer((1, 1, 50_000), Layout((MESH.parts, (), ())), Layout(((), MESH.parts, ())))
+    assert transfer.kind is Kind.ALL_TO_ALL
+    compiled = run_one(transfer).lower(jax.ShapeDtypeStruct((MESH.size, 1, 1, 50_000), np.float32)).compile()
+    assert compiled.memory_analysis().temp_size_in_bytes < 3 * 4 * 50_000

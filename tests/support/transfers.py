@@ -1,0 +1,88 @@
+"""What a Transfer must do, written in plain NumPy with none of the engines' geometry."""
+
+import functools
+import itertools
+import math
+from collections.abc import Iterator
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.engines import blocks
+from meshcut.engines.jax import axes
+from meshcut.engines.jax.backend import Backend
+from meshcut.layout import Combiner, Layout, Mesh, Transfer, block_index, ways
+
+_ARITHMETIC = {Combiner.SUM: np.add, Combiner.PROD: np.multiply, Combiner.MAX: np.maximum, Combiner.MIN: np.minimum}
+_BITWISE = {Combiner.AND: np.bitwise_and, Combiner.OR: np.bitwise_or, Combiner.XOR: np.bitwise_xor}
+QUICK_COMPILE = {"xla_backend_optimization_level": 0, "xla_llvm_disable_expensive_passes": True}
+
+
+def all_layouts(mesh: Mesh, rank: int, partial: bool = False) -> Iterator[Layout]:
+    """Every way to give each part to a dimension, in any order, to nothing, or to a pending sum."""
+    for roles in itertools.product(range(-1 - partial, rank), repeat=len(mesh.parts)):
+        given = {
+            role: [part for part, its in zip(mesh.parts, roles, strict=True) if its == role] for role in range(-2, rank)
+        }
+        for dims in itertools.product(*(itertools.permutations(given[dim]) for dim in range(rank))):
+            yield Layout(dims, tuple(given[-2]))
+
+
+def draw_terms(transfer: Transfer, dtype, rng: np.random.Generator) -> np.ndarray:
+    """Whole arrays, one for each term. They are small integers, so that every order of combining is exact."""
+    shape = (ways(transfer.source.partial), *transfer.shape)
+    if transfer.source.combiner is Combiner.PROD and transfer.reduced:
+        return rng.choice([1, 2] if jnp.issubdtype(dtype, jnp.unsignedinteger) else [-1, 1, 2], shape).astype(dtype)
+    high = 2 if dtype == np.bool_ else 16 if np.dtype(dtype).itemsize < 4 else 1 << 16
+    values = rng.integers(0, high, shape)
+    return (values + 1j * rng.integers(0, high, shape) if np.dtype(dtype).kind == "c" else values).astype(dtype)
+
+
+def source_blocks(transfer: Transfer, terms: np.ndarray, mesh: Mesh) -> np.ndarray:
+    stacks = [blocks.split(np.asarray(term), transfer.source, mesh, poison=True) for term in terms]
+    return np.stack([stacks[block_index(transfer.source.partial, device)][device] for device in range(mesh.size)])
+
+
+def assert_delivered(transfer: Transfer, terms: np.ndarray, got: np.ndarray, mesh: Mesh) -> None:
+    """Each device must hold exactly its window of the terms that agree with it, combined."""
+    story = f"{transfer.source.describe(transfer.shape)} -> {transfer.target.describe(transfer.shape)}"
+    assert got.shape == (mesh.size, *transfer.target_shape), story
+    kept = transfer.target.partial
+    for device in range(mesh.size):
+        peers = [peer for peer in range(mesh.size) if block_index(kept, peer) == block_index(kept, device)]
+        mine = sorted({block_index(transfer.source.partial, peer) for peer in peers})
+        whole = _combine(terms[mine], transfer.source.combiner)
+        in_whole, in_block = [], []
+        for dim, size in enumerate(transfer.shape):
+            window = transfer.target_window(dim)
+            positions = window.starts[block_index(transfer.target.dims[dim], device)] + np.arange(window.size)
+            inside = (positions >= 0) & (positions < size)
+            in_whole.append(positions[inside])
+            in_block.append(np.flatnonzero(inside))
+        held, wanted = got[device][np.ix_(*in_block)], whole[np.ix_(*in_whole)]
+        assert held.tobytes() == wanted.tobytes(), f"{story} {transfer.windows}, device {device}:\n{held}\n{wanted}"
+
+
+def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh) -> None:
+    """Runs all of `moves` in one compiled program."""
+    rng, backend = np.random.default_rng(0), Backend(mesh)
+    terms = [draw_terms(transfer, dtype, rng) for transfer, dtype in moves]
+    transfers = [transfer for transfer, _ in moves]
+
+    def move_all(*held):
+        return backend.transfer(backend.start(), list(zip(transfers, held, strict=True)), [])[1]
+
+    sharding = axes.stacked(mesh, jax.devices()[: mesh.size])
+    stacks = [source_blocks(transfer, term, mesh) for transfer, term in zip(transfers, terms, strict=True)]
+    function = jax.jit(axes.on_stacks(move_all, sharding), compiler_options=QUICK_COMPILE)
+    results = jax.device_get(function(*jax.device_put(stacks, sharding)))
+    for transfer, term, got in zip(transfers, terms, results, strict=True):
+        assert_delivered(transfer, term, got, mesh)
+
+
+def _combine(terms: np.ndarray, combiner: Combiner) -> np.ndarray:
+    if combiner in _ARITHMETIC:
+        return np.asarray(functools.reduce(_ARITHMETIC[combiner], terms), terms.dtype)
+    as_bytes = np.ascontiguousarray(terms).reshape(len(terms), math.prod(terms.shape[1:])).view(np.uint8)
+    return _BITWISE[combiner].reduce(as_bytes).view(terms.dtype).reshape(terms.shape[1:])
