@@ -1,6 +1,17 @@
 """One small rule for each operation, grouped by family. Importing a family registers its rules."""
 
-from meshcut.rules import contraction, elementwise, movement, reduction, reshape, shaping  # noqa: F401
+from meshcut.rules import (  # noqa: F401
+    contraction,
+    convolution,
+    cumulative,
+    dynamic,
+    elementwise,
+    movement,
+    pooling,
+    reduction,
+    reshape,
+    shaping,
+)
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
 from meshcut.rules.local import Local, Placed, identity
 from meshcut.rules.registry import expand, expansion, replicated, rule, rule_for

@@ -1,0 +1,161 @@
+"""Slices and updates at a position that is known only at run time.
+
+Who sends what to whom is fixed at compile time, so it cannot follow that position. There are three ways round:
+
+    a row or a thin slab    every device has all of it; the owner reads or writes it
+    up to one block         the same inside the operation, though the slice itself is split
+    more than a block       a barrel shifter: shifts by 1, 2, 4, ... blocks, kept or not as the position's bits say
+
+Devices that do not own an element contribute zero bits, and the pieces meet by bitwise OR. A sum would lose -0.0.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial, reduce
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op
+from meshcut.layout import Combiner, Transfer
+from meshcut.rules.factors import Dim, Factor, Rule
+from meshcut.rules.local import Local, Placed
+from meshcut.rules.registry import rule
+from meshcut.rules.regroup import Held, with_dims
+from meshcut.rules.windows import between, ceil_div, cut, filled, read, spaced
+
+_THIN = 4096
+"""A slab this many times thinner than its array is smaller than a block of the array on any mesh we plan for."""
+
+
+def _dims(shape: Sequence[int], lengths: Sequence[int], held: Sequence[int]) -> tuple[list[Dim], list[Dim]]:
+    """For the array, and for the piece of it. `held` is what the operands have in each dimension."""
+    whole: list[Dim] = []
+    piece: list[Dim] = []
+    for size, length, total in zip(shape, lengths, held, strict=True):
+        is_thin = length < size and (length <= 1 or length * _THIN <= size)
+        whole.append(Factor(size, None if is_thin or length == size else partial(_moved, size, length, total)))
+        piece.append(None if is_thin else whole[-1])
+    return whole, piece
+
+
+def _moved(size: int, length: int, held: int, ways: int) -> float:
+    block = ceil_div(size, ways)
+    sent = length if length <= block else block * (((size - length) // block).bit_length() + 2)
+    return sent * ways / held if ways > 1 else 0
+
+
+def _clamped(starts: Sequence[Any], shape: Sequence[int], lengths: Sequence[int]) -> list[jax.Array]:
+    """Clamps against the whole array, before narrowing the dtype could wrap a far-off position."""
+    lasts = (size - length for size, length in zip(shape, lengths, strict=True))
+    return [
+        jnp.clip(start, 0, min(last, jnp.iinfo(start.dtype).max)).astype(np.int32)
+        for start, last in zip(starts, lasts, strict=True)
+    ]
+
+
+def _cut_anywhere(block: jax.Array, dim: int, start: jax.Array, size: int) -> jax.Array:
+    """Like `cut`, for a run that may overhang the block. What overhangs is undefined."""
+    if size == 1:
+        return cut(block, dim, start, 1)
+    return cut(cut(block, dim, 1 - size, block.shape[dim] + 2 * (size - 1)), dim, start + size - 1, size)
+
+
+def _shift_blocks(local: Local, held: Held, dim: int, count: jax.Array, most: int, direction: int) -> jax.Array:
+    """Each device takes the block that lies `count` devices on in this direction."""
+    placed, block = held
+    size = block.shape[dim]
+    for bit in range(most.bit_length()):
+        window = spaced(direction * (size << bit), size, size, placed.ways(dim))
+        block = lax.select((count >> bit) & 1 == 1, read(local, placed, block, {dim: window}), block)
+    return block
+
+
+@rule("dynamic_slice")
+def dynamic_slice(op: Op) -> Rule:
+    shape, lengths = op.operands[0].shape, op.results[0].shape
+    whole, piece = _dims(shape, lengths, shape)
+
+    def lower(local: Local, block: jax.Array, *given: Any) -> jax.Array:
+        placed, starts = local.operand(), _clamped(given, shape, lengths)
+        if 0 in lengths:
+            return filled(local.result().block_shape, 0, block.dtype)
+        split = [dim for dim in range(len(shape)) if placed.ways(dim) > 1]
+        placed = replace(placed, shape=tuple(shape[dim] if dim in split else size for dim, size in enumerate(lengths)))
+        at_home = [np.int32(0) if dim in split else start for dim, start in enumerate(starts)]
+        held = Held(placed, local.apply(block, *at_home, slice_sizes=placed.block_shape))
+        # Thinnest first, so that the later exchanges have less to carry.
+        for dim in sorted(split, key=lambda dim: lengths[dim] / shape[dim]):
+            if piece[dim] is None:
+                terms = with_dims(held.placed, dim, 1, [lengths[dim] * placed.ways(dim)], [placed.layout.dims[dim]])
+                held = Held(terms, _contribution(held, dim, starts[dim], lengths[dim]))
+            elif lengths[dim] < shape[dim]:
+                held = _slice_split(local, held, dim, starts[dim], lengths[dim])
+        return held.block
+
+    # Not declared linear: a layout has one combiner, so a pending sum cannot pass through an OR.
+    return Rule([whole, *[[]] * len(shape)], [piece], Combiner.OR, lower=lower)
+
+
+def _contribution(held: Held, dim: int, start: jax.Array, length: int) -> jax.Array:
+    """The slice, with zeros in place of what other devices own."""
+    offset = start - held.placed.start(dim)
+    piece = _cut_anywhere(held.block, dim, offset, length)
+    owned = between(piece.shape, dim, -offset, held.block.shape[dim] - offset)
+    return lax.select(owned, piece, filled(piece.shape, 0, piece.dtype))
+
+
+def _slice_split(local: Local, held: Held, dim: int, start: jax.Array, length: int) -> Held:
+    placed, size = held.placed, held.block.shape[dim]
+    parts = placed.layout.dims[dim]
+    sliced = with_dims(placed, dim, 1, [length], [parts])
+    if length <= size:
+        terms = replace(with_dims(placed, dim, 1, [length], [()]).layout, partial=parts, combiner=Combiner.OR)
+        transfer = Transfer(sliced.shape, terms, sliced.layout)
+        return Held(sliced, local.transfer(transfer, _contribution(held, dim, start, length)))
+    block = _shift_blocks(local, held, dim, start // size, (placed.shape[dim] - length) // size, 1)
+    wanted = sliced.block_shape[dim]
+    block = read(local, placed, block, {dim: spaced(0, wanted, wanted + size - 1, placed.ways(dim))})
+    return Held(sliced, cut(block, dim, start % size, wanted))
+
+
+@rule("dynamic_update_slice")
+def dynamic_update_slice(op: Op) -> Rule:
+    shape, lengths = op.operands[0].shape, op.operands[1].shape
+    whole, piece = _dims(shape, lengths, [size + length for size, length in zip(shape, lengths, strict=True)])
+
+    def lower(local: Local, block: jax.Array, update: jax.Array, *given: Any) -> jax.Array:
+        placed, held = local.operand(), Held(local.operand(1), update)
+        split = [dim for dim in range(len(shape)) if placed.ways(dim) > 1 and lengths[dim] < shape[dim]]
+        if not split:
+            return local.apply(block, update, *given)
+        if 0 in lengths:
+            return block
+        starts = _clamped(given, shape, lengths)
+        offsets = {dim: starts[dim] - placed.start(dim) for dim in split}
+        for dim in split:
+            held = _deliver(local, held, placed, dim, starts[dim])
+            starts[dim] = jnp.clip(offsets[dim], 0, block.shape[dim] - held.block.shape[dim])
+        old = lax.dynamic_slice(block, starts, held.block.shape, allow_negative_indices=False)
+        firsts = {dim: offsets[dim] - starts[dim] for dim in split}
+        masks = (between(old.shape, dim, first, first + lengths[dim]) for dim, first in firsts.items())
+        return local.apply(block, lax.select(reduce(jnp.logical_and, masks), held.block, old), *starts)
+
+    return Rule([whole, piece, *[[]] * len(shape)], [whole], linear=[[0, 1]], lower=lower)
+
+
+def _deliver(local: Local, update: Held, array: Placed, dim: int, start: jax.Array) -> Held:
+    """Gives each device the part of the update that falls on the nearest run of its own block."""
+    length, size, count = update.placed.shape[dim], array.block_shape[dim], array.ways(dim)
+    width = min(length, size)
+    delivered = with_dims(update.placed, dim, 1, [count * width], [array.layout.dims[dim]])
+    if length <= size or update.placed.ways(dim) == 1:
+        block = read(local, *update, {dim: spaced(0, 0, length, update.placed.ways(dim))})
+        offset = start - array.start(dim)
+        return Held(delivered, _cut_anywhere(block, dim, jnp.clip(offset, 0, size - width) - offset, width))
+    block = read(local, *update, {dim: spaced(1 - size, size, 2 * size - 1, count)})
+    shifted = Held(delivered, cut(block, dim, size - 1 - start % size, size))
+    return Held(delivered, _shift_blocks(local, shifted, dim, start // size, (array.shape[dim] - length) // size, -1))
