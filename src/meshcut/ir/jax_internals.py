@@ -1,1 +1,53 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
+
+import jax
+import numpy as np
+from jax._src.lib import lapack, xla_client
+from jax._src.random import core as random_core
+from jax._src.random import philox4x32, prng
+from jax._src.random import threefry2x32 as threefry
+
+gamma_one = random_core._gamma_one
+iota_2x32_shape = prng.iota_2x32_shape
+philox4x32_p = philox4x32.philox4x32_p
+threefry2x32 = threefry._threefry2x32_lowering
+
+
+class CpuRuntime:
+    """A client of our own, below `jax.jit`: it runs on the calling thread, whatever the process's JAX settings."""
+
+    def __init__(self) -> None:
+        self._client = xla_client.make_cpu_client(asynchronous=False, num_devices=1)
+        self._device = self._client.local_devices()[0]
+        self._sharding = jax.sharding.SingleDeviceSharding(self._device)
+
+    def load(self, code: bytes) -> xla_client.LoadedExecutable:
+        return self._client.deserialize_executable(code, [self._device])
+
+    @staticmethod
+    def load_lapack() -> None:
+        """JAX does this while it lowers, which a worker never does."""
+        lapack._lapack.initialize()
+
+    def put(self, array: np.ndarray) -> jax.Array:
+        aval = jax.core.ShapedArray(array.shape, array.dtype)
+        copy_now = xla_client.HostBufferSemantics.IMMUTABLE_ONLY_DURING_CALL
+        return xla_client.batched_device_put(
+            aval, self._sharding, [array], [self._device], host_buffer_semantics=copy_now, enable_x64=True
+        )
+
+    @staticmethod
+    def execute(executable: xla_client.LoadedExecutable, arguments: list[jax.Array]) -> list[jax.Array]:
+        results = executable.execute_sharded(arguments).disassemble_into_single_device_arrays()
+        return [result.block_until_ready() for (result,) in results]
+
+    @staticmethod
+    def view(array: jax.Array) -> np.ndarray:
+        """`np.asarray` would cache the view in the array, which could then never be donated."""
+        with jax.enable_x64(True):
+            return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
+
+
+def key_implementation(dtype):
+    """The functions behind a typed key's dtype, which work on its raw words."""
+    return dtype._impl

@@ -28,6 +28,10 @@ class Factor:
     forbids that split. Only a rule that has such a factor split may call `Local.transfer` or `Local.fetch`."""
 
 
+class AnyOf(tuple[Factor, ...]):
+    """A dimension that several factors may split at once, each by any number of ways. The first is the major one."""
+
+
 Dim = Factor | tuple[Factor, ...] | None
 """None cannot be split. A tuple is a product of factors, major first: a later one may be split only
 when those before it are split exactly as many ways as their sizes."""

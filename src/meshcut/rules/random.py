@@ -1,0 +1,152 @@
+"""Random numbers: the same bits as on one device, with only the local block generated.
+
+JAX's generators hash the key with each element's row-major position. So we open a draw up into JAX's own code for
+it, in which only the positions need a rule. Everything else is elementwise.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op, jax_internals
+from meshcut.rules.elementwise import elementwise
+from meshcut.rules.factors import Rule, parallel
+from meshcut.rules.local import Local
+from meshcut.rules.registry import expansion, rule
+
+_FEW_KEYS = 16
+"""A split into no more keys than this stays one operation."""
+_UNROLL_FROM_ELEMENTS = 1 << 12
+_FLOPS_PER_HASH = 120
+
+Wide = tuple[Any, Any]
+"""A 64-bit number as its high and low words, so that nothing here needs jax_enable_x64."""
+
+
+def _over_keys(function: Callable[..., Any], rank: int) -> Callable[..., Any]:
+    for _ in range(rank):
+        function = jax.vmap(function)
+    return function
+
+
+def _mixes_batches(op: Op) -> bool:
+    """Under `vmap`, this generator draws everything from the first key."""
+    return jax_internals.key_implementation(op.operands[0].dtype).name == "unsafe_rbg"
+
+
+@expansion("random_bits")
+def open_bits(op: Op) -> Callable[..., Any]:
+    generate = jax_internals.key_implementation(op.operands[0].dtype).random_bits
+    draw = _over_keys(lambda words: generate(words, op.params["bit_width"], op.params["shape"]), op.operands[0].rank)
+    return lambda keys: draw(jax.random.key_data(keys))
+
+
+@expansion("random_split")
+def open_split(op: Op) -> Callable[..., Any] | None:
+    if math.prod(op.params["shape"]) <= _FEW_KEYS and not _mixes_batches(op):
+        return None
+    generator = jax_internals.key_implementation(op.operands[0].dtype)
+    split = _over_keys(lambda words: generator.split(words, op.params["shape"]), op.operands[0].rank)
+    return lambda keys: jax.random.wrap_key_data(split(jax.random.key_data(keys)), impl=generator)
+
+
+@expansion("random_gamma")
+def open_gamma(op: Op) -> Callable[..., Any] | None:
+    """Each element has a key and a rejection loop of its own."""
+    keys, shapes = op.operands
+    if "rbg" in jax_internals.key_implementation(keys.dtype).name:
+        return None
+    split = _over_keys(lambda key: jax.random.split(key, shapes.shape[keys.rank :]), keys.rank)
+    draw = _over_keys(partial(jax_internals.gamma_one, **op.params), shapes.rank)
+    return lambda keys, shapes: draw(split(keys), shapes)
+
+
+@rule("random_seed", "random_clone", "random_wrap", "random_unwrap", "random_split")
+def each_key(op: Op) -> Rule:
+    """The larger side's extra dimensions hold one key's words, or its few children."""
+    operand, result = op.operands[0], op.results[0]
+    dims = parallel(min(operand.shape, result.shape, key=len))
+    return Rule([dims + [None] * (operand.rank - len(dims))], [dims + [None] * (result.rank - len(dims))])
+
+
+@rule("random_fold_in")
+def fold_in(op: Op) -> Rule | None:
+    return None if _mixes_batches(op) and op.operands[1].rank else elementwise(op)
+
+
+@rule("threefry4x32", "philox2x32", "philox4x32")
+def hash_words(op: Op) -> Rule:
+    return replace(elementwise(op), flops=_FLOPS_PER_HASH * op.results[0].type.size)
+
+
+@rule("threefry2x32")
+def threefry(op: Op) -> Rule:
+    def lower(local: Local, *words: jax.Array) -> Any:
+        # On CPUs JAX emits a loop over the rounds. That compiles faster, but stores several copies of the block.
+        shape = local.result().block_shape
+        if math.prod(shape) < _UNROLL_FROM_ELEMENTS:
+            return local.apply(*words)
+        return jax_internals.threefry2x32(*(jnp.broadcast_to(word, shape) for word in words), use_rolled_loops=False)
+
+    return replace(hash_words(op), lower=lower)
+
+
+@rule("iota_2x32_shape")
+def row_major_positions(op: Op) -> Rule:
+    shape = op.results[0].shape
+    dims = parallel(shape)
+
+    def lower(local: Local) -> Wide:
+        placed = local.result()
+        high = low = jnp.zeros(placed.block_shape, np.uint32)
+        for dim in range(len(shape)):
+            stride_high, stride_low = map(np.uint32, divmod(math.prod(shape[dim + 1 :]), 1 << 32))
+            position = placed.positions(dim).astype(np.uint32)
+            if math.prod(shape) <= 1 << 32:
+                low += position * stride_low
+            else:
+                product = position * stride_high + lax.mulhi(position, stride_low), position * stride_low
+                high, low = _add((high, low), product)
+        return high, low
+
+    return Rule([], [dims, dims], lower=lower)
+
+
+def _add(one: Wide, other: Wide) -> Wide:
+    low = one[1] + other[1]
+    return one[0] + other[0] + (low < one[1]).astype(np.uint32), low
+
+
+@expansion("rng_bit_generator")
+def open_philox(op: Op) -> Callable[..., Any] | None:
+    """XLA's generator on CPUs and GPUs: element i is a word of the hash of counter + i // (elements per hash)."""
+    state, result = op.operands[0], op.results[1]
+    if op.params["algorithm"] == lax.RandomAlgorithm.RNG_THREE_FRY or state.type != ((4,), np.uint32):
+        return None
+    shift = 1 if result.dtype.itemsize == 8 else 2
+
+    def generate(words: jax.Array) -> tuple[jax.Array, jax.Array]:
+        def counter(offset: Wide) -> list[jax.Array]:
+            """128 bits, least significant first. The upper half starts out as the key."""
+            high, low = _add((words[3], words[2]), offset)
+            carry = (high < words[3]) | ((high == words[3]) & (low < words[2]))
+            return [low, high, *_add((words[1], words[0]), (np.uint32(0), carry.astype(np.uint32)))[::-1]]
+
+        high, low = jax_internals.iota_2x32_shape(result.shape)
+        hashed = jax_internals.philox4x32_p.bind(
+            words[0], words[1], *counter((high >> shift, low >> shift | high << (32 - shift)))
+        )
+        if shift == 1:
+            hashed = [hashed[i].astype(np.uint64) | hashed[i + 1].astype(np.uint64) << 32 for i in (0, 2)]
+        bits = lax.select_n((low % len(hashed)).astype(np.int32), *hashed).astype(result.dtype)
+        used = -(-result.type.size >> shift)
+        return jnp.stack([words[0], words[1], *counter(tuple(map(np.uint32, divmod(used, 1 << 32))))[:2]]), bits
+
+    return generate
