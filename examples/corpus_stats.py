@@ -28,7 +28,7 @@ class Config:
     length: int
 
 
-SIZES = {"tiny": Config(199, 3, 509, 7, 23, 30), "small": Config(65536, 4, 1 << 20, 128, 2048, 1024)}
+SIZES = {"tiny": Config(199, 3, 509, 7, 23, 30), "small": Config(65536, 4, 1 << 20, 256, 4096, 512)}
 
 MESHES = {
     "tiny": synthetic.meshes("data model spare", (2, 2), (3, 2), (2, 5), (2, 3, 2)),

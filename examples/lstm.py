@@ -23,7 +23,7 @@ class Config:
     length: int
 
 
-SIZES = {"tiny": Config(20, 97, 7, 9, 13), "small": Config(512, 8192, 32, 256, 48)}
+SIZES = {"tiny": Config(20, 97, 7, 9, 13), "small": Config(512, 8192, 32, 512, 48)}
 
 MESHES = {
     "tiny": synthetic.meshes("data model spare", (2, 2), (2, 3), (5, 1), (2, 2, 2)),

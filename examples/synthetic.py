@@ -4,8 +4,9 @@ import numpy as np
 
 
 def zipf_ids(seed, shape: tuple[int, ...], count: int) -> np.ndarray:
-    """Ids below `count`, of which a few are far busier than the rest."""
-    return (np.random.default_rng(seed).zipf(1.2, shape) % count).astype(np.int32)
+    """Ids below `count`. The n-th is drawn in proportion to about n ** -1.2, ten times as fast as by NumPy's `zipf`."""
+    ranks = np.exp(np.minimum(5 * np.random.default_rng(seed).standard_exponential(shape), 40))
+    return (ranks.astype(np.int64) % count).astype(np.int32)
 
 
 def text(seed, batch: int, length: int, vocab: int) -> dict[str, np.ndarray]:

@@ -12,6 +12,8 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 
+TEXTURES = 32
+
 
 @dataclass(frozen=True)
 class Config:
@@ -81,10 +83,11 @@ class VisionTransformer(nnx.Module):
 
 
 def labelled_images(seed, c: Config):
-    """Noise, tinted by a class drawn from a long-tailed distribution."""
+    """Each image shows the texture of its class, at a random brightness. The classes have a long tail."""
     labels = synthetic.zipf_ids(seed, (c.batch,), c.classes)
-    images = np.random.default_rng(seed).integers(0, 128, (c.batch, c.image, c.image, 3), np.uint8)
-    images += (labels[:, None, None, None] * np.array([37, 59, 83]) % 128).astype(np.uint8)
+    textures = np.random.default_rng(0).integers(0, 192, (TEXTURES, c.image, c.image, 3), np.uint8)
+    images = textures[labels % TEXTURES]
+    images += np.random.default_rng(seed).integers(0, 64, (c.batch, 1, 1, 1), np.uint8)
     return {"images": images, "labels": labels}
 
 
