@@ -1,0 +1,159 @@
+#include "contraction.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <mutex>
+#include <optional>
+#include <stdexcept>
+
+#include "block_pool.h"
+#include "gemm.h"
+
+namespace meshcut {
+namespace {
+
+namespace ffi = xla::ffi;
+
+using Gemm = void (*)(const Product&, const Workspace&);
+using Axes = ffi::Span<const int64_t>;
+
+std::vector<std::pair<std::string, Gemm>> supported_gemms() {
+  std::vector<std::pair<std::string, Gemm>> gemms = {{"portable", gemm_portable}};
+#if defined(__x86_64__)
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) gemms.emplace_back("avx2", gemm_avx2);
+  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq")) {
+    gemms.emplace_back("avx512", gemm_avx512);
+  }
+#endif
+  return gemms;
+}
+
+std::atomic<Gemm> chosen_gemm = supported_gemms().back().second;
+
+// A worker runs one product at a time, so one workspace is all the scratch that products ever need.
+void run(const Product& product) {
+  static std::mutex mutex;
+  static const Workspace workspace{
+      .memory = static_cast<char*>(map_pages(kWorkspaceBytes)),
+      .cache_bytes = std::max<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE), 512 << 10),
+  };
+  if (!workspace.memory) throw std::bad_alloc();
+  const std::lock_guard lock(mutex);
+  chosen_gemm.load()(product, workspace);
+}
+
+std::optional<Element> element_of(ffi::DataType type) {
+  switch (type) {
+    case ffi::F16: return Element::kF16;
+    case ffi::BF16: return Element::kBF16;
+    case ffi::F32: return Element::kF32;
+    case ffi::F64: return Element::kF64;
+    case ffi::S32: return Element::kInt32;
+    case ffi::S64: return Element::kInt64;
+    default: return std::nullopt;
+  }
+}
+
+// An attribute holds each axis as four integers, and has at least one axis.
+Nest nest_of(Axes numbers) {
+  Nest nest{reinterpret_cast<const Axis*>(numbers.begin()), static_cast<int64_t>(numbers.size() / 4), 0, 1};
+  for (int64_t i = 0; i < nest.rank; ++i) nest.end *= nest.axes[i].size;
+  return nest;
+}
+
+Product product_of(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::AnyBuffer out, Axes batch, Axes rows, Axes columns,
+                   Axes depth) {
+  return {
+      .operand_type = element_of(lhs.element_type()).value(),
+      .out_type = element_of(out.element_type()).value(),
+      .lhs = lhs.untyped_data(),
+      .rhs = rhs.untyped_data(),
+      .out = out.untyped_data(),
+      .batch = nest_of(batch),
+      .rows = nest_of(rows),
+      .columns = nest_of(columns),
+      .depth = nest_of(depth),
+      .accumulate = false,
+  };
+}
+
+template <class Pointer>
+void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
+  using Byte = std::conditional_t<std::is_const_v<Pointer>, const char, char>;
+  pointer = static_cast<Byte*>(pointer) + elements * static_cast<int64_t>(ffi::ByteWidth(buffer.element_type()));
+}
+
+// A third operand shares its memory with the result, and the product is added to it.
+ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::RemainingArgs addend, ffi::Result<ffi::AnyBuffer> out,
+                    Axes batch, Axes rows, Axes columns, Axes depth) {
+  Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
+  product.accumulate = !addend.empty();
+  run(product);
+  return ffi::Error::Success();
+}
+
+// Consecutive groups of the rows, or of the depth, each have their own slice of the arrays that have a group axis.
+// What no group covers is zero.
+ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<ffi::S32> sizes,
+                           ffi::Result<ffi::AnyBuffer> out, Axes batch, Axes rows, Axes columns, Axes depth,
+                           Axes groups, bool ragged_depth) {
+  std::memset(out->untyped_data(), 0, out->size_bytes());
+  Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
+  const Axis group = *nest_of(groups).axes;
+  Nest& ragged = ragged_depth ? product.depth : product.rows;
+  const int64_t limit = ragged.end;
+  for (int64_t index = 0; index < group.size; ++index) {
+    ragged.end = std::clamp<int64_t>(ragged.begin + sizes.typed_data()[index], ragged.begin, limit);
+    if (ragged.end > ragged.begin) run(product);
+    ragged.begin = ragged.end;
+    advance(product.rhs, group.rhs, rhs);
+    advance(product.out, group.out, *out);
+  }
+  return ffi::Error::Success();
+}
+
+}  // namespace
+
+XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
+                              ffi::Ffi::Bind()
+                                  .Arg<ffi::AnyBuffer>()
+                                  .Arg<ffi::AnyBuffer>()
+                                  .RemainingArgs()
+                                  .Ret<ffi::AnyBuffer>()
+                                  .Attr<Axes>("batch")
+                                  .Attr<Axes>("rows")
+                                  .Attr<Axes>("columns")
+                                  .Attr<Axes>("depth"));
+
+XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
+                              ffi::Ffi::Bind()
+                                  .Arg<ffi::AnyBuffer>()
+                                  .Arg<ffi::AnyBuffer>()
+                                  .Arg<ffi::Buffer<ffi::S32>>()
+                                  .Ret<ffi::AnyBuffer>()
+                                  .Attr<Axes>("batch")
+                                  .Attr<Axes>("rows")
+                                  .Attr<Axes>("columns")
+                                  .Attr<Axes>("depth")
+                                  .Attr<Axes>("groups")
+                                  .Attr<bool>("ragged_depth"));
+
+std::vector<std::string> instruction_sets() {
+  std::vector<std::string> names;
+  for (const auto& [name, gemm] : supported_gemms()) names.push_back(name);
+  return names;
+}
+
+void use_instruction_set(const std::string& wanted) {
+  for (const auto& [name, gemm] : supported_gemms()) {
+    if (name == wanted) return chosen_gemm.store(gemm);
+  }
+  throw std::invalid_argument("This machine cannot run " + wanted);
+}
+
+}  // namespace meshcut

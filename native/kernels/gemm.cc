@@ -1,0 +1,260 @@
+// The blocked product of gemm.h, after Goto and van de Geijn: a block of the right operand is packed to stay in the
+// second-level cache, and a few rows of the left operand at a time are multiplied with all of it.
+#include "gemm.h"
+
+#include "packing.h"
+#include "simd.h"
+
+namespace meshcut {
+namespace {
+
+constexpr int kTileRows = 6, kTileVectors = kVectorRegisters / 8;
+constexpr int64_t kRowBlock = 48;
+constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 256 << 10, kSumsBytes = 1 << 20;
+static_assert(kRightBytes + kLeftBytes + kSumsBytes == kWorkspaceBytes);
+
+template <class T>
+constexpr int kTileColumns = kTileVectors * kLanes<T>;
+
+// The part of the result that is held in registers.
+template <class T>
+struct Tile {
+  const T* left[kTileRows];
+  int64_t left_step;
+  const T* right;
+  int64_t steps;
+  T* out[kTileRows];
+  const int64_t* columns;
+  bool add;
+};
+
+template <class T, int Rows, int Vectors>
+void multiply_tile(const Tile<T>& tile) {
+  constexpr int lanes = kLanes<T>;
+  Vector<T> sums[Rows][Vectors] = {};
+  for (int row = 0; row < Rows; ++row) {
+    for (int v = 0; v < Vectors; ++v) __builtin_prefetch(tile.out[row] + tile.columns[v * lanes], 1);
+  }
+  const T* right = tile.right;
+  const T* const end = right + tile.steps * kTileColumns<T>;
+#pragma GCC unroll 2
+  for (int64_t at = 0; right != end; at += tile.left_step, right += kTileColumns<T>) {
+    Vector<T> factors[Vectors];
+#pragma GCC unroll 8
+    for (int v = 0; v < Vectors; ++v) factors[v] = load(right + v * lanes);
+#pragma GCC unroll 8
+    for (int row = 0; row < Rows; ++row) {
+      const Vector<T> left = splat(tile.left[row][at]);
+#pragma GCC unroll 8
+      for (int v = 0; v < Vectors; ++v) sums[row][v] = multiply_add<T>(left, factors[v], sums[row][v]);
+    }
+  }
+  const bool add = tile.add;
+#pragma GCC unroll 8
+  for (int row = 0; row < Rows; ++row) {
+#pragma GCC unroll 8
+    for (int v = 0; v < Vectors; ++v) {
+      T* out = tile.out[row] + tile.columns[v * lanes];
+      store(out, add ? load(out) + sums[row][v] : sums[row][v]);
+    }
+  }
+}
+
+template <class T, int Rows = kTileRows, int Vectors = kTileVectors>
+void multiply_tile_of(int64_t rows, int64_t vectors, const Tile<T>& tile) {
+  if constexpr (Rows > 1) {
+    if (rows < Rows) return multiply_tile_of<T, Rows - 1, Vectors>(rows, vectors, tile);
+  }
+  if constexpr (Vectors > 1) {
+    if (vectors < Vectors) return multiply_tile_of<T, Rows, Vectors - 1>(rows, vectors, tile);
+  }
+  multiply_tile<T, Rows, Vectors>(tile);
+}
+
+// For columns that do not fill whole, dense vectors of the result.
+template <class T>
+void multiply_ragged_tile(int64_t rows, int64_t columns, const Tile<T>& tile) {
+  T sums[kTileRows][kTileColumns<T>];
+  int64_t dense[kTileColumns<T>];
+  for (int column = 0; column < kTileColumns<T>; column += kLanes<T>) dense[column] = column;
+  Tile<T> staged = tile;
+  for (int row = 0; row < rows; ++row) staged.out[row] = sums[row];
+  staged.columns = dense;
+  staged.add = false;
+  multiply_tile_of(rows, (columns + kLanes<T> - 1) / kLanes<T>, staged);
+  for (int row = 0; row < rows; ++row) {
+    for (int column = 0; column < columns; ++column) {
+      T& out = tile.out[row][tile.columns[column]];
+      out = tile.add ? out + sums[row][column] : sums[row][column];
+    }
+  }
+}
+
+template <class Stored, class Out>
+class Gemm {
+  using T = Wide<Stored>;
+  static constexpr bool kNarrowOut = !std::is_same_v<Out, T>;
+
+ public:
+  Gemm(const Product& product, const Workspace& workspace)
+      : product_(product),
+        right_(reinterpret_cast<T*>(workspace.memory)),
+        left_(reinterpret_cast<T*>(workspace.memory + kRightBytes)),
+        sums_(reinterpret_cast<T*>(workspace.memory + kRightBytes + kLeftBytes)),
+        column_block_(choose_column_block(workspace.cache_bytes)) {}
+
+  void run() {
+    const Nest &batch = product_.batch, &rows = product_.rows, &columns = product_.columns;
+    // A 16-bit result is summed in f32, a band of rows at a time, and rounded once.
+    const int64_t band = kNarrowOut ? kSumsBytes / sizeof(T) / column_block_ : rows.end;
+    for (int64_t item = batch.begin; item < batch.end; ++item) {
+      lhs_ = static_cast<const Stored*>(product_.lhs) + Offsets::offset_of(batch, &Axis::lhs, item);
+      rhs_ = static_cast<const Stored*>(product_.rhs) + Offsets::offset_of(batch, &Axis::rhs, item);
+      out_ = static_cast<Out*>(product_.out) + Offsets::offset_of(batch, &Axis::out, item);
+      for (int64_t column = columns.begin; column < columns.end; column += column_block_) {
+        for (int64_t row = rows.begin; row < rows.end; row += band) {
+          multiply_band(row, smaller(row + band, rows.end), column, smaller(column_block_, columns.end - column));
+        }
+      }
+    }
+  }
+
+ private:
+  // As wide as half of the cache allows, and then evened out.
+  int64_t choose_column_block(int64_t cache_bytes) const {
+    const int64_t steps = smaller(kDepthBlock, product_.depth.end - product_.depth.begin);
+    const int64_t fit = smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / steps;
+    const int64_t most = smaller(fit, Offsets::kCapacity) / kTileColumns<T>;
+    const int64_t panels = (product_.columns.end - product_.columns.begin + kTileColumns<T> - 1) / kTileColumns<T>;
+    const int64_t blocks = (panels + most - 1) / most;
+    return (panels + blocks - 1) / blocks * kTileColumns<T>;
+  }
+
+  void multiply_band(int64_t row_begin, int64_t row_end, int64_t first_column, int64_t columns) {
+    const Nest& depth = product_.depth;
+    rhs_columns_.fill(product_.columns, &Axis::rhs, first_column, columns);
+    aim_at_columns(first_column, columns);
+    for (int64_t k = depth.begin; k < depth.end; k += kDepthBlock) {
+      const int64_t steps = smaller(kDepthBlock, depth.end - k);
+      lhs_depth_.fill(depth, &Axis::lhs, k, steps);
+      rhs_depth_.fill(depth, &Axis::rhs, k, steps);
+      lhs_depth_is_dense_ = lhs_depth_.is_dense(0, steps);
+      pack_panels<kTileColumns<T>>(rhs_, rhs_columns_, rhs_depth_, right_);
+      for (int64_t row = row_begin; row < row_end; row += kRowBlock) {
+        const int64_t rows = smaller(kRowBlock, row_end - row);
+        lhs_rows_.fill(product_.rows, &Axis::lhs, row, rows);
+        aim_at_rows(row, rows, row_begin);
+        multiply_block(product_.accumulate || k > depth.begin);
+      }
+    }
+    if constexpr (kNarrowOut) round_band(row_begin, row_end, first_column, columns);
+  }
+
+  void aim_at_columns(int64_t first, int64_t count) {
+    if constexpr (kNarrowOut) {
+      const Axis padded{.size = column_block_, .lhs = 0, .rhs = 0, .out = 1};
+      out_columns_.fill(Nest{&padded, 1, 0, padded.size}, &Axis::out, 0, padded.size);
+    } else {
+      out_columns_.fill(product_.columns, &Axis::out, first, count);
+    }
+    dense_columns_ = out_columns_.dense_groups_end(kLanes<T>);
+  }
+
+  void aim_at_rows(int64_t first, int64_t count, int64_t band_begin) {
+    if constexpr (kNarrowOut) {
+      for (int64_t i = 0; i < count; ++i) targets_[i] = sums_ + (first - band_begin + i) * column_block_;
+    } else {
+      out_rows_.fill(product_.rows, &Axis::out, first, count);
+      for (int64_t i = 0; i < count; ++i) targets_[i] = out_ + out_rows_.at[i];
+    }
+  }
+
+  // Sets where each row starts, and returns the distance between its elements.
+  int64_t prepare_left(const T* (&starts)[kRowBlock]) {
+    const int64_t rows = lhs_rows_.count;
+    if constexpr (std::is_same_v<Stored, T>) {
+      if (lhs_depth_is_dense_) {
+        for (int64_t i = 0; i < rows; ++i) starts[i] = lhs_ + lhs_rows_.at[i] + lhs_depth_.at[0];
+        return 1;
+      }
+    }
+    if (lhs_rows_.is_dense(0, kLanes<T>)) {
+      constexpr int width = kLineBytes / sizeof(T);
+      pack_panels<width>(lhs_, lhs_rows_, lhs_depth_, left_);
+      for (int64_t i = 0; i < rows; ++i) starts[i] = left_ + i / width * width * lhs_depth_.count + i % width;
+      return width;
+    }
+    constexpr int64_t pitch = kDepthBlock + kLineBytes / sizeof(T);  // Keeps the rows in different cache sets.
+    pack_rows(lhs_, lhs_rows_, lhs_depth_, left_, pitch);
+    for (int64_t i = 0; i < rows; ++i) starts[i] = left_ + i * pitch;
+    return 1;
+  }
+
+  void multiply_block(bool add) {
+    const T* starts[kRowBlock];
+    Tile<T> tile;
+    tile.left_step = prepare_left(starts);
+    tile.steps = lhs_depth_.count;
+    tile.add = add;
+    for (int64_t row = 0; row < lhs_rows_.count; row += kTileRows) {
+      const int64_t rows = smaller(kTileRows, lhs_rows_.count - row);
+      for (int i = 0; i < rows; ++i) {
+        tile.left[i] = starts[row + i];
+        tile.out[i] = targets_[row + i];
+      }
+      for (int64_t column = 0; column < rhs_columns_.count; column += kTileColumns<T>) {
+        const int64_t columns = smaller(kTileColumns<T>, rhs_columns_.count - column);
+        tile.right = right_ + column * tile.steps;
+        tile.columns = out_columns_.at + column;
+        if (column + columns <= dense_columns_) {
+          multiply_tile_of(rows, (columns + kLanes<T> - 1) / kLanes<T>, tile);
+        } else {
+          multiply_ragged_tile(rows, columns, tile);
+        }
+      }
+    }
+  }
+
+  void round_band(int64_t row_begin, int64_t row_end, int64_t first_column, int64_t columns) {
+    out_columns_.fill(product_.columns, &Axis::out, first_column, columns);
+    const bool dense = out_columns_.is_dense(0, columns);
+    const int64_t* at = out_columns_.at;
+    for (int64_t row = row_begin; row < row_end; ++row) {
+      const T* sums = sums_ + (row - row_begin) * column_block_;
+      Out* out = out_ + Offsets::offset_of(product_.rows, &Axis::out, row);
+      for (int64_t column = 0; column < columns; ++column) narrow(sums[column], out[dense ? at[0] + column : at[column]]);
+    }
+  }
+
+  const Product& product_;
+  T *const right_, *const left_, *const sums_;
+  const int64_t column_block_;
+
+  const Stored *lhs_, *rhs_;
+  Out* out_;
+  Offsets lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_;
+  T* targets_[kRowBlock];
+  int64_t dense_columns_;
+  bool lhs_depth_is_dense_;
+};
+
+template <class Stored>
+void multiply(const Product& product, const Workspace& workspace) {
+  if (product.out_type == product.operand_type) return Gemm<Stored, Stored>(product, workspace).run();
+  Gemm<Stored, Wide<Stored>>(product, workspace).run();
+}
+
+}  // namespace
+
+void MESHCUT_GEMM(const Product& product, const Workspace& workspace) {
+  switch (product.operand_type) {
+    case Element::kF16: return multiply<Float16>(product, workspace);
+    case Element::kBF16: return multiply<BFloat16>(product, workspace);
+    case Element::kF32: return multiply<float>(product, workspace);
+    case Element::kF64: return multiply<double>(product, workspace);
+    case Element::kInt32: return multiply<uint32_t>(product, workspace);
+    case Element::kInt64: return multiply<uint64_t>(product, workspace);
+  }
+}
+
+}  // namespace meshcut

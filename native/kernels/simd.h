@@ -1,0 +1,149 @@
+// The widest vectors of the instruction set that this file is being compiled for.
+// Everything has internal linkage, so that the linker cannot mix up the versions for different instruction sets.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+#include <utility>
+
+#if defined(__AVX2__)
+#include <immintrin.h>
+#endif
+
+namespace meshcut {
+namespace {
+
+#if defined(__AVX512F__)
+constexpr int kVectorBytes = 64, kVectorRegisters = 32;
+#elif defined(__AVX2__)
+constexpr int kVectorBytes = 32, kVectorRegisters = 16;
+#else
+constexpr int kVectorBytes = 16, kVectorRegisters = 16;
+#endif
+
+constexpr int kLineBytes = 64;
+
+template <class T, int Count>
+struct VectorOf {
+  typedef T type __attribute__((vector_size(Count * sizeof(T))));
+};
+
+template <class T>
+constexpr int kLanes = kVectorBytes / sizeof(T);
+
+template <class T, int Count = kLanes<T>>
+using Vector = typename VectorOf<T, Count>::type;
+
+template <class To, class From>
+To from_bytes(const From* bytes) {
+  To value;
+  std::memcpy(&value, bytes, sizeof value);
+  return value;
+}
+
+template <class T, class V>
+void store(T* to, V value) {
+  std::memcpy(to, &value, sizeof value);
+}
+
+template <class T>
+Vector<T> splat(T value) {
+  return value - Vector<T>{};  // Unlike adding zero, this keeps -0.0.
+}
+
+// a * b + c, rounded once.
+template <class T>
+Vector<T> multiply_add(Vector<T> a, Vector<T> b, Vector<T> c) {
+  if constexpr (std::is_integral_v<T>) {
+    return a * b + c;
+  } else {
+    constexpr bool single = std::is_same_v<T, float>;
+#if defined(__AVX512F__)
+    if constexpr (single) return _mm512_fmadd_ps(a, b, c);
+    else return _mm512_fmadd_pd(a, b, c);
+#elif defined(__AVX2__)
+    if constexpr (single) return _mm256_fmadd_ps(a, b, c);
+    else return _mm256_fmadd_pd(a, b, c);
+#else
+    for (int lane = 0; lane < kLanes<T>; ++lane) {
+      c[lane] = single ? __builtin_fmaf(a[lane], b[lane], c[lane]) : __builtin_fma(a[lane], b[lane], c[lane]);
+    }
+    return c;
+#endif
+  }
+}
+
+template <int First, class V, size_t... Lane>
+V interleave(V a, V b, std::index_sequence<Lane...>) {
+  return V{(Lane % 2 ? b : a)[First + Lane / 2]...};
+}
+
+// Each perfect shuffle rotates the bits of (row, lane) by one, so log2(lanes) of them exchange the two.
+template <class T>
+[[gnu::always_inline]] inline void transpose(Vector<T> (&rows)[kLanes<T>]) {
+  constexpr int lanes = kLanes<T>;
+#pragma GCC unroll 4
+  for (int round = 1; round < lanes; round *= 2) {
+    Vector<T> next[lanes];
+#pragma GCC unroll 8
+    for (int i = 0; i < lanes / 2; ++i) {
+      next[2 * i] = interleave<0>(rows[i], rows[i + lanes / 2], std::make_index_sequence<lanes>());
+      next[2 * i + 1] = interleave<lanes / 2>(rows[i], rows[i + lanes / 2], std::make_index_sequence<lanes>());
+    }
+#pragma GCC unroll 16
+    for (int i = 0; i < lanes; ++i) rows[i] = next[i];
+  }
+}
+
+// 16-bit floats are only ever stored. They are widened on loading, and rounded to the nearest even on storing.
+struct BFloat16 {
+  uint16_t bits;
+};
+struct Float16 {
+  uint16_t bits;
+};
+
+template <class Stored>
+using Wide = std::conditional_t<std::is_class_v<Stored>, float, Stored>;
+
+template <class T>
+T widen(T value) {
+  return value;
+}
+
+inline float widen(BFloat16 value) {
+  const uint32_t bits = uint32_t{value.bits} << 16;
+  return from_bytes<float>(&bits);
+}
+
+inline float widen(Float16 value) { return from_bytes<_Float16>(&value.bits); }
+
+inline void narrow(float value, BFloat16& to) {
+  const auto bits = from_bytes<uint32_t>(&value);
+  to.bits = value != value ? 0x7fc0 : (bits + 0x7fff + (bits >> 16 & 1)) >> 16;
+}
+
+inline void narrow(float value, Float16& to) { store(&to.bits, static_cast<_Float16>(value)); }
+
+template <class Stored>
+Vector<Wide<Stored>> load(const Stored* from) {
+  constexpr int lanes = kLanes<Wide<Stored>>;
+  if constexpr (std::is_same_v<Stored, BFloat16>) {
+    const auto bits = __builtin_convertvector(from_bytes<Vector<uint16_t, lanes>>(from), Vector<uint32_t>) << 16;
+    return from_bytes<Vector<float>>(&bits);
+  } else if constexpr (std::is_same_v<Stored, Float16>) {
+#if defined(__AVX512F__)
+    return _mm512_maskz_cvtph_ps(0xffff, from_bytes<__m256i>(from));
+#elif defined(__AVX2__)
+    return _mm256_cvtph_ps(from_bytes<__m128i>(from));
+#else
+    return Vector<float>{widen(from[0]), widen(from[1]), widen(from[2]), widen(from[3])};
+#endif
+  } else {
+    return from_bytes<Vector<Stored>>(from);
+  }
+}
+
+}  // namespace
+}  // namespace meshcut

@@ -1,0 +1,60 @@
+"""The worker's side: loads a bundle's executables, without tracing or compiling, and calls them.
+
+Importing this starts no thread and creates no backend, so workers can be forked afterwards.
+"""
+
+from collections.abc import Sequence
+from functools import cache
+
+import jax
+import numpy as np
+
+from meshcut import _kernels  # type: ignore[attr-defined]
+from meshcut.engines.bundle import Bundle
+from meshcut.engines.native import collectives, kernels, memory, numerics  # noqa: F401  (two register FFI targets)
+from meshcut.engines.native.transport import Transport
+from meshcut.errors import MeshcutError
+from meshcut.ir.jax_internals import CpuRuntime
+
+
+@cache
+def _runtime() -> CpuRuntime:
+    return CpuRuntime()
+
+
+def warm() -> None:
+    """Does what needs no bundle, and takes over XLA's memory for the rest of the process's life."""
+    _kernels.route_to_pool("libjax_common.so")
+    _runtime()
+
+
+class Device:
+    """Blocks are JAX arrays that only `put`, `call` and `view` should touch."""
+
+    def __init__(self, bundle: Bundle, transport: Transport, rank: int = 0) -> None:
+        numerics.check(bundle.numerics)
+        warm()
+        _kernels.trim_pool()  # What an earlier bundle left is not part of this one's bound.
+        self.rank = rank
+        self._transport = transport
+        self._runtime = _runtime()
+        if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
+            self._runtime.load_lapack()
+        self._functions = {name: self._runtime.load(each.code) for name, each in bundle.functions.items()}
+
+    def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
+        """Runs to the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
+        extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
+        try:
+            return self._runtime.execute(self._functions[name], [*blocks, *extras])
+        except jax.errors.JaxRuntimeError as error:
+            self._transport.raise_if_failed()
+            raise MeshcutError(f"Device {self.rank} could not run {name!r}: {error}") from None
+
+    def put(self, array: np.ndarray) -> jax.Array:
+        """A copy, with the same dtype even if it has 64 bits."""
+        return self._runtime.put(array)
+
+    def view(self, block: jax.Array) -> np.ndarray:
+        """Read-only, and not a copy. Drop it before donating the block, or XLA will copy the block to keep it valid."""
+        return self._runtime.view(block)

@@ -1,0 +1,54 @@
+"""Tells XLA about the C++ kernels, and offers those that replace a whole primitive."""
+
+from collections.abc import Callable
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut import _kernels  # type: ignore[attr-defined]
+from meshcut.engines.native.product import Axis, Strided, count, dense_strides, dot_product
+
+for _name, _handler in _kernels.handlers().items():
+    jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
+
+_RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
+
+
+def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params) -> jax.Array:
+    """Multiplies each group by itself. JAX's lowering for CPUs multiplies every row with every group's matrix."""
+
+    def dense(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array) -> jax.Array:
+        return jax.lax.ragged_dot_general(lhs, rhs, sizes, **params)
+
+    numbers = params["ragged_dot_dimension_numbers"]
+    contracted, batch = numbers.dot_dimension_numbers
+    (ragged,) = numbers.lhs_ragged_dimensions
+    out = jax.eval_shape(dense, lhs, rhs, sizes)
+    same_types = lhs.dtype == rhs.dtype and lhs.dtype.name in _RAGGED_DTYPES
+    out_is_usable = out.dtype == lhs.dtype or (out.dtype == jnp.float32 and lhs.dtype.itemsize == 2)
+    if sizes.ndim != 1 or ragged in batch[0] or not (same_types and out_is_usable and lhs.size and rhs.size):
+        return dense(lhs, rhs, sizes)
+
+    lhs_view, rhs_view, out_strides = Strided.dense(lhs.shape), Strided.dense(rhs.shape), dense_strides(out.shape)
+    if ragged_depth := ragged in contracted[0]:
+        groups, out_strides = Axis(sizes.size, out=out_strides[0]), out_strides[1:]
+    else:
+        (group_dim,) = numbers.rhs_group_dimensions
+        groups = Axis(sizes.size, rhs=rhs_view.strides[group_dim])
+        rhs_view = rhs_view.transposed([dim for dim in range(rhs.ndim) if dim != group_dim])
+        contracted, batch = ((left, [dim - (dim > group_dim) for dim in right]) for left, right in (contracted, batch))
+    product = dot_product(lhs_view, rhs_view, out_strides, contracted, batch)
+    if count(product.depth if ragged_depth else product.rows) != lhs.shape[ragged]:
+        return dense(lhs, rhs, sizes)
+    return jax.ffi.ffi_call("meshcut_ragged_contract", out)(
+        lhs,
+        rhs,
+        sizes.astype(jnp.int32),
+        **product.attributes(),
+        groups=np.array(groups, np.int64),
+        ragged_depth=ragged_depth,
+    )
+
+
+KERNELS: dict[str, Callable[..., jax.Array]] = {"ragged_dot_general": ragged_dot_general}

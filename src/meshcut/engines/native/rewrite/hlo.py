@@ -1,0 +1,143 @@
+"""Small tools for reading and editing StableHLO."""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import numpy as np
+from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
+
+
+def operations(root: ir.Module | ir.Operation, *names: str) -> list[ir.Operation]:
+    """Those with one of these names, or all, in program order. An operation comes after those nested in it."""
+    found = []
+
+    def visit(op: ir.Operation) -> ir.WalkResult:
+        if not names or op.name in names:
+            found.append(op)
+        return ir.WalkResult.ADVANCE
+
+    root.operation.walk(visit)
+    return found
+
+
+def shape(value: ir.Value) -> tuple[int, ...]:
+    return tuple(ir.RankedTensorType(value.type).shape)
+
+
+def size(value: ir.Value) -> int:
+    return math.prod(shape(value))
+
+
+def element(value: ir.Value) -> ir.Type:
+    return ir.RankedTensorType(value.type).element_type
+
+
+def element_bytes(kind: ir.Type) -> int:
+    if isinstance(kind, ir.ComplexType):
+        return 2 * element_bytes(kind.element_type)
+    return -(-kind.width // 8)
+
+
+def size_bytes(value: ir.Value) -> int:
+    return size(value) * element_bytes(element(value))
+
+
+def tensor(dims: Sequence[int], kind: ir.Type) -> ir.Type:
+    return ir.RankedTensorType.get(list(dims), kind)
+
+
+def integers(op: ir.Operation, name: str) -> list[int]:
+    return list(ir.DenseI64ArrayAttr(op.attributes[name]))
+
+
+def producer(value: ir.Value, name: str) -> ir.Operation | None:
+    """The operation that makes `value`, if it has this name."""
+    owner = value.owner
+    return None if isinstance(owner, ir.Block) or owner.operation.name != name else owner.operation
+
+
+def only_user(value: ir.Value, name: str) -> ir.Operation | None:
+    """The operation that uses `value`, if there is just one use and it has this name."""
+    users = [use.owner.operation for use in value.uses]
+    return users[0] if len(users) == 1 and users[0].name == name else None
+
+
+def convert(value: ir.Value, kind: ir.Type) -> ir.Value:
+    return value if element(value) == kind else stablehlo.convert(tensor(shape(value), kind), value)
+
+
+def zeros(dims: Sequence[int], kind: ir.Type) -> ir.Value:
+    zero = convert(stablehlo.constant(ir.DenseElementsAttr.get(np.zeros((), np.float32))), kind)
+    return stablehlo.broadcast_in_dim(tensor(dims, kind), zero, ir.DenseI64ArrayAttr.get([]))
+
+
+@contextmanager
+def before(op: ir.Operation) -> Iterator[None]:
+    """New operations go in front of `op`, and share its source line."""
+    with ir.InsertionPoint(op), op.location:
+        yield
+
+
+def replace(op: ir.Operation, results: Sequence[ir.Value]) -> None:
+    for old, new in zip(op.results, results, strict=True):
+        old.replace_all_uses_with(new)
+    op.erase()
+
+
+def call_target(op: ir.Operation) -> str:
+    return ir.StringAttr(op.attributes["call_target_name"]).value
+
+
+def ffi_call(
+    target: str,
+    operands: Sequence[ir.Value],
+    results: Sequence[ir.Type],
+    attributes: dict[str, np.ndarray],
+    aliases: dict[int, int],
+) -> list[ir.Value]:
+    """`aliases` maps an operand to the result that takes over its memory."""
+
+    def row_major(types: Sequence[ir.Type]) -> ir.Attribute:
+        orders = (np.arange(ir.RankedTensorType(kind).rank)[::-1].copy() for kind in types)
+        return ir.ArrayAttr.get([ir.DenseIntElementsAttr.get(order, type=ir.IndexType.get()) for order in orders])
+
+    shared = [
+        stablehlo.OutputOperandAlias.get([result] if len(results) > 1 else [], operand, [])
+        for operand, result in aliases.items()
+    ]
+    call = stablehlo.CustomCallOp(
+        results,
+        operands,
+        target,
+        backend_config=ir.DictAttr.get({name: ir.DenseElementsAttr.get(array) for name, array in attributes.items()}),
+        api_version=ir.IntegerAttr.get(ir.IntegerType.get_signless(32), 4),
+        operand_layouts=row_major([operand.type for operand in operands]),
+        result_layouts=row_major(results),
+        output_operand_aliases=ir.ArrayAttr.get(shared),
+    )
+    return list(call.results)
+
+
+def inline_calls(module: ir.Module) -> None:
+    """Lets rewrites see across JAX's helper functions. jaxlib's build of MLIR's own inliner leaves them alone."""
+    symbols = ir.SymbolTable(module.operation)
+    calls = operations(symbols["main"], "func.call")
+    inlined = set()
+    while calls:
+        call = calls.pop()
+        name = ir.FlatSymbolRefAttr(call.attributes["callee"]).value
+        inlined.add(name)
+        copy = symbols[name].operation.clone(ir.InsertionPoint(module.body)).operation
+        calls += operations(copy, "func.call")
+        block = copy.regions[0].blocks[0]
+        for argument, operand in zip(block.arguments, call.operands, strict=True):
+            argument.replace_all_uses_with(operand)
+        *body, end = block.operations
+        for op in body:
+            op.move_before(call)
+        replace(call, list(end.operands))
+        copy.erase()
+    for name in inlined:
+        symbols.erase(symbols[name])
