@@ -2,11 +2,15 @@
 
 import jax
 import numpy as np
+from jax._src.lax import lax as lax_core
+from jax._src.lax.scaled_dot import _scaled_dot_impl
 from jax._src.lib import lapack, xla_client
 from jax._src.random import core as random_core
 from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
 
+dense_ragged_dot = lax_core._ragged_dot_general_impl
+scaled_dot = _scaled_dot_impl
 gamma_one = random_core._gamma_one
 iota_2x32_shape = prng.iota_2x32_shape
 philox4x32_p = philox4x32.philox4x32_p

@@ -6,11 +6,17 @@ from meshcut.rules import (  # noqa: F401
     cumulative,
     dynamic,
     elementwise,
+    fourier,
+    linalg,
     movement,
     pooling,
+    ragged,
     reduction,
     reshape,
+    selection,
     shaping,
+    sorting,
+    wrappers,
 )
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
 from meshcut.rules.local import Local, Placed, identity

@@ -1,5 +1,6 @@
 """Collectives for rules whose intermediate blocks belong to no array of the program."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -7,6 +8,8 @@ import jax
 
 from meshcut.layout import Combiner, Layout, Parts, Transfer, Window, block_index, ways
 from meshcut.rules.local import Local
+
+_STAGE_MEMBERS = 4
 
 
 @dataclass(frozen=True)
@@ -23,6 +26,16 @@ class Group:
     @property
     def member(self) -> jax.Array:
         return block_index(self.parts, self.local.device)
+
+    def stages(self) -> list["Group"]:
+        """Small groups, neighbours first. Merging within each in turn merges everything, in the members' order."""
+        stages: list[Parts] = []
+        for part in reversed(self.parts):
+            if stages and ways(stages[-1]) * part.size <= _STAGE_MEMBERS:
+                stages[-1] = (part, *stages[-1])
+            else:
+                stages.append((part,))
+        return [Group(self.local, parts) for parts in stages]
 
     def all_reduce(self, block: jax.Array, combiner: Combiner) -> jax.Array:
         return self._move(block, (), Layout((), self.parts, combiner), Layout(()))
@@ -59,3 +72,8 @@ class Group:
 def everyone(local: Local) -> Group:
     """All the devices whose blocks may differ in this operation."""
     return Group(local, tuple(part for parts in local.strategy for part in parts))
+
+
+def blocks_sent_in_stages(members: int) -> float:
+    """By each member, when it all-gathers a block in each of `Group.stages`."""
+    return (_STAGE_MEMBERS - 1) * math.log(members, _STAGE_MEMBERS)

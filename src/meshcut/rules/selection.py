@@ -1,0 +1,135 @@
+"""Reductions that no combiner describes. Each device finds its candidates, and small groups merge them in stages."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op
+from meshcut.layout import Combiner
+from meshcut.rules.factors import Dim, Factor, Rule
+from meshcut.rules.groups import Group, blocks_sent_in_stages
+from meshcut.rules.local import Local, identity
+from meshcut.rules.registry import expansion, rule
+
+_MOST_CANDIDATES = 1 << 12
+"""Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
+_FLOPS_PER_CANDIDATE = 100
+
+
+def _factors(op: Op, axes: Sequence[int], candidate_bytes: int) -> list[Dim]:
+    """`candidate_bytes` is the size of one set of candidates for the whole result."""
+    operand_bytes = max(sum(operand.type.bytes for operand in op.operands), 1)
+
+    def moved(ways: int) -> float:
+        return blocks_sent_in_stages(ways) * candidate_bytes * ways / operand_bytes
+
+    return [Factor(size, moved if dim in axes else None) for dim, size in enumerate(op.operands[0].shape)]
+
+
+def _along(local: Local, axes: Sequence[int]) -> Group:
+    return Group(local, tuple(part for axis in axes for part in local.operand().layout.dims[axis]))
+
+
+@rule("reduce")
+def reduce_by_function(op: Op) -> Rule:
+    """JAX requires the initial values to be identities, so they also serve as padding."""
+    axes, count = op.params["dimensions"], len(op.results)
+    dims = _factors(op, axes, sum(result.type.bytes for result in op.results))
+
+    def lower(local: Local, *operands: jax.Array) -> Any:
+        blocks, identities = operands[:count], operands[count:]
+        masked = [local.operand().mask(block, axes, fill) for block, fill in zip(blocks, identities, strict=True)]
+        results = local.apply(*masked, *identities)
+        for stage in _along(local, axes).stages():
+            results = local.apply(*map(stage.all_gather, results), *identities, dimensions=(0,))
+        return results
+
+    kept = [factor for dim, factor in enumerate(dims) if dim not in axes]
+    return Rule([dims] * count + [[]] * count, [kept] * count, lower=lower)
+
+
+@rule("argmax", "argmin")
+def arg_extreme(op: Op) -> Rule:
+    """Candidates stay in the order of their positions, so the first of equals, or the first NaN, still wins."""
+    (axis,), operand, result = op.params["axes"], op.operands[0], op.results[0]
+    dims = _factors(op, [axis], result.type.size * (operand.dtype.itemsize + result.dtype.itemsize))
+    worst = identity(Combiner.MAX if op.name == "argmax" else Combiner.MIN, operand.dtype)
+
+    def lower(local: Local, block: jax.Array) -> jax.Array:
+        placed = local.operand()
+        if placed.ways(axis) == 1:
+            return local.apply(block)
+        block = placed.mask(block, [axis], worst)
+        found = local.apply(block, index_dtype=np.dtype(np.int32))
+        best, position = _pick(block, found, axis), found + placed.start(axis)
+        for stage in _along(local, [axis]).stages():
+            values, positions = stage.all_gather(best), stage.all_gather(position)
+            winner = local.apply(values, axes=(0,), index_dtype=np.dtype(np.int32))
+            best, position = _pick(values, winner, 0), _pick(positions, winner, 0)
+        return position.astype(result.dtype)
+
+    return Rule([dims], [dims[:axis] + dims[axis + 1 :]], lower=lower)
+
+
+def _pick(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
+    return jnp.take_along_axis(array, jnp.expand_dims(index, axis), axis, mode="clip").squeeze(axis)
+
+
+@rule("top_k")
+def top_k(op: Op) -> Rule:
+    k, axis, operand = op.params["k"], op.params["axis"], op.operands[0]
+    dims = _factors(op, [axis], sum(result.type.bytes for result in op.results))
+
+    def best_of(local: Local, candidates: jax.Array) -> Any:
+        return local.apply(candidates, k=min(k, candidates.shape[axis]))
+
+    def lower(local: Local, block: jax.Array) -> Any:
+        placed = local.operand()
+        values, positions = best_of(local, placed.mask(block, [axis], _lowest(operand.dtype)))
+        positions += placed.start(axis)
+        for stage in _along(local, [axis]).stages():
+            values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
+            values, winners = best_of(local, values)
+            positions = jnp.take_along_axis(positions, winners, axis, mode="clip")
+        return values, positions
+
+    result = [None if dim == axis else factor for dim, factor in enumerate(dims)]
+    return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
+
+
+def _lowest(dtype: Any) -> np.ndarray:
+    """top_k orders floats by their bits, which puts a NaN with every bit set below minus infinity."""
+    if jnp.issubdtype(dtype, jnp.floating):
+        return np.asarray(-1, f"int{8 * dtype.itemsize}").view(dtype)
+    return identity(Combiner.MAX, dtype)
+
+
+@expansion("top_k")
+def top_k_by_sorting(op: Op) -> Callable[..., Any] | None:
+    k, axis = op.params["k"], op.params["axis"]
+
+    def by_sorting(x: jax.Array) -> list[jax.Array]:
+        rank = x
+        if jnp.issubdtype(x.dtype, jnp.floating):
+            bits = lax.bitcast_convert_type(x, f"int{8 * x.dtype.itemsize}")
+            rank = jnp.where(bits < 0, bits ^ jnp.iinfo(bits.dtype).max, bits)
+        _, *results = lax.sort([~rank, x, lax.broadcasted_iota(np.int32, x.shape, axis)], axis)
+        return [lax.slice_in_dim(result, 0, k, axis=axis) for result in results]
+
+    return by_sorting if k > _MOST_CANDIDATES else None
+
+
+@expansion("approx_top_k")
+def exact_top_k(op: Op) -> Callable[..., Any]:
+    """The exact answer meets any recall target, and is what JAX gives on anything but a TPU."""
+    axis, sign = op.params["reduction_dimension"], jnp.positive if op.params["is_max_k"] else jnp.negative
+
+    def exact(x: jax.Array) -> tuple[jax.Array, jax.Array]:
+        values, positions = lax.top_k(sign(x), op.results[0].shape[axis], axis=axis)
+        return sign(values), positions
+
+    return exact

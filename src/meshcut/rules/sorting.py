@@ -1,0 +1,71 @@
+"""Sort. Along a split dimension, sorted blocks go through a sorting network.
+
+Any network sorts equal blocks if each comparison merges two of them and hands back the halves (Knuth, 5.3.4).
+No device ever holds more than two blocks, however the keys are distributed.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op
+from meshcut.rules.factors import Factor, Rule
+from meshcut.rules.groups import Group
+from meshcut.rules.local import Local
+from meshcut.rules.registry import rule
+
+# A comparison in XLA's sort takes about 5 ns, in which a device could have done either of these instead.
+_FLOPS_PER_COMPARISON = 500
+_BYTES_PER_COMPARISON = 5
+
+
+@rule("sort")
+def sort(op: Op) -> Rule:
+    axis, operand = op.params["dimension"], op.operands[0]
+    length, element_bytes = operand.shape[axis], sum(value.dtype.itemsize for value in op.operands)
+
+    def moved(ways: int) -> float:
+        depth = math.ceil(math.log2(ways))
+        merge_bytes = 2 * math.log2(2 + length / ways) * _BYTES_PER_COMPARISON
+        return depth * (depth + 1) / 2 * (element_bytes + 4 + merge_bytes) / element_bytes
+
+    def lower(local: Local, *blocks: jax.Array) -> Any:
+        return _sort_across_devices(local, blocks) if local.operand().ways(axis) > 1 else local.apply(*blocks)
+
+    dims = [Factor(size, moved if dim == axis else None) for dim, size in enumerate(operand.shape)]
+    flops = _FLOPS_PER_COMPARISON * operand.type.size * math.log2(1 + length)
+    return Rule([dims] * len(op.operands), [dims] * len(op.results), flops=flops, lower=lower)
+
+
+def _sort_across_devices(local: Local, blocks: tuple[jax.Array, ...]) -> list[jax.Array]:
+    """The original position is the last key, which makes the sort stable. If need be, a first key puts padding last."""
+    axis, user_keys, placed = local.op.params["dimension"], local.op.params["num_keys"], local.operand()
+    group, size, positions = Group(local, placed.layout.dims[axis]), placed.block_shape[axis], placed.positions(axis)
+    is_padding = [positions >= placed.shape[axis]] if placed.shape[axis] % group.size else []
+    keys = [*is_padding, *blocks[:user_keys], positions]
+
+    columns = lax.sort([*keys, *blocks[user_keys:]], axis, num_keys=len(keys))
+    for partners in merge_exchange(group.size):
+        partner = jnp.asarray(partners, np.int32)[group.member]
+        both = [jnp.concatenate([column, group.receive(column, partners)], axis) for column in columns]
+        start = jnp.where(partner < group.member, size, 0)
+        halves = (lax.dynamic_slice_in_dim(x, start, size, axis) for x in lax.sort(both, axis, num_keys=len(keys)))
+        columns = [jnp.where(partner == group.member, old, new) for old, new in zip(columns, halves, strict=True)]
+    return [*columns[len(is_padding) : len(keys) - 1], *columns[len(keys) :]]
+
+
+def merge_exchange(count: int) -> Iterator[list[int]]:
+    """Batcher's network for any count (Knuth, 5.2.2 M). Each round gives every input a partner, or itself."""
+    powers = [1 << bit for bit in reversed(range((count - 1).bit_length()))]
+    for bit in powers:
+        for distance, wanted in [(bit, 0), *((power - bit, bit) for power in powers if power > bit)]:
+            partners = list(range(count))
+            for low in range(count - distance):
+                if low & bit == wanted:
+                    partners[low], partners[low + distance] = low + distance, low
+            yield partners
