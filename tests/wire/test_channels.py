@@ -76,10 +76,7 @@ def test_a_client_refuses_a_server_with_another_secret():
 
 @pytest.mark.parametrize("has_certificate", [False, True])
 def test_a_server_refuses_a_client_that_trusts_it_but_lacks_the_secret(has_certificate):
-    if has_certificate:
-        context = tls_context(wire.Secret.generate(), server=False)
-    else:
-        context = ssl.create_default_context()
+    context = tls_context(wire.Secret.generate(), server=False) if has_certificate else ssl.create_default_context()
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
 

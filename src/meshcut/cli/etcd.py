@@ -1,0 +1,74 @@
+"""`meshcut etcd`, and the options with which other commands reach etcd."""
+
+import ctypes
+import os
+import signal
+import subprocess
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.store import Etcd
+from meshcut.store.etcd_members import Members, make_certificates
+from meshcut.wire import Address
+
+_PANEL = "Machines with only local disks"
+_PR_SET_PDEATHSIG = 1
+
+EtcdEndpoints = Annotated[
+    str, typer.Option("--etcd", metavar="URL,...", help="Keep the commit log in this etcd.", rich_help_panel=_PANEL)
+]
+EtcdName = Annotated[
+    str,
+    typer.Option(
+        "--etcd-name", help="The run's name in etcd. By default the last part of DIR.", rich_help_panel=_PANEL
+    ),
+]
+EtcdTls = Annotated[
+    Path | None,
+    typer.Option("--etcd-tls", help="A directory with ca.pem, cert.pem and key.pem.", rich_help_panel=_PANEL),
+]
+
+
+def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None) -> Etcd | None:
+    if not endpoints:
+        return None
+    return Etcd.of(endpoints.split(","), name or run_dir.resolve().name, tls_dir)
+
+
+def etcd(
+    data_dir: Annotated[Path, typer.Argument(help="Where etcd keeps its data on this machine.")],
+    members: Annotated[
+        str, typer.Option(metavar="HOST:PORT,...", help="Every member. Each also uses the next port up.")
+    ] = "127.0.0.1:23790,127.0.0.1:23792,127.0.0.1:23794",
+    me: Annotated[str, typer.Option(metavar="HOST:PORT", help="The member to run. By default all of them.")] = "",
+    new: Annotated[bool, typer.Option("--new", help="Found the cluster. Only for a member's first start.")] = False,
+    tls: Annotated[Path | None, typer.Option(help="A directory with ca.pem, cert.pem and key.pem.")] = None,
+    make_tls: Annotated[bool, typer.Option("--make-tls", help="Only create the --tls directory.")] = False,
+) -> None:
+    """Run etcd for the commit log: a trial cluster on this machine, or one member of a real one."""
+    cluster = Members(tuple(map(Address.parse, members.split(","))), tls)
+    if make_tls:
+        if tls is None:
+            raise BadInput("--make-tls needs a place for the certificates. Name a new directory with --tls.")
+        make_certificates(tls, [address.host for address in cluster.addresses])
+        typer.echo(f"Copy {tls} to every machine of the job, and keep it private.")
+        return
+    if me and Address.parse(me) not in cluster.addresses:
+        raise BadInput(f"--me {me} is not among --members {members}. Write it as it is there.")
+    typer.echo(f"Train with: --etcd {','.join(cluster.endpoints)}{f' --etcd-tls {tls}' if tls else ''}")
+    if me:
+        command = cluster.prepare(Address.parse(me), data_dir, new, typer.echo)
+        os.execv(command[0], command)
+    _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses])
+
+
+def _run_all(commands: list[list[str]]) -> None:
+    def end_with_parent() -> None:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+    running = [subprocess.Popen(command, preexec_fn=end_with_parent) for command in commands]
+    if any([member.wait() for member in running]):
+        raise MeshcutError("etcd has failed, for the reason above. If its ports are taken, choose other --members.")

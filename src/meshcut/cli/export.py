@@ -1,0 +1,58 @@
+"""`meshcut export` and `meshcut serve`."""
+
+import asyncio
+import contextlib
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from meshcut import store, wire
+from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
+from meshcut.errors import BadInput
+from meshcut.store.export import export_safetensors
+
+
+def export(
+    run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory. The run may still be going.")],
+    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax the directory.")],
+    step: Annotated[int | None, typer.Option(help="A step that is still kept. By default the latest.")] = None,
+    orbax: Annotated[bool, typer.Option("--orbax", help="Write an Orbax checkpoint, not safetensors.")] = False,
+    secret_file: Annotated[Path | None, typer.Option(help="The job's secret, for a run on local disks.")] = None,
+    servers: Annotated[
+        str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve` runs, once agents have ended.")
+    ] = "",
+    etcd: EtcdEndpoints = "",
+    etcd_name: EtcdName = "",
+    etcd_tls: EtcdTls = None,
+) -> None:
+    """Write a committed step as whole arrays, by leaf name."""
+    with store.read_saved(
+        run_dir,
+        step,
+        etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+        secret=wire.Secret.read(secret_file) if secret_file else None,
+        servers=[wire.Address.parse(server) for server in servers.split(",") if server],
+    ) as reader:
+        export_safetensors(reader, out)
+    typer.echo(f"Exported step {reader.commit.step} to {out}.")
+
+
+def serve(
+    run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="This machine's run directory.")],
+    secret_file: Annotated[Path, typer.Option(help="The job's secret.")],
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT")] = "127.0.0.1:7071",
+) -> None:
+    """Offer this machine's shards to `meshcut export --from`, after a run on local disks has ended."""
+    if not run_dir.is_dir():
+        raise BadInput(f"There is no directory {run_dir}. Name the one that this machine's agent used.")
+    secret, address = wire.Secret.read(secret_file), wire.Address.parse(listen)
+
+    async def serve_forever() -> None:
+        service = await store.CopyService.start(store.Shards(run_dir), secret, socket.gethostname(), address)
+        with contextlib.closing(service):
+            typer.echo(f"Serving {run_dir} on {service.address}")
+            await asyncio.Event().wait()
+
+    asyncio.run(serve_forever())

@@ -1,0 +1,88 @@
+"""The commit log's entries: a line of JSON, then a line with its checksum."""
+
+from typing import Protocol
+
+import msgspec
+import xxhash
+
+from meshcut.store.records import Commit, Placement, Save
+
+FORMAT = 1
+
+
+class Backend(Protocol):
+    """Numbered values that are written once and never deleted. Everything here may raise LogUnavailable."""
+
+    def create(self, index: int, data: bytes) -> bool:
+        """Durably, if the entry is absent. False if it is there, even from an earlier try of this very write."""
+
+    def read(self, index: int) -> bytes | None: ...
+
+    def last(self) -> int:
+        """The highest index, or -1."""
+
+    def place(self, index: int) -> str:
+        """Where a person would find the entry."""
+
+
+class Epoch(msgspec.Struct, frozen=True, tag="epoch", omit_defaults=True):
+    leader: str
+    reason: str = ""
+    back_to_step: int | None = None
+
+
+class RunPart(msgspec.Struct, frozen=True, tag="run"):
+    """A plan can be larger than etcd allows a value to be, so the compressed run record comes in parts."""
+
+    data: bytes
+    previous_at: int | None
+
+
+class Head(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The sum of all entries so far, with `_at` fields naming entries. Opening a log never replays it."""
+
+    epoch: int = 0
+    leader: str = ""
+    run_at: int | None = None
+    placement_at: int | None = None
+    latest_at: int | None = None
+    latest: Save | None = None
+    oldest: Save | None = None
+    """Commits before this one are retired."""
+
+
+Body = Epoch | RunPart | Placement | Commit
+
+
+class Entry(msgspec.Struct, frozen=True):
+    format: int
+    index: int
+    writer: str
+    attempt: int
+    """With `writer`, tells a write whose outcome was unknown from anybody else's, and from its own retry."""
+    head: Head
+    body: Body
+
+
+def encode(entry: Entry) -> bytes:
+    return _sealed(msgspec.json.encode(entry))
+
+
+def decode(data: bytes, index: int) -> Entry:
+    """Raises ValueError, whose text completes the sentence "The entry ..."."""
+    text = data.partition(b"\n")[0]
+    if data != _sealed(text):
+        raise ValueError("fails its checksum")
+    try:
+        entry = msgspec.json.decode(text, type=Entry)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise ValueError("was written by another version of Meshcut") from None
+    if entry.format != FORMAT:
+        raise ValueError(f"has format {entry.format}, and this version of Meshcut reads format {FORMAT}")
+    if entry.index != index:
+        raise ValueError(f"is a copy of entry {entry.index}")
+    return entry
+
+
+def _sealed(text: bytes) -> bytes:
+    return b"%s\n%s\n" % (text, xxhash.xxh3_64_hexdigest(text).encode())

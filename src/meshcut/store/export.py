@@ -1,0 +1,43 @@
+"""Writes a commit as whole arrays, a window at a time, so that the state never has to fit in memory."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.layout import Box
+from meshcut.store import boxes, tensor_format
+from meshcut.store.disk import Bytes, Disk, publish
+from meshcut.store.reader import Reader
+from meshcut.store.schema import SavedLeaf
+
+WINDOW_BYTES = 1 << 25
+
+
+def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
+    """The leaf in row-major order."""
+    for box in boxes.slabs(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
+        window = np.empty(boxes.extents(box), leaf.dtype)
+        reader.read(leaf.name, box, window)
+        yield box, window
+
+
+def export_safetensors(reader: Reader, path: Path) -> None:
+    """The file appears only if every byte of it was verified. Equal states give equal files, on any mesh."""
+    if path.is_dir() or not path.parent.is_dir():
+        raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
+    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # Keeps every array aligned.
+    metadata = {"step": str(reader.commit.step)}
+    metadata |= {f"dtype:{leaf.name}": leaf.dtype for leaf in leaves if leaf.dtype not in tensor_format.DTYPE_CODES}
+
+    def content() -> Iterator[Bytes]:
+        yield tensor_format.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+        for leaf in leaves:
+            for _, window in windows(reader, leaf):
+                yield boxes.raw_bytes(window)
+
+    try:
+        publish(Disk(), path, content(), replace=True)
+    except OSError as error:
+        raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None

@@ -1,0 +1,243 @@
+"""The fenced commit log. It alone says which steps exist.
+
+Its only write is "create entry N if absent". Commits and new epochs compete for the same next entry, so a
+coordinator that has been replaced cannot commit, however long it was paused and whatever it believes.
+"""
+
+import itertools
+import secrets
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from meshcut.errors import BadInput
+from meshcut.store import entries
+from meshcut.store.entries import Backend, Body, Entry, Epoch, Head, RunPart
+from meshcut.store.failures import Damaged, Fenced, LogUnavailable
+from meshcut.store.records import Checkpoint, Commit, Placement, Retained, Run, Save
+
+RUN_PART_BYTES = 1 << 19
+CACHED_ENTRIES = 64
+
+
+class CommitLog:
+    """A view as of the last `refresh` or write. One thread may use it at a time.
+
+    `skip_damaged` is for a user who has named a step to go back to: it looks past damaged entries.
+    """
+
+    def __init__(self, backend: Backend, *, skip_damaged: bool = False) -> None:
+        self._backend = backend
+        self._skip_damaged = skip_damaged
+        self._writer = secrets.token_hex(8)
+        self._attempts = itertools.count()
+        self._own_epoch: int | None = None
+        self._head = Head()
+        self._length = 0
+        self._entries: dict[int, Entry] = {}
+        self._runs: dict[int, Run] = {}
+        self.refresh()
+
+    def refresh(self) -> None:
+        length = self._backend.last() + 1
+        if length > self._length:
+            self._head = self._head_before(length, self._skip_damaged)
+            self._length = length
+
+    @property
+    def epoch(self) -> int:
+        return self._head.epoch
+
+    @property
+    def leader(self) -> str:
+        return self._head.leader
+
+    @property
+    def run(self) -> Run | None:
+        return None if self._head.run_at is None else self._run(self._head.run_at)
+
+    @property
+    def placement(self) -> Placement | None:
+        return self._placement(self._head)
+
+    @property
+    def latest(self) -> Commit | None:
+        return next((commit for _, commit in self._kept(self._skip_damaged)), None)
+
+    @property
+    def commits(self) -> list[Commit]:
+        """Those that are not retired, oldest first."""
+        return [commit for _, commit in self._kept(self._skip_damaged)][::-1]
+
+    @property
+    def retained(self) -> Retained:
+        return Retained(self._head.epoch, self._head.oldest, self._head.latest)
+
+    def checkpoint(self, step: int | None = None) -> Checkpoint | None:
+        """The latest commit, or None if there is none yet. A step that is named must be there."""
+        found = next(self._kept(self._skip_damaged), None) if step is None else self._find(step)
+        if found is None:
+            return None
+        entry, commit = found
+        assert entry.head.run_at is not None
+        return Checkpoint(commit, self._run(entry.head.run_at).schema, self._placement(entry.head), self.placement)
+
+    def begin_epoch(self, leader: str, reason: str = "", back_to_step: int | None = None) -> int:
+        """Fences every earlier writer. Raises Fenced if another has begun an epoch that this view has not seen."""
+
+        def entry() -> tuple[Head, Body]:
+            head = replace(self._head, epoch=self.epoch + 1, leader=leader)
+            if back_to_step is not None:
+                head = self._rolled_back(head, back_to_step)
+            return head, Epoch(leader, reason, back_to_step)
+
+        self._append(entry, overtake=True)
+        self._own_epoch = self.epoch
+        return self.epoch
+
+    def record_run(self, run: Run) -> None:
+        if run == self.run:
+            return
+        data = zlib.compress(msgspec.msgpack.encode(run))
+        previous_at = None
+        for start in range(0, len(data), RUN_PART_BYTES):
+            part = RunPart(data[start : start + RUN_PART_BYTES], previous_at)
+            previous_at = self._record(part, "run_at" if start + RUN_PART_BYTES >= len(data) else None)
+
+    def record_placement(self, placement: Placement) -> None:
+        if placement != self.placement:
+            self._record(placement, "placement_at")
+
+    def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2) -> Commit:
+        """Call once every shard is durable. Retires all but the last `keep` commits; None retires nothing."""
+        run = self.run
+        if run is None or len(checksums) != run.schema.mesh.size:
+            raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
+        commit = Commit.of(Save(self.epoch, step), checksums)
+
+        def entry() -> tuple[Head, Body]:
+            if self._head.latest and step < self._head.latest.step:
+                raise ValueError(f"Step {step} cannot be committed after step {self._head.latest.step}.")
+            oldest = self._oldest_after(commit.save, keep)
+            return replace(self._head, latest_at=self._length, latest=commit.save, oldest=oldest), commit
+
+        self._append(entry)
+        return commit
+
+    def _record(self, body: Body, pointer: str | None) -> int:
+        """Appends an entry, points a field of the head at it, and returns its index."""
+        self._append(lambda: (replace(self._head, **({pointer: self._length} if pointer else {})), body))
+        return self._length - 1
+
+    def _append(self, make: Callable[[], tuple[Head, Body]], overtake: bool = False) -> None:
+        """With `overtake`, entries that the present leader adds meanwhile are accepted and built upon."""
+        if not overtake and self._own_epoch != self.epoch:
+            raise self._fenced(self._head)
+        while True:
+            ours = Entry(entries.FORMAT, self._length, self._writer, next(self._attempts), *make())
+            data = entries.encode(ours)
+            winner = ours if self._backend.create(ours.index, data) else self._winner(ours.index)
+            if winner.writer != self._writer and (not overtake or winner.head.epoch != self.epoch):
+                raise self._fenced(winner.head)
+            self._head, self._length = winner.head, winner.index + 1
+            self._remember(winner)
+            if winner == ours:
+                return
+
+    def _winner(self, index: int) -> Entry:
+        if self._backend.read(index) is None:
+            raise LogUnavailable(f"{self._backend.place(index)} exists, but cannot be read yet.")
+        return self._entry(index)
+
+    def _fenced(self, head: Head) -> Fenced:
+        return Fenced(f"The run is led by {head.leader or 'another coordinator'}, in epoch {head.epoch}.")
+
+    def _oldest_after(self, save: Save, keep: int | None) -> Save:
+        if keep is None:
+            return self._head.oldest or save
+        earlier = (commit.save for _, commit in self._kept(skip_damaged=True) if commit.step != save.step)
+        return min([save, *itertools.islice(earlier, max(0, keep - 1))])
+
+    def _rolled_back(self, head: Head, step: int) -> Head:
+        if step == 0 and not any(commit.step == 0 for _, commit in self._kept(skip_damaged=True)):
+            return replace(head, latest_at=None, latest=None, oldest=None)
+        entry, commit = self._find(step)
+        return replace(head, latest_at=entry.index, latest=commit.save)
+
+    def _find(self, step: int) -> tuple[Entry, Commit]:
+        steps = []
+        for entry, commit in self._kept(self._skip_damaged):
+            if commit.step == step:
+                return entry, commit
+            steps.append(str(commit.step))
+        choice = f"Choose among the steps that are kept: {', '.join(steps[:20])}." if steps else "No step is kept."
+        raise BadInput(f"Step {step} was never committed, or has been retired. {choice}")
+
+    def _kept(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
+        """Newest first. A step that was committed again, after an unknown outcome, appears once."""
+        oldest, head, step = self._head.oldest, self._head, None
+        while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
+            try:
+                entry = self._entry(head.latest_at)
+            except Damaged:
+                if not skip_damaged:
+                    raise
+            else:
+                assert isinstance(entry.body, Commit)
+                if entry.body.step != step:
+                    yield entry, entry.body
+                step = entry.body.step
+            if head.latest == oldest:
+                return
+            head = self._head_before(head.latest_at, skip_damaged)
+
+    def _head_before(self, index: int, skip_damaged: bool) -> Head:
+        for skipped, earlier in enumerate(reversed(range(index))):
+            try:
+                head = self._entry(earlier).head
+            except Damaged:
+                if not skip_damaged:
+                    raise
+            else:
+                return replace(head, epoch=head.epoch + skipped)  # Each one skipped may have begun an epoch.
+        return Head(epoch=index)
+
+    def _placement(self, head: Head) -> Placement | None:
+        if head.placement_at is None:
+            return None
+        placement = self._entry(head.placement_at).body
+        assert isinstance(placement, Placement)
+        return placement
+
+    def _run(self, index: int) -> Run:
+        if index not in self._runs:
+            data = b""
+            part_at: int | None = index
+            while part_at is not None:
+                part = self._entry(part_at).body
+                assert isinstance(part, RunPart)
+                data, part_at = part.data + data, part.previous_at
+            self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
+        return self._runs[index]
+
+    def _entry(self, index: int) -> Entry:
+        if index in self._entries:
+            return self._entries[index]
+        data = self._backend.read(index)
+        try:
+            if data is None:
+                raise ValueError("is missing")
+            return self._remember(entries.decode(data, index))
+        except ValueError as problem:
+            raise Damaged(
+                f"The commit log is damaged: entry {index}, {self._backend.place(index)}, {problem}. Restore it "
+                "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
+            ) from None
+
+    def _remember(self, entry: Entry) -> Entry:
+        self._entries[entry.index] = entry
+        if len(self._entries) > CACHED_ENTRIES:
+            del self._entries[next(iter(self._entries))]
+        return entry

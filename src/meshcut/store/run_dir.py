@@ -1,0 +1,95 @@
+"""Finds a run's log, and opens its commits for reading while the run goes on."""
+
+import contextlib
+import functools
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from meshcut.errors import BadInput
+from meshcut.store.disk import Disk, publish
+from meshcut.store.etcd import Etcd, EtcdLog
+from meshcut.store.failures import Damaged
+from meshcut.store.file_log import FileLog
+from meshcut.store.locks import Pin
+from meshcut.store.log import CommitLog
+from meshcut.store.peers import Peers
+from meshcut.store.reader import Reader
+from meshcut.store.records import Checkpoint, Machine, Placement
+from meshcut.store.shards import Shards
+from meshcut.wire import Address, Secret
+
+_ETCD_FILE = "etcd.json"
+
+
+def open_log(
+    run_dir: str | Path, etcd: Etcd | None = None, *, skip_damaged: bool = False, disk: Disk | None = None
+) -> CommitLog:
+    """Changes nothing on disk. The log is in etcd if the caller or the directory says so."""
+    run_dir, disk = Path(run_dir), disk or Disk()
+    etcd = etcd or remembered_etcd(run_dir)
+    if etcd and disk.names(run_dir / "log"):
+        raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
+    saves = Shards(run_dir, disk).saves()  # Listed first, so that the log is at least as new.
+    log = CommitLog(EtcdLog(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
+    if saves and saves[-1].epoch > log.epoch:
+        raise Damaged(
+            f"{run_dir} has shards from epoch {saves[-1].epoch}, but the commit log ends at epoch {log.epoch}: "
+            "it has lost entries, or is another run's. Restore the log, or use a new run directory."
+        )
+    return log
+
+
+def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
+    """Lets later commands on this directory find the log without being told."""
+    disk = Disk()
+    disk.make_directory(Path(run_dir))
+    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
+
+
+def remembered_etcd(run_dir: str | Path) -> Etcd | None:
+    path = Path(run_dir) / _ETCD_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Etcd)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise Damaged(f"Cannot read {path}: {error}. Say where the log is with --etcd.") from None
+
+
+@contextlib.contextmanager
+def read_saved(
+    run_dir: str | Path,
+    step: int | None = None,
+    *,
+    etcd: Etcd | None = None,
+    secret: Secret | None = None,
+    servers: Sequence[Address] = (),
+) -> Iterator[Reader]:
+    """The latest commit, or a chosen one. It is not collected while it is open.
+
+    A run on local disks needs the `secret`, and is read from its agents, or from `servers` once it has ended.
+    """
+    with contextlib.ExitStack() as stack:
+        pin = stack.enter_context(contextlib.closing(Pin(run_dir)))
+        log = open_log(run_dir, etcd, skip_damaged=step is not None)
+        placement = Placement(tuple(Machine(str(at), at, ()) for at in servers)) if servers else log.placement
+        peers = None
+        if placement:
+            if secret is None:
+                raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
+            peers = stack.enter_context(contextlib.closing(Peers(secret, open_connections=sys.maxsize)))
+            peers.hold(placement.machines, None)
+            log.refresh()
+        checkpoint = log.checkpoint(step)
+        if checkpoint is None:
+            raise BadInput(f"No step has been committed in {run_dir}. Name the --run-dir of `meshcut train`.")
+        pin.narrow(checkpoint.commit.save)
+        if placement and peers:
+            peers.hold(placement.machines, checkpoint.commit.save)
+        if servers:
+            checkpoint = Checkpoint(checkpoint.commit, checkpoint.schema, current=placement)
+        sources = functools.partial(Shards(run_dir).sources, checkpoint, peers)
+        yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)

@@ -1,0 +1,165 @@
+"""What a state consists of, and which rank saves each element of it.
+
+The devices that replicate a set of blocks lay those blocks end to end and take equal, contiguous shares.
+So each element is written once, the writing is balanced, and small leaves end up together in few files.
+Readers repeat this arithmetic instead of consulting an index, which makes it part of the format.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from typing import NamedTuple, Protocol
+
+import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
+import msgspec
+import numpy as np
+
+from meshcut.layout import Box, Layout, Mesh, Parts, block_index, ways
+from meshcut.store import boxes
+
+MIN_SHARE_BYTES = 1 << 20
+"""Less than this is not worth another replica's file and sync."""
+MIN_ROWS_PER_SHARE = 8
+"""A block is shared out along its first dimension that is long enough to cut about evenly."""
+
+
+class LeafLike(Protocol):
+    @property
+    def name(self) -> str: ...
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+    @property
+    def dtype(self) -> str: ...
+    @property
+    def layout(self) -> Layout: ...
+
+
+class SavedLeaf(msgspec.Struct, frozen=True):
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+    layout: Layout
+
+    @property
+    def itemsize(self) -> int:
+        return np.dtype(self.dtype).itemsize
+
+    @property
+    def block_shape(self) -> tuple[int, ...]:
+        return self.layout.block_shape(self.shape)
+
+    @property
+    def block_bytes(self) -> int:
+        return math.prod(self.block_shape) * self.itemsize
+
+    @property
+    def type(self) -> str:
+        return f"{self.dtype}{list(self.shape)}"
+
+
+class Piece(NamedTuple):
+    """All that one rank saves of one leaf."""
+
+    leaf: SavedLeaf
+    rank: int
+    box: Box
+
+    @property
+    def name(self) -> str:
+        return self.leaf.name + boxes.describe(self.box)
+
+
+class _Shares(NamedTuple):
+    replica_parts: Parts
+    by_replica: dict[int, Box]
+    """In the coordinates of a padded block."""
+
+
+class Schema(msgspec.Struct, frozen=True, dict=True):
+    mesh: Mesh
+    leaves: tuple[SavedLeaf, ...]
+
+    @staticmethod
+    def of(mesh: Mesh, leaves: Iterable[LeafLike]) -> "Schema":
+        return Schema(mesh, tuple(SavedLeaf(leaf.name, tuple(leaf.shape), leaf.dtype, leaf.layout) for leaf in leaves))
+
+    @cached_property
+    def by_name(self) -> dict[str, SavedLeaf]:
+        return {leaf.name: leaf for leaf in self.leaves}
+
+    @property
+    def types(self) -> dict[str, str]:
+        return {leaf.name: leaf.type for leaf in self.leaves}
+
+    def piece(self, leaf: SavedLeaf, rank: int) -> Piece | None:
+        replica_parts, by_replica = self._shares[leaf.name]
+        share = by_replica.get(block_index(replica_parts, rank))
+        if share is None:
+            return None
+        block = leaf.layout.box(leaf.shape, rank)
+        placed = tuple((base + start, base + stop) for (base, _), (start, stop) in zip(block, share, strict=True))
+        box = boxes.overlap(placed, block)
+        return None if box is None else Piece(leaf, rank, box)
+
+    def pieces_of(self, rank: int) -> list[Piece]:
+        """In the order of the rank's file."""
+        return [piece for leaf in self.leaves if (piece := self.piece(leaf, rank))]
+
+    def pieces_in(self, leaf: SavedLeaf, box: Box) -> Iterator[Piece]:
+        """Those that overlap the box. The cost follows their number, not the size of the mesh."""
+        if not boxes.volume(box):
+            return
+        replica_parts, by_replica = self._shares[leaf.name]
+        choices = [[_device_offset(replica_parts, replica) for replica in by_replica]]
+        for parts, size, (start, stop) in zip(leaf.layout.dims, leaf.block_shape, box, strict=True):
+            choices.append([_device_offset(parts, index) for index in range(start // size, -(-stop // size))])
+        for offsets in itertools.product(*choices):
+            piece = self.piece(leaf, sum(offsets))
+            if piece and boxes.overlap(piece.box, box) is not None:
+                yield piece
+
+    @cached_property
+    def _shares(self) -> dict[str, _Shares]:
+        groups = [
+            tuple(part for part in self.mesh.parts if part not in leaf.layout.split_parts) for leaf in self.leaves
+        ]
+        total_bytes: Counter[Parts] = Counter()
+        starts = []
+        for leaf, group in zip(self.leaves, groups, strict=True):
+            starts.append(total_bytes[group])
+            total_bytes[group] += leaf.block_bytes
+        shares = {}
+        for leaf, group, start in zip(self.leaves, groups, starts, strict=True):
+            share_bytes = max(MIN_SHARE_BYTES, -(-total_bytes[group] // ways(group)))
+            shares[leaf.name] = _Shares(group, _share_out(leaf, start, share_bytes))
+        return shares
+
+
+def _share_out(leaf: SavedLeaf, start_byte: int, share_bytes: int) -> dict[int, Box]:
+    """Each row goes to the replica in whose share it starts."""
+    shape, block = leaf.block_shape, boxes.whole(leaf.block_shape)
+    if not leaf.block_bytes:
+        return {}
+    if not shape:
+        return {start_byte // share_bytes: block}
+    enough_rows = min(max(shape), MIN_ROWS_PER_SHARE * -(-leaf.block_bytes // share_bytes))
+    dim = next(dim for dim, size in enumerate(shape) if size >= enough_rows)
+    row_bytes = leaf.block_bytes // shape[dim]
+    shares, row = {}, 0
+    while row < shape[dim]:
+        replica = (start_byte + row * row_bytes) // share_bytes
+        stop = min(shape[dim], -(-((replica + 1) * share_bytes - start_byte) // row_bytes))
+        shares[replica] = (*block[:dim], (row, stop), *block[dim + 1 :])
+        row = stop
+    return shares
+
+
+def _device_offset(parts: Parts, index: int) -> int:
+    """The lowest device whose `block_index` along these parts is `index`."""
+    offset = 0
+    for part in reversed(parts):
+        index, coordinate = divmod(index, part.size)
+        offset += coordinate * part.stride
+    return offset

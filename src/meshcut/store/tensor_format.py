@@ -1,0 +1,63 @@
+"""The safetensors header: a length, then JSON that places each tensor in the bytes that follow.
+
+The safetensors library wants all tensors in memory to write them, and maps the whole file to read it.
+Workers have a memory bound, so we stream, and the tests hold our files to the library.
+"""
+
+import math
+import struct
+from collections.abc import Iterable
+
+import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
+import msgspec
+import numpy as np
+
+LENGTH = struct.Struct("<Q")
+MAX_HEADER_BYTES = 100_000_000
+"""The format's own limit."""
+
+DTYPE_CODES = {
+    "bool": "BOOL",
+    **{f"int{bits}": f"I{bits}" for bits in (8, 16, 32, 64)},
+    **{f"uint{bits}": f"U{bits}" for bits in (8, 16, 32, 64)},
+    **{f"float{bits}": f"F{bits}" for bits in (16, 32, 64)},
+    "bfloat16": "BF16",
+    "float8_e4m3fn": "F8_E4M3",
+    "float8_e5m2": "F8_E5M2",
+    "complex64": "C64",
+}
+_METADATA = "__metadata__"
+
+
+class Tensor(msgspec.Struct, frozen=True, gc=False):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
+
+
+def encode_header(arrays: Iterable[tuple[str, str, tuple[int, ...]]], metadata: dict[str, str]) -> bytes:
+    """For arrays given as (name, dtype, shape), whose bytes will follow in this order.
+
+    A dtype that the format lacks is written as its bytes, along one more dimension.
+    """
+    fields: dict[str, object] = {_METADATA: metadata}
+    offset = 0
+    for name, dtype, shape in arrays:
+        itemsize = np.dtype(dtype).itemsize
+        span = (offset, offset + math.prod(shape) * itemsize)
+        known = dtype in DTYPE_CODES
+        fields[name] = Tensor(DTYPE_CODES[dtype], shape, span) if known else Tensor("U8", (*shape, itemsize), span)
+        offset = span[1]
+    text = msgspec.json.encode(fields)
+    text += b" " * (-len(text) % 8)
+    return LENGTH.pack(len(text)) + text
+
+
+def decode_header(text: bytes | bytearray) -> tuple[dict[str, Tensor], dict[str, str]]:
+    """Takes the JSON, without its length. Raises ValueError for anything but a header."""
+    try:
+        fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+        metadata = msgspec.json.decode(fields.pop(_METADATA, b"null"), type=dict[str, str] | None)
+        return {name: msgspec.json.decode(raw, type=Tensor) for name, raw in fields.items()}, metadata or {}
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ValueError(str(error)) from None

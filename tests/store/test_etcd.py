@@ -1,0 +1,104 @@
+import shutil
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+from meshcut import store
+from meshcut.errors import BadInput
+from meshcut.store import etcd
+from tests.store.etcd_cluster import TrialCluster, needs_etcd
+from tests.store.support import assert_holds_step, save_step, small_schema, start_run
+
+pytestmark = needs_etcd
+CHECKSUMS = [1, 2, 3, 4]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with TrialCluster(tmp_path) as trial:
+        yield trial
+
+
+def steps(run_dir, settings):
+    return [commit.step for commit in store.open_log(run_dir, settings).commits]
+
+
+def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path):
+    run_dir = tmp_path / "run"
+    with TrialCluster(tmp_path, tls=True) as cluster:
+        old = start_run(run_dir, small_schema(), etcd=cluster.settings(0))
+        save_step(old, store.Shards(run_dir), 1)
+        assert store.open_log(run_dir, cluster.settings(1)).begin_epoch("new") == 2
+        with pytest.raises(store.Fenced):
+            old.commit(2, CHECKSUMS)
+        assert store.open_log(tmp_path / "other", cluster.settings(name="run/log")).epoch == 0
+
+        store.remember_etcd(run_dir, cluster.settings())
+        with store.read_saved(run_dir) as reader:
+            assert_holds_step(reader)
+        stranger = etcd.EtcdCluster(replace(cluster.settings(), cert_file=None, key_file=None), patience_s=0)
+        with pytest.raises(store.LogUnavailable):
+            stranger.call("/kv/range", {"key": "AA=="})
+
+
+def test_commits_go_on_while_each_member_in_turn_is_frozen(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    for index in range(3):
+        cluster.processes[index].send_signal(signal.SIGSTOP)
+        log.commit(index + 1, CHECKSUMS, keep=None)
+        cluster.processes[index].send_signal(signal.SIGCONT)
+        cluster.wait_for(index)
+    assert steps(tmp_path, cluster.settings()) == [1, 2, 3]
+
+
+def test_a_minority_neither_writes_nor_answers(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    log.commit(1, CHECKSUMS)
+    cluster.kill(1, 2)
+    with pytest.raises(store.LogUnavailable):
+        log.commit(2, CHECKSUMS)
+    with pytest.raises(store.LogUnavailable):
+        log.refresh()
+    cluster.start(1)
+    cluster.wait_for(0, 1)
+    log.commit(2, CHECKSUMS)
+    assert steps(tmp_path, cluster.settings()) == [1, 2]
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_member_that_lost_data_rejoins_as_new_and_catches_up(cluster, tmp_path, disk):
+    def member_ids():
+        listed = etcd.EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {})
+        return {member["ID"] for member in listed["members"]}
+
+    log, before = start_run(tmp_path, small_schema(), etcd=cluster.settings(1, 2)), member_ids()
+    shutil.copytree(cluster.data_dir(0), tmp_path / "old")
+    log.commit(1, CHECKSUMS, keep=None)
+    cluster.kill(0)
+    log.commit(2, CHECKSUMS, keep=None)
+    shutil.rmtree(cluster.data_dir(0))
+    if disk == "old":
+        shutil.move(tmp_path / "old", cluster.data_dir(0))
+    cluster.start(0)
+    cluster.wait_for(0)
+    assert (len(member_ids()), len(member_ids() & before)) == (3, 2)
+    cluster.kill(2)
+    cluster.wait_for(0)
+    assert steps(tmp_path, cluster.settings(0)) == [1, 2]
+
+
+def test_an_empty_member_does_not_vote_when_the_others_have_no_majority(cluster):
+    def interrupt(message):
+        raise InterruptedError(message)
+
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.data_dir(0))
+    with pytest.raises(InterruptedError, match="waits for the others"):
+        cluster.start(0, say=interrupt)
+
+
+def test_a_directory_with_its_own_log_refuses_etcd(tmp_path):
+    start_run(tmp_path, small_schema())
+    with pytest.raises(BadInput, match="Leave out --etcd"):
+        store.open_log(tmp_path, store.Etcd(("127.0.0.1:1",), "run"))
