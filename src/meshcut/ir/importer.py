@@ -12,6 +12,7 @@ from jax.sharding import NamedSharding
 from meshcut.errors import BadInput
 from meshcut.ir.annotate import Spec
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
+from meshcut.ir.jax_internals import to_plain_jaxpr
 from meshcut.ir.sources import source_of
 
 Expander = Callable[[Op], Callable[..., Any] | None]
@@ -35,7 +36,7 @@ CONSTRAINTS = {"constrain", "sharding_constraint", "reshard"}
 
 
 def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:
-    return _Importer(expander).region(jaxpr, Source())
+    return _Importer(expander).region(to_plain_jaxpr(jaxpr), Source())
 
 
 def _new_value(aval: Any) -> Value:

@@ -2,12 +2,15 @@
 
 import jax
 import numpy as np
+from jax._src.core import internal_mutable_array_effect
+from jax._src.interpreters.partial_eval import lower_jaxpr2
 from jax._src.lax import lax as lax_core
 from jax._src.lax.scaled_dot import _scaled_dot_impl
 from jax._src.lib import lapack, xla_client
 from jax._src.random import core as random_core
 from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
+from jax._src.state.discharge import discharge_state
 
 dense_ragged_dot = lax_core._ragged_dot_general_impl
 scaled_dot = _scaled_dot_impl
@@ -55,3 +58,10 @@ class CpuRuntime:
 def key_implementation(dtype):
     """The functions behind a typed key's dtype, which work on its raw words."""
     return dtype._impl
+
+
+def to_plain_jaxpr(closed):
+    """Lowers what JAX itself leaves until it compiles: high-level primitives such as searchsorted, and Refs."""
+    if closed.jaxpr.is_high:
+        closed = lower_jaxpr2(closed)
+    return discharge_state(closed) if internal_mutable_array_effect in closed.effects else closed

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import jax
@@ -56,9 +57,11 @@ class Local:
     device: Any
     """This device's number, traced."""
     transfer: Callable[[Transfer, jax.Array], jax.Array]
-    """Communicates. Every device makes the same calls in the same order, so never call it inside a branch or loop."""
+    """Communicates. Every device makes the same calls in the same order, so call it in no branch or loop but `repeat`."""
     kernel: Callable[[str], Callable[..., Any] | None]
     """The engine's own implementation of a primitive, if it has one."""
+    repeat: Callable[..., Any] = partial(lax.fori_loop, np.int32(0))
+    """(count, body, state): `state = body(number, state)`, count times. Every device must give the same count."""
 
     def operand(self, index: int = 0) -> Placed:
         return Placed(self.op.operands[index].shape, self.rule.ports[index].layout(self.strategy), self.device)

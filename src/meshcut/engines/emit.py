@@ -1,0 +1,176 @@
+"""Turns a per-device program into a JAX function of one device's blocks. Both engines compile its result."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol
+
+import jax
+import jax.numpy as jnp
+from jax import lax
+
+from meshcut.errors import BadInput
+from meshcut.ir import ArrayType
+from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
+from meshcut.layout import Kind, Transfer, block_index
+from meshcut.partition import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+from meshcut.rules import Local
+
+Block = jax.Array
+Observer = Callable[[Array, Block], Block]
+
+
+class Backend(Protocol):
+    """What differs between engines. The token is threaded through every collective, which orders them."""
+
+    def start(self) -> Any: ...
+
+    def rank(self) -> jax.Array: ...
+
+    def transfer(
+        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block]
+    ) -> tuple[Any, list[Block]]: ...
+
+    def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
+
+
+def emit(program: Program, backend: Backend, observe: Observer | None = None) -> Callable[..., list[Block]]:
+    """Typed keys go in and come out as key data. Tests `observe` every result, to poison its padding."""
+
+    def function(*blocks: Block) -> list[Block]:
+        typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
+        _, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
+        return [to_stored(result) for result in results]
+
+    return function
+
+
+class _Emitter:
+    def __init__(self, backend: Backend, observe: Observer | None, device: jax.Array, token: Any):
+        self.backend = backend
+        self.observe = observe
+        self.device = device
+        self.token = token
+        self.latest_product: list[Block] = []
+        """Collectives wait for it. Otherwise XLA may issue every gather first, and hold all their results."""
+
+    def run(self, body: Body, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
+        blocks = dict(zip(body.params, operands, strict=True))
+        for instruction in body.instructions:
+            results = self.execute(instruction, [blocks[operand] for operand in instruction.operands])
+            for array, block in zip(instruction.results, results, strict=True):
+                blocks[array] = self.observe(array, block) if self.observe else block
+        return self.token, [blocks[result] for result in body.results]
+
+    def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
+        return _Emitter(self.backend, self.observe, self.device, token).run(body, operands)
+
+    def execute(self, instruction: Instruction, blocks: list[Block]) -> Sequence[Block]:
+        match instruction:
+            case Compute():
+                return self.compute(instruction, blocks)
+            case Constant():
+                return [instruction.results[0].value.constant]
+            case Reshard():
+                return self.move([transfer for transfer, _ in instruction.transfers], blocks)
+            case Unreduce():
+                old, new = instruction.operands[0].layout, instruction.results[0].layout
+                is_first = block_index([part for part in new.partial if part not in old.partial], self.device) == 0
+                return [jnp.where(is_first, blocks[0], jnp.zeros_like(blocks[0]))]
+            case Control():
+                self.latest_product = []
+                return getattr(self, f"control_{instruction.op.name}")(instruction, blocks)
+
+    def compute(self, instruction: Compute, blocks: list[Block]) -> list[Block]:
+        def transfer(transfer: Transfer, block: Block) -> Block:
+            return self.move([transfer], [block])[0]
+
+        op = instruction.op
+        local = Local(
+            op, instruction.rule, instruction.strategy, self.device, transfer, self.backend.kernel, self.repeat
+        )
+        results = local.run(blocks)
+        made = [ArrayType(result.shape, result.dtype) for result in results]
+        if made != (expected := [result.block_type for result in instruction.results]):
+            raise BadInput(
+                f'The rule for "{op.name}" at {op.source} made blocks {", ".join(map(str, made))} in place of '
+                f"{', '.join(map(str, expected))}. Correct the rule's factors or its `lower`."
+            )
+        if instruction.rule.flops:
+            self.latest_product = [to_stored(results[0])]
+        return results
+
+    def repeat(self, count: jax.Array, body: Callable[[jax.Array, Any], Any], state: Any) -> Any:
+        def step(number: jax.Array, carried: tuple[Any, Any]) -> tuple[Any, Any]:
+            self.token, state = carried
+            state = body(number, state)
+            return self.token, state
+
+        self.token, state = lax.fori_loop(jnp.int32(0), count, step, (self.token, state))
+        return state
+
+    def move(self, transfers: Sequence[Transfer], blocks: Sequence[Block]) -> list[Block]:
+        types = [ArrayType(transfer.shape, block.dtype) for transfer, block in zip(transfers, blocks, strict=True)]
+        moves = [
+            (_on_stored(t, type), to_stored(block)) for t, type, block in zip(transfers, types, blocks, strict=True)
+        ]
+        if all(transfer.kind is Kind.SLICE for transfer in transfers):
+            moved = [self.slice(*move) for move in moves]
+        else:
+            self.token, moved = self.backend.transfer(self.token, moves, self.latest_product)
+            self.latest_product = []
+        return [from_stored(block, type) for block, type in zip(moved, types, strict=True)]
+
+    def slice(self, transfer: Transfer, block: Block) -> Block:
+        for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.target.dims, strict=True)):
+            size = transfer.target_shape[dim]
+            if added := new[len(old) :]:
+                # A short last block is padded, or the slice would slide back. Empty blocks may hold anything.
+                padding = [(0, -block.shape[dim] % size if axis == dim and size else 0) for axis in range(block.ndim)]
+                block = lax.dynamic_slice_in_dim(
+                    jnp.pad(block, padding), block_index(added, self.device) * size, size, dim
+                )
+        return block
+
+    def control_barrier(self, _: Control, blocks: list[Block]) -> list[Block]:
+        return lax.optimization_barrier(blocks)
+
+    def control_scan(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        params = loop.op.params
+        consts, carries = params["num_consts"], params["num_carry"]
+
+        def step(state: Any, stacked: list[Block]) -> tuple[Any, list[Block]]:
+            token, results = self.nested(loop.bodies[0], state[0], [*blocks[:consts], *state[1], *stacked])
+            return (token, results[:carries]), results[carries:]
+
+        start, stacked = (self.token, blocks[consts : consts + carries]), blocks[consts + carries :]
+        (self.token, carried), stacks = lax.scan(step, start, stacked, params["length"], params["reverse"])
+        return [*carried, *stacks]
+
+    def control_while(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        consts = blocks[: loop.op.params["num_consts"]]
+        test, body = loop.bodies
+
+        # The test may communicate, so it runs in the body, where the token can pass through it.
+        def tested(token: Any, carries: list[Block]) -> tuple[Any, Any, list[Block]]:
+            token, (go_on,) = self.nested(test, token, [*consts, *carries])
+            return go_on, token, carries
+
+        def step(state: Any) -> Any:
+            return tested(*self.nested(body, state[1], [*consts, *state[2]]))
+
+        _, self.token, results = lax.while_loop(lambda state: state[0], step, tested(self.token, blocks[len(consts) :]))
+        return results
+
+    def control_cond(self, branch: Control, blocks: list[Block]) -> list[Block]:
+        def runner(body: Body) -> Callable[..., Any]:
+            return lambda token, operands: self.nested(body, token, operands)
+
+        self.token, results = lax.switch(blocks[0], [runner(body) for body in branch.bodies], self.token, blocks[1:])
+        return results
+
+
+def _on_stored(transfer: Transfer, type: ArrayType) -> Transfer:
+    if not type.is_key:
+        return transfer
+    shape = stored_type(type).shape
+    windows = transfer.windows and transfer.windows + (None,) * (len(shape) - type.rank)
+    return Transfer(shape, stored_layout(transfer.source, type), stored_layout(transfer.target, type), windows)
