@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from meshcut.layout.links import Links
 from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ways
-from meshcut.layout.transfer import Transfer
+from meshcut.layout.transfer import Kind, Transfer
 
 Ints = NDArray[np.int64]
 
@@ -79,12 +79,32 @@ def route(transfer: Transfer, mesh: Mesh, links: Links) -> Route:
 
 def pieces(transfer: Transfer, mesh: Mesh, way: Route) -> Pieces:
     """Each device takes what it holds from itself, and the rest from replicas chosen to share the work."""
+    return _pieces(transfer, mesh, way, _overlaps(transfer, way))
+
+
+def pieces_held(transfer: Transfer, mesh: Mesh, way: Route, device: int) -> Pieces:
+    """Those of `pieces` that `device` supplies a term of, without listing the others."""
+    tables = zip(_overlaps(transfer, way), transfer.source.dims, strict=True)
+    near = [table[block_index(parts, table[:, 1]) == block_index(parts, device)] for table, parts in tables]
+    found = _pieces(transfer, mesh, way, near)
+    return found[agree(transfer.reduced, found.holder, device)]
+
+
+def pieces_wanted(transfer: Transfer, mesh: Mesh, way: Route, device: int) -> Pieces:
+    """Those of `pieces` that make up the target block of `device`, without listing the others."""
+    tables = zip(_overlaps(transfer, way), transfer.target.dims, strict=True)
+    near = [table[block_index(parts, table[:, 0]) == block_index(parts, device)] for table, parts in tables]
+    found = _pieces(transfer, mesh, way, near)
+    return found[agree(way.spread_parts, found.owner, device)]
+
+
+def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) -> Pieces:
+    """One piece for each choice of an overlap in every dimension, and of a replica of the owner."""
     source_parts = transfer.source.split_parts
-    followed = tuple(part for part in way.spread_parts if part in source_parts)
-    free = tuple(part for part in mesh.parts if part not in transfer.target.split_parts and part not in followed)
-    overlaps = [_overlaps(transfer, dim, followed) for dim in range(len(transfer.shape))]
+    decided = {*transfer.target.split_parts, *(part for part in way.spread_parts if part in source_parts)}
+    free = tuple(part for part in mesh.parts if part not in decided)
     choices = [*(len(table) for table in overlaps), ways(free)]
-    *picks, replica = np.indices(choices).reshape(len(choices), -1)
+    *picks, replica = np.indices(choices).reshape(len(choices), math.prod(choices))
     table = np.zeros((len(replica), len(overlaps), 4), np.int64)
     for dim, pick in enumerate(picks):
         table[:, dim] = overlaps[dim][pick]
@@ -104,6 +124,11 @@ def pieces(transfer: Transfer, mesh: Mesh, way: Route) -> Pieces:
 @lru_cache(maxsize=1024)
 def sent_elements(transfer: Transfer, mesh: Mesh, links: Links = Links()) -> Ints:
     """How many elements each device sends to others. The native transport sends exactly this."""
+    shape, source, target = transfer.shape, transfer.source, transfer.target
+    if transfer.kind is Kind.ALL_TO_ALL and source.is_even(shape) and target.is_even(shape):
+        # The one common case with too many pieces to list. A device keeps where its two blocks meet.
+        kept = math.prod(map(min, transfer.source_shape, transfer.target_shape))
+        return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
     way = route(transfer, mesh, links)
     flow = pieces(transfer, mesh, way)
     devices = np.arange(mesh.size)
@@ -144,16 +169,24 @@ def without(parts: Parts, device: Any) -> Any:
     return device - sum(part.coordinate(device) * part.stride for part in parts)
 
 
+def agree(except_along: Parts, devices: Ints, device: int) -> NDArray[np.bool_]:
+    return without(except_along, devices) == without(except_along, device)
+
+
 def _totals(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
     totals = np.zeros(mesh.size, np.int64)
     np.add.at(totals, devices, amounts)
     return totals
 
 
-def _overlaps(transfer: Transfer, dim: int, followed: Parts) -> Ints:
+def _overlaps(transfer: Transfer, way: Route) -> list[Ints]:
+    return [_overlaps_along(transfer, dim, way.spread_parts) for dim in range(len(transfer.shape))]
+
+
+def _overlaps_along(transfer: Transfer, dim: int, spread_parts: Parts) -> Ints:
     """Rows of (owner, holder, start, extent) for each window and source block that meet along one dimension.
 
-    The first two are this dimension's contribution to a device's number. Along the `followed` parts, the owner is
+    The first two are this dimension's contribution to a device's number. Along `spread_parts`, the owner is
     the one that agrees with the holder.
     """
     window, size, block = transfer.target_window(dim), transfer.shape[dim], max(transfer.source_shape[dim], 1)
@@ -165,7 +198,7 @@ def _overlaps(transfer: Transfer, dim: int, followed: Parts) -> Ints:
     start = np.maximum(low[wanted], held * block)
     stop = np.minimum(high[wanted], (held + 1) * block)
     holder = offsets(transfer.source.dims[dim])[held]
-    owner = offsets(transfer.target.dims[dim])[wanted] + holder - without(followed, holder)
+    owner = offsets(transfer.target.dims[dim])[wanted] + holder - without(spread_parts, holder)
     return np.stack([owner, holder, start, stop - start], axis=1)
 
 

@@ -169,11 +169,11 @@ class _MoveScheduler:
         self.move, self.rank, self.buffers = move, rank, buffers
         self.transfer = transfer = move.transfer
         self.route = flows.route(transfer, mesh, links)
-        self.pieces = flows.pieces(transfer, mesh, self.route)
+        self.wanted = flows.pieces_wanted(transfer, mesh, self.route, rank)
         self.target_origin = _target_origin(transfer, rank)
 
         # The pieces that this device still has a term of, and where the terms are. Each combining round replaces both.
-        self.held = self.pieces[self._agree(transfer.reduced, self.pieces.holder)]
+        self.held = flows.pieces_held(transfer, mesh, self.route, rank)
         source_origin = [start for start, _ in transfer.source.box(transfer.shape, rank)]
         self.terms = self._in_block(buffers.source, transfer.source_shape, source_origin, self.held)
         self.scratch_used = buffers.scratch_start_bytes // _itemsize(move)
@@ -208,25 +208,22 @@ class _MoveScheduler:
             if owner != self.rank:
                 step.sends.append(Send(owner, self._terms_of(slice(row, row + 1))))
         own = self._terms_of(self.held.owner == self.rank)
-        wanted = self.pieces[self.pieces.owner == self.rank]
-        targets = self._in_target(wanted)
-        for row, holder in enumerate(wanted.holder.tolist()):
+        owned = self.wanted[self.wanted.owner == self.rank]
+        targets = self._in_target(owned)
+        for row, holder in enumerate(owned.holder.tolist()):
             terms = [own if peer == self.rank else peer for peer in self._group(self.route.fetch_terms, holder)]
             step.receives.append(self._receive(targets._replace(rows=targets.rows[row : row + 1]), terms))
         return step
 
     def _spread(self, parts: Parts, collected: Parts) -> Round:
         """Each member of the group gives the others all that it has collected so far."""
-        shared = self.pieces[self._agree(collected + parts, self.pieces.owner)]
+        shared = self.wanted[flows.agree(collected + parts, self.wanted.owner, self.rank)]
         regions, member = self._in_target(shared), block_index(parts, shared.owner)
         group = self._group(parts, self.rank)
         has = {peer: regions._replace(rows=regions.rows[member == index]) for index, peer in enumerate(group)}
         own = has.pop(self.rank)
         sends = [Send(peer, own) for peer in has if len(own.rows)]
         return Round(sends, [self._receive(target, [peer]) for peer, target in has.items() if len(target.rows)])
-
-    def _agree(self, except_along: Parts, devices: Ints) -> np.ndarray:
-        return without(except_along, devices) == without(except_along, self.rank)
 
     @staticmethod
     def _group(parts: Parts, member: int) -> list[int]:

@@ -1,0 +1,2 @@
+meshcut_module(_transport
+  combine.cc epoch.cc exchange.cc ffi.cc frame.cc lane.cc module.cc regions.cc schedule.cc shared_channel.cc tcp_channel.cc)

@@ -1,0 +1,141 @@
+#include "epoch.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+namespace meshcut {
+namespace {
+
+constexpr int kWatchTickMs = 200;
+
+bool same_memory(Bytes one, Bytes other) { return one.size() == other.size() && (one.empty() || one.data() == other.data()); }
+
+}  // namespace
+
+Epoch::Epoch(EpochOptions options, std::shared_ptr<const Schedules> schedules, Channels foreground,
+             Channels background, std::shared_ptr<Status> status)
+    : options_(options),
+      schedules_(std::move(schedules)),
+      status_(std::move(status)),
+      foreground_({options.identity, options.rank, false, options.spin_ns}, std::move(foreground), alarm_, *status_),
+      background_({options.identity, options.rank, true, 0}, std::move(background), alarm_, *status_) {
+  auto is_remote = [](const auto& entry) { return !entry.second->worth_spinning(); };
+  if (std::ranges::any_of(foreground_.channels(), is_remote) || std::ranges::any_of(background_.channels(), is_remote)) {
+    watcher_ = std::thread(&Epoch::watch_links, this);
+  }
+}
+
+Epoch::~Epoch() {
+  abort({"aborted", "the transport was closed", std::nullopt});
+  if (runner_.joinable()) runner_.join();
+  if (watcher_.joinable()) watcher_.join();
+}
+
+bool Epoch::transfer(Call call, Buffers buffers) {
+  const Schedule* schedule = find(call, buffers);
+  return (schedule && foreground_.run(*schedule, call, buffers)) || stop();
+}
+
+bool Epoch::begin(Call call, Buffers buffers) {
+  const Schedule* schedule = find(call, buffers);
+  if (!schedule || alarm_.raised()) return stop();
+  std::lock_guard lock(mutex_);
+  if (!runner_.joinable()) runner_ = std::thread(&Epoch::run_background, this);
+  if (spare_jobs_.empty()) spare_jobs_.emplace_back();
+  Job& job = spare_jobs_.front();
+  job.schedule = schedule;
+  job.call = call;
+  job.buffers.assign(buffers.begin(), buffers.end());
+  job.done = false;
+  jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
+  changed_.notify_all();
+  return true;
+}
+
+bool Epoch::finish(Buffers buffers) {
+  std::unique_lock lock(mutex_);
+  auto job = std::ranges::find_if(jobs_, [&](const Job& job) { return std::ranges::equal(job.buffers, buffers, same_memory); });
+  if (job == jobs_.end()) {
+    alarm_.raise({"diverged", "a background collective was finished with other buffers than it began with", {}});
+  } else {
+    finishing_ = true;
+    changed_.wait(lock, [&] { return job->done || alarm_.raised(); });
+    finishing_ = false;
+    if (job->done) spare_jobs_.splice(spare_jobs_.end(), jobs_, job);
+  }
+  lock.unlock();
+  return !alarm_.raised() || stop();
+}
+
+void Epoch::abort(Fault fault) {
+  alarm_.raise(std::move(fault));
+  stop();
+}
+
+Progress Epoch::progress() const {
+  Progress foreground = foreground_.progress(), background = background_.progress();
+  Progress current = finishing_ ? background : foreground;
+  current.sequence = foreground.sequence + background.sequence;
+  return current;
+}
+
+const Schedule* Epoch::find(Call call, Buffers buffers) {
+  auto found = schedules_->find(call.key);
+  if (found != schedules_->end() && found->second.accepts(buffers)) return &found->second;
+  alarm_.raise({"diverged", "collective " + std::to_string(call.site) + " is not in the loaded plan", options_.rank});
+  return nullptr;
+}
+
+// With the alarm raised. Returns false, for the callers' convenience.
+bool Epoch::stop() {
+  foreground_.join();
+  background_.join();
+  std::lock_guard lock(mutex_);
+  changed_.notify_all();
+  return false;
+}
+
+void Epoch::run_background() {
+  pthread_setname_np(pthread_self(), "mc-net-lane");
+  std::unique_lock lock(mutex_);
+  while (!alarm_.raised()) {
+    auto job = std::ranges::find(jobs_, false, &Job::done);
+    if (job == jobs_.end()) {
+      changed_.wait(lock);
+      continue;
+    }
+    lock.unlock();
+    background_.run(*job->schedule, job->call, job->buffers);
+    lock.lock();
+    job->done = true;
+    changed_.notify_all();
+  }
+}
+
+// Silence is counted in ticks, not by the clock, so that time in which we were paused ourselves blames nobody.
+void Epoch::watch_links() {
+  pthread_setname_np(pthread_self(), "mc-net-watch");
+  struct Link {
+    const Channel* channel;
+    std::optional<uint32_t> sign;
+    int64_t silent_ns;
+  };
+  std::vector<Link> links;
+  for (const Lane* lane : {&foreground_, &background_}) {
+    for (const auto& [peer, channel] : lane->channels()) links.push_back({channel.get(), std::nullopt, 0});
+  }
+  for (pollfd alarm{alarm_.fd(), POLLIN, 0}; poll(&alarm, 1, kWatchTickMs) <= 0;) {
+    for (Link& link : links) {
+      std::optional<uint32_t> sign = link.channel->sign_of_life();
+      link.silent_ns = sign && sign == link.sign ? link.silent_ns + kWatchTickMs * kMillisecondNs : 0;
+      link.sign = sign;
+      if (link.silent_ns < options_.silence_ns) continue;
+      int peer = link.channel->peer();
+      std::string silence = std::to_string(link.silent_ns / kMillisecondNs) + " ms";
+      return abort({"cut", "nothing came over the link from rank " + std::to_string(peer) + " for " + silence, peer});
+    }
+  }
+}
+
+}  // namespace meshcut

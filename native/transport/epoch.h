@@ -1,0 +1,67 @@
+// A worker's connections from one connect() to the first fault.
+//
+// There are two lanes. The foreground lane runs on the calling thread. The background lane has a thread and channels
+// of its own, so a slow transfer between machines holds up neither arithmetic nor the collectives inside a machine.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <thread>
+
+#include "lane.h"
+
+namespace meshcut {
+
+using Schedules = std::map<uint64_t, Schedule>;  // By key.
+
+struct EpochOptions {
+  Identity identity;
+  int rank;
+  int64_t spin_ns;
+  int64_t silence_ns;  // After which a link counts as cut.
+};
+
+class Epoch {
+ public:
+  Epoch(EpochOptions options, std::shared_ptr<const Schedules> schedules, Channels foreground, Channels background,
+        std::shared_ptr<Status> status);
+  ~Epoch();
+
+  // Each returns false after a fault. By then no thread uses the buffers of any collective, so they may be freed.
+  bool transfer(Call call, Buffers buffers);
+  bool begin(Call call, Buffers buffers);
+  bool finish(Buffers buffers);
+
+  // From any thread. Nothing is sent once this has returned.
+  void abort(Fault fault);
+  std::optional<Fault> fault() const { return alarm_.fault(); }
+  Progress progress() const;
+
+ private:
+  struct Job {
+    const Schedule* schedule;
+    Call call;
+    std::vector<Bytes> buffers;
+    bool done;
+  };
+
+  const Schedule* find(Call call, Buffers buffers);
+  bool stop();
+  void run_background();
+  void watch_links();
+
+  const EpochOptions options_;
+  const std::shared_ptr<const Schedules> schedules_;
+  const std::shared_ptr<Status> status_;
+  Alarm alarm_;
+  Lane foreground_, background_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::list<Job> jobs_, spare_jobs_;  // Finished jobs are used again, so a step allocates nothing.
+  std::atomic<bool> finishing_ = false;
+
+  std::thread runner_, watcher_;
+};
+
+}  // namespace meshcut

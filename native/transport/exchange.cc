@@ -1,0 +1,175 @@
+#include "exchange.h"
+
+#include <algorithm>
+
+namespace meshcut {
+namespace {
+
+constexpr size_t kLocalSliceBytes = 256 * 1024;  // Copied between looks at the channels.
+constexpr size_t kShortRunBytes = 256;           // Runs shorter than this are combined by way of a tile.
+
+}  // namespace
+
+void Exchange::start(const Round& round, Buffers buffers, const Header& stamp, const Channels& channels) {
+  round_ = &round;
+  stamp_ = stamp;
+  outgoing_.resize(round.outgoing.size());
+  incoming_.resize(round.incoming.size());
+  fillings_.clear();
+  local_copies_.clear();
+
+  auto outgoing = outgoing_.begin();
+  for (const auto& [peer, regions] : round.outgoing) {
+    open(*outgoing, channels, peer, regions.bytes());
+    (outgoing++)->payload = Cursor(regions, buffers);
+  }
+  auto incoming = incoming_.begin();
+  for (const auto& [peer, message] : round.incoming) {
+    open(*incoming, channels, peer, message.bytes);
+    incoming->header_checked = false;
+    (incoming++)->receives = message.receives;
+  }
+  for (const Receive& receive : round.receives) {
+    Filling& filling = fillings_.emplace_back(Cursor(receive.target, buffers), Cursor());
+    for (const Term& term : receive.terms) {
+      if (const Regions* local = std::get_if<Regions>(&term)) filling.local = Cursor(*local, buffers);
+    }
+    if (receive.terms.size() == 1 && filling.local.left() > 0) local_copies_.push_back(fillings_.size() - 1);
+  }
+  unfinished_ = outgoing_.size() + incoming_.size() + local_copies_.size();
+}
+
+void Exchange::open(Message& message, const Channels& channels, int peer, size_t payload_bytes) {
+  auto channel = channels.find(peer);
+  if (channel == channels.end()) throw Fault{"diverged", "there is no channel to rank " + std::to_string(peer), {}};
+  message.channel = channel->second.get();
+  message.header = stamp_;
+  message.header.payload_bytes = payload_bytes;
+  message.zeros = {};
+  message.head = Cursor(std::as_writable_bytes(std::span(&message.header, 1)));
+  message.tail = Cursor(Bytes(message.zeros).first(padding_bytes(payload_bytes)));
+  message.finished = false;
+}
+
+bool Exchange::advance() {
+  blockers_.clear();
+  bool moved = false;
+  for (Outgoing& message : outgoing_) moved |= !message.finished && push(message);
+  for (Incoming& message : incoming_) moved |= !message.finished && pull(message);
+  // Nobody waits for a local copy, so it fills time in which we would be waiting ourselves.
+  return moved || copy_local();
+}
+
+bool Exchange::push(Outgoing& message) {
+  size_t bytes = 0;
+  for (Cursor* part : {&message.head, &message.payload, &message.tail}) {
+    if (part->left() > 0) bytes += message.channel->write(*part);
+    if (part->left() > 0) return bytes > 0 || blocked(message.channel, Need::kRoom);
+  }
+  if (!message.channel->flush()) return bytes > 0 || blocked(message.channel, Need::kRoom);
+  finish(message);
+  return true;
+}
+
+bool Exchange::pull(Incoming& message) {
+  Channel* channel = message.channel;
+  if (!message.header_checked) {
+    if (channel->read(message.head) == 0) return blocked(channel, Need::kData);
+    if (message.head.left() > 0) return true;
+    Header expected = stamp_;
+    expected.sender = channel->peer();
+    expected.payload_bytes = round_->incoming.at(channel->peer()).bytes;
+    if (message.header != expected) {
+      throw Fault{"diverged", describe_difference(expected, message.header, stamp_.sender), channel->peer()};
+    }
+    return message.header_checked = true;
+  }
+  if (!message.receives.empty()) return feed(message.receives.front(), message);
+  if (message.tail.left() > 0 && channel->read(message.tail) == 0) return blocked(channel, Need::kData);
+  if (message.tail.left() == 0) finish(message);
+  return true;
+}
+
+bool Exchange::feed(size_t index, Incoming& message) {
+  const Receive& receive = round_->receives[index];
+  Cursor& target = fillings_[index].target;
+  bool moved = receive.terms.size() > 1 ? combine(index)
+                                        : message.channel->read(target) > 0 || blocked(message.channel, Need::kData);
+  if (target.left() > 0) return moved;
+  for (const Term& term : receive.terms) {
+    if (const int* peer = std::get_if<int>(&term)) from(*peer).receives = from(*peer).receives.subspan(1);
+  }
+  return true;
+}
+
+bool Exchange::combine(size_t index) {
+  const Receive& receive = round_->receives[index];
+  auto& [target, local] = fillings_[index];
+  size_t available = target.left();
+  const std::byte** local_term = nullptr;
+  terms_.resize(receive.terms.size());
+  for (size_t i = 0; i < terms_.size(); ++i) {
+    const int* peer = std::get_if<int>(&receive.terms[i]);
+    if (!peer) {
+      local_term = &terms_[i];
+      continue;
+    }
+    Incoming& message = from(*peer);
+    if (!message.header_checked || message.receives.front() != index) return false;  // Its own turn says why.
+    ConstBytes arrived = message.channel->peek(receive.itemsize);
+    if (arrived.empty()) return blocked(message.channel, Need::kData);
+    terms_[i] = arrived.data();
+    available = std::min(available, arrived.size() / receive.itemsize * receive.itemsize);
+  }
+
+  for (size_t left = available; left > 0;) {
+    bool tile_target = target.run().size() < kShortRunBytes;
+    bool tile_local = local_term && local.run().size() < kShortRunBytes;
+    size_t bytes = std::min(left, tile_target ? kTileBytes : target.run().size());
+    if (local_term) {
+      bytes = std::min(bytes, tile_local ? kTileBytes : local.run().size());
+      *local_term = tile_local ? local_tile_.data() : local.run().data();
+      tile_local ? void(local.gather({local_tile_.data(), bytes})) : local.advance(bytes);
+    }
+    receive.combine(tile_target ? target_tile_.data() : target.run().data(), terms_, bytes);
+    tile_target ? void(target.scatter({target_tile_.data(), bytes})) : target.advance(bytes);
+    for (const std::byte*& term : terms_) term += bytes;
+    left -= bytes;
+  }
+
+  for (const Term& term : receive.terms) {
+    if (const int* peer = std::get_if<int>(&term)) from(*peer).channel->consume(available);
+  }
+  return true;
+}
+
+bool Exchange::copy_local() {
+  if (local_copies_.empty()) return false;
+  auto& [target, local] = fillings_[local_copies_.back()];
+  for (size_t copied = 0; local.left() > 0 && copied < kLocalSliceBytes;) {
+    size_t bytes = target.scatter(local.run().first(std::min(local.run().size(), kLocalSliceBytes)));
+    local.advance(bytes);
+    copied += bytes;
+  }
+  if (local.left() == 0) {
+    local_copies_.pop_back();
+    --unfinished_;
+  }
+  return true;
+}
+
+Exchange::Incoming& Exchange::from(int peer) {
+  return *std::ranges::lower_bound(incoming_, peer, {}, [](const Incoming& message) { return message.channel->peer(); });
+}
+
+bool Exchange::blocked(Channel* channel, Need need) {
+  blockers_.push_back({channel, need});
+  return false;
+}
+
+void Exchange::finish(Message& message) {
+  message.finished = true;
+  --unfinished_;
+}
+
+}  // namespace meshcut

@@ -1,0 +1,77 @@
+// One round in flight: all its messages advance as far as their channels allow, in whatever order they can.
+//
+// Arrival order never shows in the result. A reduction takes a stretch of elements only once every term has it.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "channel.h"
+#include "frame.h"
+#include "schedule.h"
+
+namespace meshcut {
+
+using Channels = std::map<int, std::unique_ptr<Channel>>;  // By peer.
+
+struct Blocker {
+  Channel* channel;
+  Need need;
+};
+
+class Exchange {
+ public:
+  // `stamp` is the header of our messages, but for the size.
+  void start(const Round& round, Buffers buffers, const Header& stamp, const Channels& channels);
+  // Does a bounded amount of work, and returns whether anything moved.
+  bool advance();
+  bool done() const { return unfinished_ == 0; }
+  // What stopped the last advance().
+  std::span<const Blocker> blockers() const { return blockers_; }
+  bool expects(int peer) const { return round_->incoming.contains(peer); }
+
+ private:
+  struct Message {
+    Channel* channel;
+    Header header;
+    std::array<std::byte, kAlignmentBytes> zeros;
+    Cursor head, tail;
+    bool finished;
+  };
+  struct Outgoing : Message {
+    Cursor payload;
+  };
+  struct Incoming : Message {
+    bool header_checked;
+    std::span<const size_t> receives;  // That are yet to be fed.
+  };
+  struct Filling {
+    Cursor target, local;
+  };
+
+  void open(Message& message, const Channels& channels, int peer, size_t payload_bytes);
+  bool push(Outgoing& message);
+  bool pull(Incoming& message);
+  bool feed(size_t receive, Incoming& message);
+  bool combine(size_t receive);
+  bool copy_local();
+  Incoming& from(int peer);
+  bool blocked(Channel* channel, Need need);
+  void finish(Message& message);
+
+  static constexpr size_t kTileBytes = 8 * 1024;
+
+  const Round* round_ = nullptr;
+  Header stamp_{};
+  // These keep their capacity from round to round, so a step allocates nothing.
+  std::vector<Outgoing> outgoing_;
+  std::vector<Incoming> incoming_;  // Sorted by peer.
+  std::vector<Filling> fillings_;
+  std::vector<size_t> local_copies_;
+  std::vector<Blocker> blockers_;
+  std::vector<const std::byte*> terms_;
+  size_t unfinished_ = 0;
+  alignas(64) std::array<std::byte, kTileBytes> local_tile_, target_tile_;
+};
+
+}  // namespace meshcut

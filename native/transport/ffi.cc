@@ -1,0 +1,89 @@
+#include "ffi.h"
+
+#include "epoch.h"
+#include "xla/ffi/api/ffi.h"
+
+namespace meshcut {
+namespace {
+
+namespace ffi = xla::ffi;
+using Token = ffi::Buffer<ffi::S32>;
+
+struct Registry {
+  std::mutex mutex;
+  std::map<int32_t, std::shared_ptr<Epoch>> epochs;
+};
+
+Registry& registry() {
+  static auto* instance = new Registry;  // Never destroyed: a call may still be blocked when the process exits.
+  return *instance;
+}
+
+std::shared_ptr<Epoch> find_epoch(Token token) {
+  std::lock_guard lock(registry().mutex);
+  auto found = registry().epochs.find(*token.typed_data());
+  return found == registry().epochs.end() ? nullptr : found->second;
+}
+
+Bytes memory(ffi::AnyBuffer buffer) { return {static_cast<std::byte*>(buffer.untyped_data()), buffer.size_bytes()}; }
+
+// The first `sources` operands, then all results. The token is in neither.
+Buffers buffers(ffi::RemainingArgs operands, size_t sources, ffi::RemainingRets results) {
+  thread_local std::vector<Bytes> list;
+  list.clear();
+  for (size_t i = 0; i < sources; ++i) list.push_back(memory(*operands.get<ffi::AnyBuffer>(i)));
+  for (size_t i = 0; i < results.size(); ++i) list.push_back(memory(**results.get<ffi::AnyBuffer>(i)));
+  return list;
+}
+
+template <typename Action>
+ffi::Error on_epoch(Token token, Action action) {
+  std::shared_ptr<Epoch> epoch = find_epoch(token);
+  if (!epoch) return {ffi::ErrorCode::kFailedPrecondition, "The transport is not connected"};
+  if (action(*epoch)) return ffi::Error::Success();
+  return {ffi::ErrorCode::kAborted, epoch->fault()->reason};
+}
+
+ffi::Error transfer(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
+                    uint64_t key, uint32_t site) {
+  size_t moves = results.size() - 1;  // The last result is scratch.
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.transfer({key, site}, buffers(operands, moves, results)); });
+}
+
+ffi::Error begin(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results, uint64_t key,
+                 uint32_t site) {
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.begin({key, site}, buffers(operands, 0, results)); });
+}
+
+ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results) {
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.finish(buffers(operands, 0, results)); });
+}
+
+ffi::Error hold(Token, ffi::RemainingArgs, ffi::Result<Token>, ffi::RemainingRets) { return ffi::Error::Success(); }
+
+auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
+
+XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
+XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
+XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
+XLA_FFI_DEFINE_HANDLER(kHold, hold, signature());
+
+}  // namespace
+
+void bind_token(int32_t token, std::shared_ptr<Epoch> epoch) {
+  std::lock_guard lock(registry().mutex);
+  if (epoch) {
+    registry().epochs[token] = std::move(epoch);
+  } else {
+    registry().epochs.erase(token);
+  }
+}
+
+std::map<std::string, void*> ffi_targets() {
+  return {{"meshcut_transfer", reinterpret_cast<void*>(kTransfer)},
+          {"meshcut_begin", reinterpret_cast<void*>(kBegin)},
+          {"meshcut_finish", reinterpret_cast<void*>(kFinish)},
+          {"meshcut_hold", reinterpret_cast<void*>(kHold)}};
+}
+
+}  // namespace meshcut

@@ -1,0 +1,162 @@
+// meshcut._transport. Its only users are in engines/native/, which documents what crosses this boundary.
+#include <fcntl.h>
+#include <nanobind/nanobind.h>
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "epoch.h"
+#include "ffi.h"
+
+namespace nb = nanobind;
+using namespace nb::literals;
+
+namespace meshcut {
+namespace {
+
+template <typename T>
+T field(nb::handle object, const char* name) {
+  return nb::cast<T>(object.attr(name));
+}
+
+Regions to_regions(nb::handle described) {
+  auto buffer = field<uint32_t>(described, "buffer");
+  auto itemsize = field<size_t>(described, "itemsize");
+  auto strides = field<std::vector<size_t>>(described, "strides");
+  auto rows = field<nb::ndarray<const int64_t, nb::ndim<2>>>(described, "rows");
+  if (rows.shape(1) != 3 + strides.size()) throw std::invalid_argument("Bad schedule: a row has the wrong length");
+  Regions regions;
+  std::vector<Axis> box(strides.size());
+  for (size_t row = 0; row < rows.shape(0); ++row) {
+    for (size_t dim = 0; dim < box.size(); ++dim) box[dim] = {size_t(rows(row, 3 + dim)), strides[dim] * itemsize};
+    regions.add(buffer, itemsize, rows(row, 0), rows(row, 1), rows(row, 2), box);
+  }
+  return regions;
+}
+
+Receive to_receive(nb::handle described) {
+  nb::object target = described.attr("target");
+  Combine combine = find_combine(field<std::string>(described, "dtype"), field<std::string>(described, "combiner"));
+  Receive receive{to_regions(target), {}, field<size_t>(target, "itemsize"), combine};
+  for (nb::handle term : described.attr("terms")) {
+    receive.terms.push_back(nb::isinstance<int>(term) ? Term(nb::cast<int>(term)) : Term(to_regions(term)));
+  }
+  return receive;
+}
+
+Schedule to_schedule(nb::handle described, uint8_t padding) {
+  auto rounds = field<nb::list>(described, "rounds");
+  Schedule schedule(field<std::vector<size_t>>(described, "buffer_bytes"),
+                    field<std::vector<size_t>>(described, "padded"), std::byte{padding}, rounds.size());
+  for (size_t round = 0; round < rounds.size(); ++round) {
+    for (nb::handle send : rounds[round].attr("sends")) {
+      schedule.send(round, field<int>(send, "peer"), to_regions(send.attr("regions")));
+    }
+    for (nb::handle receive : rounds[round].attr("receives")) schedule.receive(round, to_receive(receive));
+  }
+  return schedule;
+}
+
+// Python keeps its own descriptor, and closes it.
+File duplicate(nb::handle file) {
+  File copy(fcntl(nb::cast<int>(file.attr("fileno")()), F_DUPFD_CLOEXEC, 0));
+  if (copy.fd() < 0) throw std::system_error(errno, std::generic_category(), "dup");
+  return copy;
+}
+
+Channels to_channels(nb::list connections, bool background, int rank, bool lend) {
+  Channels channels;
+  for (nb::handle connection : connections) {
+    if (field<bool>(connection, "background") != background) continue;
+    int peer = field<int>(connection, "peer");
+    auto budget_bytes = field<size_t>(connection, "budget_bytes");
+    File socket = duplicate(connection.attr("socket"));
+    nb::object memory = connection.attr("memory");
+    channels[peer] = memory.is_none()
+                         ? tcp_channel(peer, std::move(socket), budget_bytes)
+                         : shared_channel(peer, std::move(socket), duplicate(memory), budget_bytes, rank < peer, lend);
+  }
+  return channels;
+}
+
+// Objects that threads without the GIL may outlive are owned by C++, and Python holds only these handles.
+struct Program {
+  std::shared_ptr<Schedules> schedules = std::make_shared<Schedules>();
+};
+struct StatusHandle {
+  std::shared_ptr<Status> status = std::make_shared<Status>();
+};
+struct EpochHandle {
+  std::shared_ptr<Epoch> epoch;
+};
+
+using Block = nb::ndarray<uint8_t, nb::ndim<1>, nb::c_contig>;
+
+void bind_status(nb::module_& module) {
+  nb::class_<StatusHandle>(module, "Status")
+      .def(nb::init())
+      .def("set_lease_end_ns", [](StatusHandle& self, int64_t end_ns) { self.status->lease_end_ns = end_ns; })
+      .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
+      .def("beats", [](StatusHandle& self) { return self.status->beats.load(); })
+      .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
+      .def("take_spans", [](StatusHandle& self) {
+        nb::list spans;
+        for (const Span& s : self.status->spans.take()) {
+          spans.append(nb::make_tuple(s.site, s.background, s.start_ns, s.end_ns, s.waited_ns, s.waited_for));
+        }
+        return spans;
+      });
+}
+
+void bind_epoch(nb::module_& module) {
+  auto make = [](EpochHandle* self, Program& program, StatusHandle& status, nb::list connections, uint64_t run,
+                 uint64_t plan, uint64_t epoch, int rank, int64_t spin_ns, int64_t silence_ns, bool lend) {
+    EpochOptions options{{run, plan, epoch}, rank, spin_ns, silence_ns};
+    new (self) EpochHandle{std::make_shared<Epoch>(options, program.schedules, to_channels(connections, false, rank, lend),
+                                                   to_channels(connections, true, rank, lend), status.status)};
+  };
+  auto abort = [](EpochHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
+    self.epoch->abort({kind, reason, suspect});
+  };
+  auto transfer = [](EpochHandle& self, uint64_t key, uint32_t site, const std::vector<Block>& blocks) {
+    std::vector<Bytes> buffers;
+    for (const Block& block : blocks) buffers.push_back(std::as_writable_bytes(std::span(block.data(), block.size())));
+    nb::gil_scoped_release unlocked;
+    return self.epoch->transfer({key, site}, buffers);
+  };
+  nb::class_<EpochHandle>(module, "Epoch")
+      .def("__init__", make, "program"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "epoch"_a, "rank"_a,
+           "spin_ns"_a, "silence_ns"_a, "lend"_a)
+      .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
+      .def("transfer", transfer)
+      .def("bind", [](EpochHandle& self, int32_t token) { bind_token(token, self.epoch); })
+      .def("fault",
+           [](EpochHandle& self) -> nb::object {
+             std::optional<Fault> fault = self.epoch->fault();
+             return fault ? nb::object(nb::make_tuple(fault->kind, fault->reason, fault->suspect)) : nb::none();
+           })
+      .def("progress", [](EpochHandle& self) {
+        Progress progress = self.epoch->progress();
+        return nb::make_tuple(progress.sequence, progress.site, progress.waiting_for, progress.waiting_since_ns);
+      });
+}
+
+}  // namespace
+
+NB_MODULE(_transport, module) {
+  nb::class_<Program>(module, "Program").def(nb::init()).def("add", [](Program& self, uint64_t key, nb::handle schedule, uint8_t padding) {
+    self.schedules->emplace(key, to_schedule(schedule, padding));
+  });
+  bind_status(module);
+  bind_epoch(module);
+  module.def("unbind", [](int32_t token) { bind_token(token, nullptr); });
+  module.def("can_combine", [](std::string dtype, std::string combiner) { return find_combine(dtype, combiner) != nullptr; });
+  module.def("ffi_targets", [] {
+    nb::dict targets;
+    for (const auto& [name, handler] : ffi_targets()) targets[name.c_str()] = nb::capsule(handler);
+    return targets;
+  });
+}
+
+}  // namespace meshcut

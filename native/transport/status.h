@@ -1,0 +1,55 @@
+// What outlives an epoch: the lease that lets a worker send, and what it tells about itself. Any thread may use it.
+#pragma once
+
+#include <atomic>
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+namespace meshcut {
+
+struct Span {
+  uint32_t site;
+  bool background;
+  int64_t start_ns, end_ns, waited_ns;
+  std::optional<int> waited_for;  // In the longest wait.
+};
+
+// Keeps the latest spans, or none until it is given room.
+class SpanLog {
+ public:
+  void reserve(size_t capacity) {
+    std::lock_guard lock(mutex_);
+    spans_.assign(capacity, {});
+    added_ = 0;
+  }
+
+  void add(const Span& span) {
+    std::lock_guard lock(mutex_);
+    if (!spans_.empty()) spans_[added_++ % spans_.size()] = span;
+  }
+
+  // Oldest first.
+  std::vector<Span> take() {
+    std::lock_guard lock(mutex_);
+    std::vector<Span> taken;
+    for (size_t i = added_ - std::min(added_, spans_.size()); i < added_; ++i) taken.push_back(spans_[i % spans_.size()]);
+    added_ = 0;
+    return taken;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<Span> spans_;
+  size_t added_ = 0;
+};
+
+struct Status {
+  std::atomic<int64_t> lease_end_ns = std::numeric_limits<int64_t>::max();
+  std::atomic<uint64_t> sent_bytes = 0;
+  std::atomic<uint64_t> beats = 0;  // Grows while a lane waits, which tells waiting from being frozen.
+  SpanLog spans;
+};
+
+}  // namespace meshcut

@@ -1,0 +1,118 @@
+// Between machines.
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <cstring>
+#include <vector>
+
+#include "channel.h"
+
+namespace meshcut {
+namespace {
+
+constexpr size_t kMaxBufferBytes = 128 * 1024;
+constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
+constexpr uint8_t kEstablished = 1;         // TCP_ESTABLISHED, whose header clashes with linux/tcp.h.
+
+struct Buffer {
+  explicit Buffer(size_t bytes) : memory(bytes) {}
+  Bytes filled() { return Bytes(memory).subspan(begin, end - begin); }
+  Bytes room() { return Bytes(memory).subspan(end); }
+
+  std::vector<std::byte> memory;
+  size_t begin = 0, end = 0;
+};
+
+class TcpChannel final : public Channel {
+ public:
+  TcpChannel(int peer, File socket, size_t buffer_bytes)
+      : Channel(peer), socket_(std::move(socket)), out_(buffer_bytes), in_(buffer_bytes) {
+    set(IPPROTO_TCP, TCP_NODELAY, 1);
+    // The kernels of an idle connection greet each other every second, for sign_of_life() to see.
+    set(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+    set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    set(IPPROTO_TCP, TCP_KEEPCNT, 60);
+  }
+
+  size_t write(Cursor& from) override {
+    if (from.run().size() >= out_.memory.size()) {
+      size_t bytes = flush() ? send_some(from.run()) : 0;
+      from.advance(bytes);
+      return bytes;
+    }
+    if (out_.room().empty()) flush();
+    size_t bytes = from.gather(out_.room());
+    out_.end += bytes;
+    return bytes;
+  }
+
+  bool flush() override {
+    if (!out_.filled().empty()) out_.begin += send_some(out_.filled());
+    if (!out_.filled().empty()) return false;
+    out_.begin = out_.end = 0;
+    return true;
+  }
+
+  ConstBytes peek(size_t at_least) override {
+    if (in_.filled().size() < at_least) {
+      std::memmove(in_.memory.data(), in_.filled().data(), in_.filled().size());
+      in_.end -= std::exchange(in_.begin, 0);
+      in_.end += receive_some(in_.room());
+    }
+    return in_.filled().size() < at_least ? Bytes() : in_.filled();
+  }
+
+  void consume(size_t bytes) override { in_.begin += bytes; }
+
+  size_t read(Cursor& into) override {
+    if (!in_.filled().empty() || into.run().size() < kDirectBytes) return Channel::read(into);
+    size_t bytes = receive_some(into.run());
+    into.advance(bytes);
+    return bytes;
+  }
+
+  pollfd prepare_wait(Need need) override {
+    return {socket_.fd(), static_cast<short>(need == Need::kData ? POLLIN : POLLOUT), 0};
+  }
+
+  // The peer's kernel answers however long the peer computes. But a peer that finds our window full backs off for
+  // minutes, so silence counts only once we have read all that it sent.
+  std::optional<uint32_t> sign_of_life() const override {
+    tcp_info info{};
+    socklen_t length = sizeof info;
+    int unread_bytes = 0;
+    getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &info, &length);
+    ioctl(socket_.fd(), FIONREAD, &unread_bytes);
+    bool kernel_counts = info.tcpi_segs_in > 0;
+    if (info.tcpi_state != kEstablished || !kernel_counts || unread_bytes > 0) return std::nullopt;
+    return info.tcpi_segs_in;
+  }
+
+ private:
+  void set(int level, int option, int value) { setsockopt(socket_.fd(), level, option, &value, sizeof value); }
+
+  size_t send_some(ConstBytes bytes) {
+    return moved(send(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+  }
+  size_t receive_some(Bytes bytes) { return moved(recv(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT)); }
+
+  size_t moved(ssize_t result) const {
+    if (result > 0) return result;
+    if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+    throw closed();
+  }
+
+  File socket_;
+  Buffer out_, in_;
+};
+
+}  // namespace
+
+std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes) {
+  return std::make_unique<TcpChannel>(peer, std::move(socket), std::min(budget_bytes / 2, kMaxBufferBytes));
+}
+
+}  // namespace meshcut

@@ -1,0 +1,272 @@
+"""A worker's end of the network. One Transport lasts as long as its process, through any number of epochs.
+
+transport = Transport(secret, machine)       # listens; tell the others transport.address
+transport.load(bundle, rank)
+transport.connect(run, epoch, addresses)     # again, with a higher epoch, after every fault
+device.call("step", ...)                     # its collectives run here, and raise Aborted after a fault
+"""
+
+import asyncio
+import itertools
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+import xxhash
+
+from meshcut import _transport
+from meshcut.engines.bundle import Bucket, Bundle
+from meshcut.engines.native.dialing import Address, Connection, Dialer, Identity, Line, Listener
+from meshcut.engines.native.schedule import bucket_key, channel_bytes, schedule, scratch_bytes
+from meshcut.errors import MeshcutError
+from meshcut.layout import Links, Mesh
+
+__all__ = ["Aborted", "Address", "Fault", "Progress", "Span", "Transport", "Tuning"]
+
+_tokens = itertools.count(1)
+
+
+class Fault(NamedTuple):
+    """Why an epoch ended."""
+
+    kind: Literal["aborted", "lease", "closed", "cut", "diverged", "connect"]
+    reason: str
+    suspect: int | None
+
+
+class Aborted(MeshcutError):
+    def __init__(self, fault: Fault):
+        super().__init__(fault.reason)
+        self.fault = fault
+
+
+class Progress(NamedTuple):
+    sequence: int
+    """Collectives begun in this epoch."""
+    collective: int
+    """The latest, as an index into its function's Executable.collectives."""
+    waiting_for: int | None
+    waited_s: float
+    sent_bytes: int
+    """Payload, over all epochs."""
+    beats: int
+    """Grows several times a second while a collective waits, unless the process is frozen."""
+
+
+class Span(NamedTuple):
+    """One collective, on the clock of time.monotonic()."""
+
+    collective: int
+    background: bool
+    start_s: float
+    end_s: float
+    waited_s: float
+    waited_for: int | None
+
+
+class Tuning(NamedTuple):
+    """For tests and benchmarks. None of these changes the value of an element."""
+
+    spin_s: float | None = None
+    """How long to retry shared memory before sleeping. By default it depends on the workers to a core."""
+    lend: bool = True
+    """Whether a peer on this machine may read long runs straight from our memory."""
+    padding: int = 0
+    """The byte that fills what lies beyond the array in a target."""
+
+
+@dataclass(frozen=True)
+class _Plan:
+    hash: str
+    mesh: Mesh
+    links: Links
+    rank: int
+    program: _transport.Program
+    lines: set[Line]
+    channel_bytes: int
+
+
+class Transport:
+    """`load` and `connect` belong to the thread that calls the device. Any thread may use the rest."""
+
+    def __init__(
+        self,
+        secret: bytes,
+        machine: str,
+        host: str = "127.0.0.1",
+        advertise: str | None = None,
+        ports: Iterable[int] | None = None,
+        silence_s: float = 4.0,
+        tuning: Tuning = Tuning(),
+    ):
+        """Listens on the first free one of `ports`, or on any. A link counts as cut after `silence_s`."""
+        self._secret, self._silence_s, self._tuning = secret, silence_s, tuning
+        self._listener = Listener(machine, host, advertise, ports)
+        self._status = _transport.Status()
+        self._plan: _Plan | None = None
+        self.address = self._listener.address
+        self.token = np.array([next(_tokens)], np.int32)
+        """The argument by which an executable finds this transport."""
+
+        self._lock = threading.Lock()
+        self._epoch_number = -1
+        self._epoch: _transport.Epoch | None = None
+        self._stop_dialing: Callable[[], object] | None = None
+        self._aborted_through = -1
+        self._abort = Fault("aborted", "the transport is not connected", None)
+
+    def load(self, bundle: Bundle, rank: int) -> None:
+        """Works out this rank's schedules for all functions. They apply from the next `connect`."""
+        buckets = [bucket for function in bundle.functions.values() for bucket in function.collectives]
+        self.load_buckets(buckets, bundle.mesh, bundle.links, rank, bundle.plan_hash)
+
+    def load_buckets(self, buckets: Iterable[Bucket], mesh: Mesh, links: Links, rank: int, plan_hash: str) -> None:
+        program, lines, distinct = _transport.Program(), set(), set(buckets)
+        for bucket in distinct:
+            mine = schedule(bucket, mesh, links, rank)
+            program.add(bucket_key(bucket), mine, self._tuning.padding)
+            lines |= {Line(peer, bucket.background) for peer in mine.peers}
+        self._plan = _Plan(plan_hash, mesh, links, rank, program, lines, channel_bytes(distinct, len(lines)))
+
+    def connect(self, run: str, epoch: int, peers: Sequence[Address], timeout_s: float = 30.0) -> None:
+        """Drops the last epoch and connects to the ranks that the plan needs. Blocks, and may raise Aborted."""
+        plan = self._loaded()
+        self._disconnect()
+        identity = Identity(_hash(run), _hash(plan.hash), epoch)
+        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.lines, plan.channel_bytes)
+        try:
+            connections = asyncio.run(self._dial(dialer, epoch, peers, timeout_s))
+            with self._lock:
+                if epoch > self._aborted_through:
+                    self._epoch = self._start_epoch(plan, identity, connections, peers)
+        finally:
+            dialer.close()
+        self.raise_if_failed()
+
+    def abort(self, reason: str, suspect: int | None = None, epoch: int | None = None) -> None:
+        """Ends every epoch up to `epoch`, even one that has yet to connect. The default is the current one.
+
+        Once this returns, nothing more is sent. Connections stay open until the next `connect`, so that a closed
+        one always means that its worker is gone.
+        """
+        self._fail(Fault("aborted", reason, suspect), epoch)
+
+    def lease_until(self, deadline_s: float) -> None:
+        """After this time.monotonic(), a collective aborts rather than send. At first there is no deadline."""
+        self._status.set_lease_end_ns(int(min(deadline_s * 1e9, 2.0**62)))
+
+    def fault(self) -> Fault | None:
+        """Why the current epoch ended. A cut link shows here even while no collective is running."""
+        with self._lock:
+            if self._epoch is not None:
+                return Fault(*found) if (found := self._epoch.fault()) else None
+            return self._abort if 0 <= self._epoch_number <= self._aborted_through else None
+
+    def raise_if_failed(self) -> None:
+        if fault := self.fault():
+            raise Aborted(fault)
+
+    def progress(self) -> Progress:
+        epoch = self._epoch
+        sequence, collective, peer, since_ns = epoch.progress() if epoch else (0, 0, None, 0)
+        waited_s = 0.0 if peer is None else max(time.monotonic() - since_ns / 1e9, 0.0)
+        return Progress(sequence, collective, peer, waited_s, self._status.sent_bytes(), self._status.beats())
+
+    def record_spans(self, capacity: int) -> None:
+        """Keeps the latest `capacity` spans from now on."""
+        self._status.reserve_spans(capacity)
+
+    def take_spans(self) -> list[Span]:
+        return [
+            Span(collective, background, start_ns / 1e9, end_ns / 1e9, waited_ns / 1e9, peer)
+            for collective, background, start_ns, end_ns, waited_ns, peer in self._status.take_spans()
+        ]
+
+    def transfer(self, bucket: Bucket, blocks: Sequence[np.ndarray], collective: int = 0) -> list[np.ndarray]:
+        """Runs one loaded foreground bucket on NumPy blocks, without XLA."""
+        plan, epoch = self._loaded(), self._epoch
+        targets = [np.empty(move.transfer.target_shape, move.dtype) for move in bucket.moves]
+        scratch = np.empty(scratch_bytes(bucket, plan.mesh, plan.links), np.uint8)
+        buffers = [array.reshape(-1).view(np.uint8) for array in (*blocks, *targets, scratch)]
+        if epoch is None or not epoch.transfer(bucket_key(bucket), collective, buffers):
+            raise Aborted(self.fault() or self._abort)
+        return targets
+
+    def close(self) -> None:
+        self._disconnect()
+        self._listener.close()
+
+    def _loaded(self) -> _Plan:
+        if self._plan is None:
+            raise RuntimeError("Load a bundle into the transport first")
+        return self._plan
+
+    def _disconnect(self) -> None:
+        self.abort("the transport was disconnected")
+        with self._lock:
+            self._epoch = None
+            _transport.unbind(int(self.token[0]))
+
+    def _fail(self, fault: Fault, epoch: int | None) -> None:
+        with self._lock:
+            through = self._epoch_number if epoch is None else epoch
+            if through > self._aborted_through:
+                self._aborted_through, self._abort = through, fault
+            if through < self._epoch_number:
+                return
+            if self._stop_dialing:
+                self._stop_dialing()
+            if self._epoch is not None:
+                self._epoch.abort(*fault)
+
+    async def _dial(self, dialer: Dialer, epoch: int, peers: Sequence[Address], timeout_s: float) -> list[Connection]:
+        dialing = asyncio.create_task(dialer.connect(peers))
+        loop = asyncio.get_running_loop()
+        with self._lock:
+            self._epoch_number = epoch
+            self._stop_dialing = lambda: loop.call_soon_threadsafe(dialing.cancel)
+            if epoch <= self._aborted_through:
+                dialing.cancel()
+        try:
+            await asyncio.wait([dialing], timeout=timeout_s)
+        finally:
+            with self._lock:
+                self._stop_dialing = None
+        if not dialing.done() and dialer.missing:
+            peer = dialer.missing[0]
+            why = dialer.last_errors.get(peer, "it has not called" if peer > self._loaded().rank else "it is silent")
+            self._fail(Fault("connect", f"no connection to rank {peer} after {timeout_s:g} s: {why}", peer), epoch)
+        self.raise_if_failed()
+        return await dialing
+
+    def _start_epoch(
+        self, plan: _Plan, identity: Identity, connections: list[Connection], peers: Sequence[Address]
+    ) -> _transport.Epoch:
+        spin_s = self._tuning.spin_s
+        if spin_s is None:
+            spin_s = _spin_s(workers=sum(peer.machine == self.address.machine for peer in peers))
+        epoch = _transport.Epoch(
+            plan.program,
+            self._status,
+            connections,
+            **identity._asdict(),
+            rank=plan.rank,
+            spin_ns=int(spin_s * 1e9),
+            silence_ns=int(self._silence_s * 1e9),
+            lend=self._tuning.lend,
+        )
+        epoch.bind(int(self.token[0]))
+        return epoch
+
+
+def _spin_s(workers: int) -> float:
+    """A worker with a core to itself has nothing better to do than to spin."""
+    return 2e-3 if workers <= (os.cpu_count() or 1) else 50e-6
+
+
+def _hash(text: str) -> int:
+    return xxhash.xxh3_64_intdigest(text.encode())
