@@ -19,7 +19,7 @@ from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.local import Local
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import Held, divide, drift, merge, with_dims
-from meshcut.rules.windows import Sweep, ceil_div, cut, filled, pick, read
+from meshcut.rules.windows import Sweep, ceil_div, cut, filled, pick, read, spaced
 
 
 class _Spatial(NamedTuple):
@@ -43,6 +43,11 @@ def _spatial(op: Op, index: int) -> _Spatial:
     return _Spatial(dims[0], dims[1], dims[2], sweep, taps > outputs)
 
 
+def _product(*factors: Factor) -> Dim:
+    kept = tuple(factor for factor in factors if factor.size != 1)
+    return kept if len(kept) > 1 else next(iter(kept), None)
+
+
 @dataclass(frozen=True)
 class _Groups:
     """Groups are the major factor of the input's features (or its batch), and of the output's features."""
@@ -53,11 +58,6 @@ class _Groups:
     input_members: Factor
     output_members: Factor
 
-    def dim(self, members: Factor) -> Dim:
-        if self.factor.size == 1:
-            return members
-        return self.factor if members.size == 1 else (self.factor, members)
-
     def parts(self, local: Local, factor: Factor) -> Parts:
         return local.parts(factor) if factor in local.rule.factors else ()
 
@@ -67,7 +67,8 @@ class _Groups:
             return held
         parts = held.placed.layout.dims[dim]
         placed, block = divide(local, held, dim, members.size, self.parts(local, members))
-        block = lax.collapse(placed.mask(block, [dim + 1], 0), dim, dim + 2)
+        # Spare groups are zeroed too: XLA may compute groups as one dense product, through which a NaN would leak.
+        block = lax.collapse(placed.mask(block, [dim, dim + 1], 0), dim, dim + 2)
         return Held(with_dims(held.placed, dim, 1, [block.shape[dim] * ways(parts)], [parts]), block)
 
     def restore(self, local: Local, block: jax.Array, dim: int) -> jax.Array:
@@ -95,10 +96,10 @@ def convolve(op: Op) -> Rule:
     grouped_dim, grouped = (batch_dim, batch) if by_batch else (feature_dim, summed)
     groups = _Groups(factor(count, True), param, grouped_dim, grouped, members)
 
-    dims: list[dict[int, Dim]] = [
-        {batch_dim: batch, feature_dim: summed} | {grouped_dim: groups.dim(grouped)},
-        {filter_spec[0]: groups.dim(members), filter_spec[1]: summed},
-        {output_spec[0]: batch, output_spec[1]: groups.dim(members)},
+    dims = [
+        {batch_dim: _product(batch), feature_dim: _product(summed)} | {grouped_dim: _product(groups.factor, grouped)},
+        {filter_spec[0]: _product(groups.factor, members), filter_spec[1]: _product(summed)},
+        {output_spec[0]: _product(batch), output_spec[1]: _product(groups.factor, members)},
     ]
     spatial = [_spatial(op, index) for index in range(len(output) - 2)]
     for input_dim, filter_dim, output_dim, sweep, is_summed in spatial:
@@ -117,11 +118,15 @@ def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.
         return filled(result.block_shape, 0, local.op.results[0].dtype)
     operand, inputs = groups.align(local, Held(local.operand(0), blocks[0]), groups.input_dim, groups.input_members)
     weights, filters = groups.align(local, Held(local.operand(1), blocks[1]), filter_spec[0], groups.output_members)
-    inputs, filters = operand.mask(inputs, [input_spec[1]], 0), weights.mask(filters, filter_spec[1:], 0)
+    filters = weights.mask(filters, filter_spec[1:], 0)
 
     split = [each for each in spatial if operand.ways(each.input_dim) > 1]
     reaches = {each: each.sweep.reach(operand.ways(each.input_dim)) for each in split}
-    inputs = read(local, operand, inputs, {each.input_dim: reaches[each].window for each in split}, 0)
+    windows = {each.input_dim: reaches[each].window for each in split}
+    # Padding is not sent, so that of the features is zeroed with the halos, after the exchange.
+    features = inputs.shape[input_spec[1]]
+    windows[input_spec[1]] = spaced(0, features, features, operand.ways(input_spec[1]))
+    inputs = read(local, operand, inputs, windows, 0)
     skips = {each: pick(reaches[each].skips, operand.index(each.input_dim)) for each in split}
     for each in split:
         if each.is_summed:

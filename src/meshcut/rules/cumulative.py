@@ -1,7 +1,6 @@
 """Running sums and the like. Each device runs along its block, and then takes in the total of those before it."""
 
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
 
 import jax
 import jax.numpy as jnp
@@ -15,7 +14,7 @@ from meshcut.rules.registry import rule
 from meshcut.rules.regroup import with_dims
 from meshcut.rules.windows import ceil_div, cut, filled
 
-_OPERATORS = {
+_OPERATORS: dict[str, tuple[Callable[..., jax.Array], Combiner]] = {
     "cumsum": (lax.add, Combiner.SUM),
     "cumprod": (lax.mul, Combiner.PROD),
     "cummax": (lax.max, Combiner.MAX),
@@ -61,7 +60,7 @@ def _teams(parts: Parts, limit: int) -> Iterator[Parts]:
     yield team
 
 
-def _totals_of_team(local: Local, total: jax.Array, team: Parts) -> Any:
+def _totals_of_team(local: Local, total: jax.Array, team: Parts) -> jax.Array:
     operand, axis = local.operand(), local.op.params["axis"]
     others = tuple(part for part in operand.layout.dims[axis] if part not in team)
     count, members = operand.ways(axis), ways(team)

@@ -85,7 +85,7 @@ def dynamic_slice(op: Op) -> Rule:
             return filled(local.result().block_shape, 0, block.dtype)
         split = [dim for dim in range(len(shape)) if placed.ways(dim) > 1]
         placed = replace(placed, shape=tuple(shape[dim] if dim in split else size for dim, size in enumerate(lengths)))
-        at_home = [np.int32(0) if dim in split else start for dim, start in enumerate(starts)]
+        at_home = [jnp.int32(0) if dim in split else start for dim, start in enumerate(starts)]
         held = Held(placed, local.apply(block, *at_home, slice_sizes=placed.block_shape))
         # Thinnest first, so that the later exchanges have less to carry.
         for dim in sorted(split, key=lambda dim: lengths[dim] / shape[dim]):

@@ -57,7 +57,7 @@ def pad(op: Op) -> Rule:
 
     # Every term of a pending sum is padded, so a value other than zero would be counted once for each.
     value = op.operands[1]
-    is_zero = value.constant is not None and not value.type.is_key and value.constant == 0
+    is_zero = value.constant is not None and value.constant == 0
     dims = swept_dims(sweeps)
     return Rule([dims, []], [dims], linear=[[0]] if is_zero else [[0, 1]], lower=lower)
 

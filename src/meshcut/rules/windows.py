@@ -49,22 +49,23 @@ def read(local: Local, placed: Placed, block: jax.Array, windows: Mapping[int, W
     if block.size == 0:
         shape = [windows[dim].size if dim in windows else size for dim, size in enumerate(block.shape)]
         return filled(shape, 0 if fill is None else fill, block.dtype)
-    offsets = {dim: _offset_at_home(window, placed.shape[dim]) for dim, window in windows.items()}
-    if remote := {dim: windows[dim] for dim, offset in offsets.items() if offset is None}:
+    if remote := {dim: window for dim, window in windows.items() if traffic(window, placed.shape[dim])}:
         block = local.fetch(placed, block, remote)
     for dim, window in windows.items():
-        if (offset := offsets[dim]) is not None:
-            block = cut(block, dim, offset, window.size)
+        if dim not in remote:
+            block = _read_at_home(placed, block, dim, window)
         if fill is not None:
             block = _fill_outside(placed, block, dim, window, fill)
     return block
 
 
-def _offset_at_home(window: Window, size: int) -> int | None:
-    """Where the window starts in a device's own block, if that is the same everywhere and nothing need be sent."""
-    block = ceil_div(size, len(window.starts))
-    offsets = {start - index * block for index, start in enumerate(window.starts) if -window.size < start < size}
-    return None if len(offsets) > 1 or traffic(window, size) else min(offsets, default=0)
+def _read_at_home(placed: Placed, block: jax.Array, dim: int, window: Window) -> jax.Array:
+    """For a window that needs nothing from other devices. Those that miss the array altogether may read anywhere."""
+    offsets = [start - index * block.shape[dim] for index, start in enumerate(window.starts)]
+    hits = [at for at, start in zip(offsets, window.starts, strict=True) if -window.size < start < placed.shape[dim]]
+    first, spread = min(hits, default=0), max(hits, default=0) - min(hits, default=0)
+    mine = pick([min(max(offset - first, 0), spread) for offset in offsets], placed.index(dim))
+    return cut(cut(block, dim, first, spread + window.size), dim, mine, window.size)
 
 
 def _fill_outside(placed: Placed, block: jax.Array, dim: int, window: Window, fill: Any) -> jax.Array:
@@ -101,6 +102,8 @@ def cut(block: jax.Array, dim: int, start: Any, size: int) -> jax.Array:
         return block
     if start >= 0 and after <= 0:
         return lax.slice_in_dim(block, start, start + size, axis=dim)
+    if jax.dtypes.issubdtype(block.dtype, jax.dtypes.prng_key):  # JAX cannot pad typed keys.
+        return jax.random.wrap_key_data(cut(jax.random.key_data(block), dim, start, size), dtype=block.dtype)
     edges = [(-start, after, 0) if other == dim else (0, 0, 0) for other in range(block.ndim)]
     return lax.pad(block, filled((), 0, block.dtype), edges)
 
