@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import jax
 import jax.numpy as jnp
@@ -13,10 +13,10 @@ from meshcut.engines import blocks
 from meshcut.engines.jax import axes
 from meshcut.engines.jax.backend import Backend
 from meshcut.layout import Combiner, Layout, Mesh, Transfer, block_index, ways
+from tests.support.partitioned import QUICK_COMPILE
 
 _ARITHMETIC = {Combiner.SUM: np.add, Combiner.PROD: np.multiply, Combiner.MAX: np.maximum, Combiner.MIN: np.minimum}
 _BITWISE = {Combiner.AND: np.bitwise_and, Combiner.OR: np.bitwise_or, Combiner.XOR: np.bitwise_xor}
-QUICK_COMPILE = {"xla_backend_optimization_level": 0, "xla_llvm_disable_expensive_passes": True}
 
 
 def all_layouts(mesh: Mesh, rank: int, partial: bool = False) -> Iterator[Layout]:
@@ -65,19 +65,27 @@ def assert_delivered(transfer: Transfer, terms: np.ndarray, got: np.ndarray, mes
 
 
 def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh) -> None:
-    """Runs all of `moves` in one compiled program."""
-    rng, backend = np.random.default_rng(0), Backend(mesh)
-    terms = [draw_terms(transfer, dtype, rng) for transfer, dtype in moves]
-    transfers = [transfer for transfer, _ in moves]
+    check_routes_on_jax([(transfer, [transfer], dtype) for transfer, dtype in moves], mesh)
 
-    def move_all(*held):
-        return backend.transfer(backend.start(), list(zip(transfers, held, strict=True)), [])[1]
+
+def check_routes_on_jax(routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]], mesh: Mesh) -> None:
+    """Each route's steps must add up to its transfer. All of them run in one compiled program."""
+    rng, backend = np.random.default_rng(0), Backend(mesh)
+    terms = [draw_terms(transfer, dtype, rng) for transfer, _, dtype in routes]
+
+    def follow_all(*held):
+        token, arrived = backend.start(), []
+        for block, (_, steps, _) in zip(held, routes, strict=True):
+            for step in steps:
+                token, (block,) = backend.transfer(token, [(step, block)])
+            arrived.append(block)
+        return arrived
 
     sharding = axes.stacked(mesh, jax.devices()[: mesh.size])
-    stacks = [source_blocks(transfer, term, mesh) for transfer, term in zip(transfers, terms, strict=True)]
-    function = jax.jit(axes.on_stacks(move_all, sharding), compiler_options=QUICK_COMPILE)
+    stacks = [source_blocks(transfer, term, mesh) for (transfer, _, _), term in zip(routes, terms, strict=True)]
+    function = jax.jit(axes.on_stacks(follow_all, sharding), compiler_options=QUICK_COMPILE)
     results = jax.device_get(function(*jax.device_put(stacks, sharding)))
-    for transfer, term, got in zip(transfers, terms, results, strict=True):
+    for (transfer, _, _), term, got in zip(routes, terms, results, strict=True):
         assert_delivered(transfer, term, got, mesh)
 
 

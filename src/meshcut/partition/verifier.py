@@ -1,0 +1,212 @@
+"""Checks a per-device program from first principles, before anything is compiled or run.
+
+It shares no logic with the planner or the partitioner: each layout is derived again from the operation's factors. If
+it passes, devices that must agree hold the same data, so all of them take the same path through the same collectives.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from meshcut.errors import MeshcutError
+from meshcut.ir import Source
+from meshcut.layout import Combiner, Layout, Mesh, Part, Transfer, ways
+from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+from meshcut.rules.factors import AnyOf, Dim, Factor, factors_of
+
+
+class InvalidProgram(MeshcutError):
+    """The compiler, or a custom rule, produced a program that could give a wrong answer."""
+
+
+def verify(program: Program) -> None:
+    checker = _Checker(program.mesh)
+    checker.body(program.main)
+    for array in (*program.main.params, *program.main.results):
+        checker.require(not array.layout.partial, "an argument or result is left partial", array)
+
+
+class _Journey(NamedTuple):
+    """The reshards that an array has come through, since its value was made. Sizes are of blocks, in elements."""
+
+    first: int
+    largest: int
+
+
+class _Checker:
+    def __init__(self, mesh: Mesh):
+        self.mesh_parts = frozenset(mesh.parts)
+        self.defined: set[Array] = set()
+        self.sound_layouts: set[Layout] = set()
+        self.journeys: dict[Array, _Journey] = {}
+        self.source = Source()
+
+    def require(self, holds: object, problem: str, *arrays: object) -> None:
+        if not holds:
+            raise InvalidProgram(
+                f"The partitioned program is wrong at {self.source}: {problem} ({'; '.join(map(str, arrays))}).\n"
+                "If this operation has a custom rule, check it. Otherwise it is a fault in Meshcut; please report it."
+            )
+
+    def body(self, body: Body) -> None:
+        visible: set[Array] = set()
+        self.define(body.params, visible)
+        for instruction in body.instructions:
+            self.source = instruction.source
+            self.use(instruction.operands, visible, arrived=not isinstance(instruction, Reshard))
+            self.define(instruction.results, visible)
+            self.instruction(instruction)
+        self.use(body.results, visible, arrived=True)
+
+    def define(self, arrays: Sequence[Array], visible: set[Array]) -> None:
+        for array in arrays:
+            self.require(array not in self.defined, "an array is defined twice", array.type)
+            self.layout(array.layout, array.type.shape)
+            self.defined.add(array)
+            visible.add(array)
+
+    def use(self, arrays: Sequence[Array], visible: set[Array], arrived: bool) -> None:
+        for array in arrays:
+            self.require(array in visible, "an array is used before it is defined", array)
+            if arrived:
+                self.end_journey(array)
+
+    def layout(self, layout: Layout, shape: tuple[int, ...]) -> None:
+        self.require(len(layout.dims) == len(shape), "a layout has the wrong rank", layout, shape)
+        if layout not in self.sound_layouts:
+            self.distinct([*layout.split_parts, *layout.partial], layout.describe(shape))
+            self.sound_layouts.add(layout)
+
+    def distinct(self, parts: list[Part], what: object) -> None:
+        self.require(len(self.mesh_parts & {*parts}) == len(parts), "a mesh part is unknown or used twice", what)
+
+    def instruction(self, instruction: Instruction) -> None:
+        match instruction:
+            case Constant():
+                for array in instruction.results:
+                    is_whole = array.value.constant is not None and _is_replicated(array)
+                    self.require(is_whole, "a constant is not whole on every device", array)
+            case Compute():
+                self.compute(instruction)
+            case Reshard():
+                for old, new in zip(instruction.operands, instruction.results, strict=True):
+                    self.reshard(old, new)
+            case Unreduce():
+                self.unreduce(instruction.operands[0], instruction.results[0])
+            case Control():
+                getattr(self, f"control_{instruction.op.name}")(instruction)
+                for body in instruction.bodies:
+                    self.body(body)
+
+    def compute(self, instruction: Compute) -> None:
+        op, rule, strategy = instruction.op, instruction.rule, instruction.strategy
+        arrays = (*instruction.operands, *instruction.results)
+        types = [value.type for value in (*op.operands, *op.results)]
+        self.require([array.type for array in arrays] == types, "operands or results have the wrong types", op.name)
+        self.require(len(strategy) == len(rule.factors) + len(rule.linear), "a strategy does not fit its rule", op.name)
+        self.distinct([part for parts in strategy for part in parts], op.name)
+        split = {factor: parts for factor, parts in zip(rule.factors, strategy, strict=False) if parts}
+        deferred = list(zip(rule.linear, strategy[len(rule.factors) :], strict=True))
+
+        for index, (array, dims) in enumerate(zip(instruction.operands, rule.operands, strict=True)):
+            self.dims(array, dims, split)
+            allowed = {part for group, parts in deferred if index in group for part in parts}
+            self.require({*array.layout.partial} <= allowed, "a partial array is used where it is not linear", array)
+            self.partial(array, allowed, Combiner.SUM)
+        for array, dims in zip(instruction.results, rule.results, strict=True):
+            self.dims(array, dims, split)
+            owed = {part for _, parts in deferred for part in parts}
+            if rule.combiner:
+                owed |= {part for parts in split.values() for part in parts} - {*array.layout.split_parts}
+            self.partial(array, owed, rule.combiner or Combiner.SUM)
+
+        shares_sent = [factor.moved(ways(parts)) for factor, parts in split.items() if factor.moved]
+        self.require(math.inf not in shares_sent, "a rule forbids this split", op.name)
+        self.require(shares_sent or not instruction.transfers, "a rule communicates without saying so", op.name)
+        for transfer, _ in instruction.transfers:
+            self.transfer(transfer)
+
+    def dims(self, array: Array, dims: Sequence[Dim], split: dict[Factor, tuple[Part, ...]]) -> None:
+        for actual, dim in zip(array.layout.dims, dims, strict=True):
+            expected: tuple[Part, ...] = ()
+            majors_are_spent = True
+            for factor in factors_of(dim):
+                parts = split.get(factor, ())
+                self.require(majors_are_spent or not parts, "a minor factor is split before its major one", array)
+                majors_are_spent &= isinstance(dim, AnyOf) or ways(parts) >= factor.size
+                expected += parts
+            self.require(actual == expected, "an array is not split as its rule and strategy say", array)
+
+    def partial(self, array: Array, parts: set[Part], combiner: Combiner) -> None:
+        matches = {*array.layout.partial} == parts and (not parts or array.layout.combiner is combiner)
+        self.require(matches, "an array is not partial as its rule and strategy say", array)
+
+    def transfer(self, transfer: Transfer) -> None:
+        source, target = transfer.source, transfer.target
+        self.layout(source, transfer.shape)
+        self.layout(target, transfer.shape)
+        stays_apart = {*target.partial} <= {*source.partial} and target.combiner is source.combiner
+        self.require(stays_apart or not target.partial, "a transfer makes terms that its source lacks", transfer)
+        self.require(len(transfer.windows) in (0, len(transfer.shape)), "windows have the wrong rank", transfer)
+        for window, parts in zip(transfer.windows, target.dims, strict=False):
+            self.require(not window or len(window.starts) == ways(parts), "a block has no window", transfer)
+
+    def reshard(self, old: Array, new: Array) -> None:
+        self.require(old.type == new.type, "a reshard changes a type", old, new)
+        self.transfer(Transfer(old.type.shape, old.layout, new.layout))
+        size = old.block_type.size
+        first, largest = self.journeys.get(old, _Journey(size, size))
+        self.journeys[new] = _Journey(first, max(largest, size))
+        if new.value is not old.value:  # A layout that was chosen for its own sake: by a constraint, or to be shared.
+            self.end_journey(new)
+            del self.journeys[new]
+
+    def end_journey(self, array: Array) -> None:
+        if journey := self.journeys.get(array):
+            is_bounded = journey.largest <= max(journey.first, array.block_type.size)
+            self.require(is_bounded, "a route passes through a block larger than both of its ends", array)
+
+    def unreduce(self, old: Array, new: Array) -> None:
+        self.require(old.type == new.type and old.layout.dims == new.layout.dims, "unreduce moves data", old, new)
+        are_sums = old.layout.combiner is new.layout.combiner is Combiner.SUM
+        self.require(are_sums and {*old.layout.partial} <= {*new.layout.partial}, "unreduce drops terms", old, new)
+
+    def control_barrier(self, barrier: Control) -> None:
+        self.alike(barrier.operands, barrier.results)
+
+    def control_scan(self, loop: Control) -> None:
+        consts, carries, (body,) = loop.op.params["num_consts"], loop.op.params["num_carry"], loop.bodies
+        unstacked = consts + carries
+        self.alike(loop.operands[:unstacked], body.params[:unstacked])
+        self.alike(loop.operands[consts:unstacked], body.results[:carries])
+        self.alike(loop.operands[consts:unstacked], loop.results[:carries])
+        self.alike(loop.operands[unstacked:], body.params[unstacked:], stacked=True)
+        self.alike(loop.results[carries:], body.results[carries:], stacked=True)
+
+    def control_while(self, loop: Control) -> None:
+        test, body = loop.bodies
+        self.alike(loop.operands, test.params)
+        self.alike(loop.operands, body.params)
+        self.alike(loop.operands[loop.op.params["num_consts"] :], body.results)
+        self.alike(body.results, loop.results)
+        self.predicate(*test.results)
+
+    def control_cond(self, branch: Control) -> None:
+        self.predicate(branch.operands[0])
+        for body in branch.bodies:
+            self.alike(branch.operands[1:], body.params)
+            self.alike(branch.results, body.results)
+
+    def predicate(self, array: Array) -> None:
+        self.require(_is_replicated(array), "devices could disagree on a branch or a loop's test", array)
+
+    def alike(self, outer: Sequence[Array], inner: Sequence[Array], stacked: bool = False) -> None:
+        self.require(len(outer) == len(inner), "control flow passes the wrong number of arrays", len(outer), len(inner))
+        for one, other in zip(outer, inner, strict=True):
+            layout = Layout(((),) * stacked + other.layout.dims, other.layout.partial, other.layout.combiner)
+            same_type = one.type.shape[stacked:] == other.type.shape and one.type.dtype == other.type.dtype
+            self.require(same_type and one.layout == layout, "an array changes as it crosses control flow", one, other)
+
+
+def _is_replicated(array: Array) -> bool:
+    return not array.layout.split_parts and not array.layout.partial

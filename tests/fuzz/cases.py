@@ -1,0 +1,125 @@
+"""One case of the fuzzer: a program, its inputs, a mesh and some layouts, and what counts as the right answer."""
+
+import contextlib
+import math
+import random
+import warnings
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import jax
+import numpy as np
+from jax.extend.core import jaxprs_in_params
+from jax.sharding import PartitionSpec
+
+import tests.fuzz.generators  # noqa: F401  (registers them)
+from meshcut.ir import ArrayType
+from meshcut.ir.keys import from_stored
+from tests.fuzz.draws import Draws, Generator, Var
+from tests.fuzz.generators.dense import draw_spec
+
+MAX_DEVICES = 16
+AXIS_SIZES = (2, 3, 4, 2, 5, 6, 7, 8, 1, 9, 12)
+MAX_STEPS = 5
+
+
+@dataclass(frozen=True)
+class Case:
+    mesh: dict[str, int]
+    has_64_bits: bool
+    draws: Draws
+    outputs: list[Var]
+    layouts: list[PartitionSpec | None]
+    out_layouts: list[PartitionSpec | None]
+    seed: int
+    """For whatever else a test draws, such as strategies."""
+
+    def arguments(self) -> list[Any]:
+        return [from_stored(data, ArrayType(var.shape, var.dtype)) for var, data in self.draws.inputs.items()]
+
+    def values(self, *arguments: Any) -> dict[Var, Any]:
+        return self.draws.run(dict(zip(self.draws.inputs, arguments, strict=True)))
+
+    def function(self, *arguments: Any) -> list[Any]:
+        values = self.values(*arguments)
+        return [values[var] for var in self.outputs]
+
+    def every_value(self, *arguments: Any) -> list[Any]:
+        return list(self.values(*arguments).values())
+
+    def primitives(self) -> set[str]:
+        return set(_primitives(jax.make_jaxpr(self.function)(*self.arguments()).jaxpr))
+
+    def assert_right(self, got: Sequence[np.ndarray], every_value: Sequence[np.ndarray], story: str) -> None:
+        """Exactly, or if a value may have been rounded, relative to the largest number that went into it."""
+        variables = [*self.draws.inputs, *(var for step in self.draws.steps for var in step.results)]
+        wanted = {var: _widened(array) for var, array in zip(variables, every_value, strict=True)}
+        scales = {var: _largest(wanted[var]) for var in self.draws.inputs}
+        for step in self.draws.steps:
+            scale = max(
+                [*(scales[var] for var in step.operands), *(_largest(wanted[var]) for var in step.results)], default=1
+            )
+            scales.update(dict.fromkeys(step.results, scale))
+        for index, (var, array) in enumerate(zip(self.outputs, got, strict=True)):
+            message = f"result {index} ({var}) of\n{story}"
+            assert array.shape == wanted[var].shape, message
+            if var.epsilon:
+                finite, tolerance = np.isfinite(wanted[var]), _tolerance(var.epsilon) * scales[var]
+                np.testing.assert_allclose(_widened(array)[finite], wanted[var][finite], 0, tolerance, err_msg=message)
+            else:
+                np.testing.assert_array_equal(_widened(array), wanted[var], message)
+
+    def __repr__(self) -> str:
+        with precision(self.has_64_bits):
+            return (
+                f"{self.mesh} {self.layouts} -> {self.out_layouts}\n{jax.make_jaxpr(self.function)(*self.arguments())}"
+            )
+
+
+def draw_case(source: random.Random, featuring: Generator | None = None) -> Case:
+    sizes: list[int] = []
+    for _ in range(source.randint(1, 3)):
+        sizes.append(source.choice([size for size in AXIS_SIZES if size * math.prod(sizes) <= MAX_DEVICES]))
+    mesh, has_64_bits = dict(zip("xyz", sizes, strict=False)), bool(source.randint(0, 1))
+    d = Draws(source, list(mesh))
+    with precision(has_64_bits):
+        if featuring:
+            featuring.draw(d)
+        for _ in range(d.integer(0, 1) if featuring else d.integer(1, MAX_STEPS)):
+            d.add_step()
+    unused = d.unused()
+    outputs = unused + [var for step in d.steps for var in step.results if var not in unused and d.integer(0, 5) == 5]
+
+    def layouts(variables: Sequence[Var]) -> list[PartitionSpec | None]:
+        return [draw_spec(d, var.rank) if d.flag() else None for var in variables]
+
+    return Case(mesh, has_64_bits, d, outputs, layouts(list(d.inputs)), layouts(outputs), d.integer(0, 1 << 16))
+
+
+@contextlib.contextmanager
+def precision(has_64_bits: bool) -> Iterator[None]:
+    """Without 64-bit types, generators that ask for them get 32 bits."""
+    with jax.enable_x64(has_64_bits), warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Explicitly requested dtype")
+        yield
+
+
+def _primitives(jaxpr: Any) -> Iterator[str]:
+    for equation in jaxpr.eqns:
+        yield equation.primitive.name
+        for inner in jaxprs_in_params(equation.params):
+            yield from _primitives(inner)
+
+
+def _tolerance(epsilon: float) -> float:
+    """Well above rounding, and well below what one missing or repeated term would add."""
+    return 8 * epsilon if epsilon > 1e-4 else 512 * epsilon
+
+
+def _widened(array: np.ndarray) -> np.ndarray:
+    return array if array.dtype.kind in "biuc" else array.astype(np.float64)
+
+
+def _largest(array: np.ndarray) -> float:
+    return float(np.abs(array[np.isfinite(array)]).max(initial=1)) if array.dtype.kind in "fc" else 1

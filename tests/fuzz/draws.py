@@ -1,0 +1,263 @@
+"""Draws a random program, one step at a time. A generator adds one step:
+
+    @generator("rev")
+    def reverse(d: Draws) -> None:
+        x = d.array(rank=(1, 3), rounded_ok=True)
+        dims = d.subset(range(x.rank))
+        d.apply(lambda x: lax.rev(x, dims), x)
+
+Splitting a sum changes how it rounds, and a comparison or a sort would turn that into a large difference. So floats
+start as small whole numbers, which add up exactly in any order, and each value carries a bound on its size. A value
+that may have been rounded goes only to generators that ask for it. Everything else must match exactly.
+"""
+
+import math
+import random
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+
+def _dtypes(names: str) -> tuple[Any, ...]:
+    return tuple(map(jnp.dtype, names.split()))
+
+
+# Common types are listed more than once, so that they are drawn more often and steps join into chains.
+WIDE_FLOATS = _dtypes("float32 float32 float32 float64")
+FLOATS = WIDE_FLOATS + _dtypes("float32 bfloat16 float16")
+COMPLEX = _dtypes("complex64 complex64 complex128")
+SIGNED = _dtypes("int32 int32 int32 int8 int16 int64")
+INTEGERS = SIGNED + _dtypes("uint32 uint8 uint16 uint64")
+BOOL = _dtypes("bool")
+KEY = (jax.eval_shape(jax.random.key, 0).dtype,)
+REALS = FLOATS * 2 + INTEGERS
+NUMBERS = REALS + COMPLEX
+ANY = NUMBERS + BOOL * 2
+"""Every dtype but typed keys. Write ANY + KEY where those work too."""
+
+SIZES = (4, 6, 3, 2, 1, 5, 7, 8, 9, 10, 12, 13, 16, 24)
+MAX_ELEMENTS = 2048
+MAX_RANK = 4
+MAX_DEPTH = 2
+
+
+@dataclass(frozen=True, eq=False)
+class Var:
+    shape: tuple[int, ...]
+    dtype: Any
+    bound: float
+    """No element is larger than this, if the dtype is a float."""
+    epsilon: float = 0
+    """The coarsest precision at which it, or what it was made from, may have been rounded. Zero if it is exact."""
+    is_free: bool = False
+    """Whether it is an input of floats whose generator would accept the opposite signs too."""
+
+    @property
+    def rank(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def abstract(self) -> jax.ShapeDtypeStruct:
+        return jax.ShapeDtypeStruct(self.shape, self.dtype)
+
+    @property
+    def precision(self) -> float:
+        return _epsilon(self.dtype)
+
+    def summed(self, terms: int) -> "Var":
+        """What is known about a sum of this many such values."""
+        bound = terms * max(self.bound, 4)
+        rounding = self.precision if bound * self.precision > 1 else 0
+        return Var(self.shape, self.dtype, bound, max(self.epsilon, rounding))
+
+
+@dataclass(frozen=True)
+class Step:
+    function: Callable[..., Any]
+    operands: tuple[Var, ...]
+    results: tuple[Var, ...]
+
+
+@dataclass(frozen=True)
+class Generator:
+    name: str
+    primitives: tuple[str, ...]
+    weight: float
+    differentiable: bool
+    nests: bool
+    draw: Callable[["Draws"], Any]
+
+
+GENERATORS: dict[str, Generator] = {}
+
+
+def generator(
+    *primitives: str, weight: float = 1, differentiable: bool = True, nests: bool = False, name: str = ""
+) -> Callable[..., Any]:
+    """Registers a generator, and the primitives that it answers for. The tests fail if it never draws one of them."""
+
+    def register(draw: Callable[["Draws"], Any]) -> Callable[["Draws"], Any]:
+        key = name or draw.__name__
+        assert key not in GENERATORS, f"two generators are called {key}"
+        GENERATORS[key] = Generator(key, primitives, weight, differentiable, nests, draw)
+        return draw
+
+    return register
+
+
+def is_inexact(dtype: Any) -> bool:
+    return jax.dtypes.issubdtype(dtype, jnp.inexact)
+
+
+class Draws:
+    def __init__(self, source: random.Random, axes: Sequence[str], depth: int = 0, differentiated: bool = False):
+        self.source, self.axes, self.depth, self.differentiated = source, tuple(axes), depth, differentiated
+        self.inputs: dict[Var, np.ndarray] = {}
+        self.steps: list[Step] = []
+        self.pool: list[Var] = []
+        """What later steps may use."""
+
+    def integer(self, low: int, high: int) -> int:
+        """Both ends are included."""
+        return self.source.randint(low, high)
+
+    def choice(self, options: Iterable[Any]) -> Any:
+        options = list(options)
+        return options[self.integer(0, len(options) - 1)]
+
+    def flag(self) -> bool:
+        return bool(self.integer(0, 1))
+
+    def subset(self, options: Iterable[Any]) -> tuple[Any, ...]:
+        return tuple(option for option in options if self.flag())
+
+    def shuffled(self, options: Iterable[Any]) -> tuple[Any, ...]:
+        left = list(options)
+        return tuple(left.pop(self.integer(0, len(left) - 1)) for _ in range(len(left)))
+
+    def size(self, at_most: int = max(SIZES)) -> int:
+        return self.choice(size for size in SIZES if size <= max(at_most, 1))
+
+    def shape(self, rank: int | tuple[int, int] = (0, 3), elements: int = MAX_ELEMENTS) -> tuple[int, ...]:
+        sizes: list[int] = []
+        for _ in range(rank if isinstance(rank, int) else max(self.integer(*rank), self.integer(*rank))):
+            sizes.append(self.size(elements // math.prod(sizes)))
+        return tuple(sizes)
+
+    def numpy(self) -> np.random.Generator:
+        """For bulk data, which is not worth shrinking."""
+        return np.random.default_rng(self.integer(0, 1 << 16))
+
+    def array(
+        self,
+        dtypes: Any = ANY,
+        shape: Sequence[int] | None = None,
+        rank: int | tuple[int, int] = (0, 3),
+        rounded_ok: bool = False,
+    ) -> Var:
+        """An earlier value if one fits (usually), or else a new input. `dtypes` is one dtype or several.
+
+        Pass `rounded_ok` if a small error in this operand makes only a small error in the results.
+        """
+        dtypes = dtypes if isinstance(dtypes, tuple | list) else (dtypes,)
+        low, high = (rank, rank) if isinstance(rank, int) else rank
+        fitting = [
+            var
+            for var in reversed(self.pool)
+            if any(var.dtype == jax.dtypes.canonicalize_dtype(dtype, allow_extended_dtype=True) for dtype in dtypes)
+            and (var.shape == tuple(shape) if shape is not None else low <= var.rank <= high)
+            and (not var.epsilon or (rounded_ok and not self.differentiated))
+        ]
+        if fitting and self.integer(0, 5) < 5:
+            return fitting[0] if self.flag() else self.choice(fitting)
+        self.pool.append(self.new(self.shape(rank) if shape is None else shape, self.choice(dtypes)))
+        return self.pool[-1]
+
+    def new(self, shape: Sequence[int], dtype: Any = np.int32, low: int = -4, high: int = 4) -> Var:
+        """A new input of whole numbers, from `low` to `high` inclusive. Indices, for example."""
+        rng = self.numpy()
+        if jax.dtypes.issubdtype(dtype, jax.dtypes.prng_key):
+            var = Var(tuple(shape), dtype, 0)
+            self.inputs[var] = rng.integers(0, 1 << 32, (*shape, 2), np.uint32)
+            return var
+        dtype = jnp.dtype(dtype)
+        low, high = (0, 1) if dtype == np.bool_ else (max(low, 0), high) if dtype.kind == "u" else (low, high)
+        values = rng.integers(low, high + 1, shape)
+        if dtype.kind == "c":
+            values = values + 1j * rng.integers(low, high + 1, shape)
+        return self.given(np.asarray(values).astype(dtype), is_free=is_inexact(dtype) and low == -high)
+
+    def given(self, values: np.ndarray, is_free: bool = False) -> Var:
+        """A new input with these contents, such as a permutation or a well-conditioned matrix."""
+        values = np.asarray(values, jax.dtypes.canonicalize_dtype(np.asarray(values).dtype))
+        wide = values.astype(np.complex128)
+        epsilon = 0 if (wide == wide.round()).all() else _epsilon(values.dtype)
+        var = Var(values.shape, values.dtype, float(np.abs(wide).max(initial=1)), epsilon, is_free)
+        self.inputs[var] = values
+        return var
+
+    def apply(
+        self,
+        function: Callable[..., Any],
+        *operands: Var,
+        terms: int = 1,
+        multiplies: bool = False,
+        rounds: bool = False,
+        bound: float | None = None,
+    ) -> list[Var]:
+        """Adds a step. By default it only moves or selects its operands' elements.
+
+        Otherwise say how many `terms` an element adds up, whether each term `multiplies` the operands together, or that
+        it `rounds` whatever its inputs (a logarithm, an FFT). Float results must be finite.
+        """
+        types = jax.eval_shape(function, *(var.abstract for var in operands))
+        sizes = [var.bound for var in operands if is_inexact(var.dtype)]
+        if bound is None:
+            bound = max(terms, 1) * (math.prod(sizes) if multiplies else max(sizes, default=max(SIZES)))
+        inherited = max((var.epsilon for var in operands), default=0)
+        results = []
+        for made in jax.tree.leaves(types):
+            epsilon = _epsilon(made.dtype)
+            rounded = epsilon and (rounds or inherited or bound * epsilon > 1)
+            results.append(Var(made.shape, made.dtype, bound, max(epsilon, inherited) if rounded else 0))
+        self.record(function, operands, results)
+        return results
+
+    def record(self, function: Callable[..., Any], operands: Sequence[Var], results: Sequence[Var]) -> None:
+        self.steps.append(Step(function, tuple(operands), tuple(results)))
+        self.pool += filter(_is_reusable, results)
+
+    def add_step(self) -> None:
+        usable = [each for each in GENERATORS.values() if each.differentiable or not self.differentiated]
+        usable = [each for each in usable if not each.nests or self.depth < MAX_DEPTH]
+        self.choice(each for each in usable for _ in range(round(10 * each.weight))).draw(self)
+
+    def run(self, values: dict[Var, Any]) -> dict[Var, Any]:
+        """Every value of the program, given its inputs."""
+        values = dict(values)
+        for step in self.steps:
+            results = jax.tree.leaves(step.function(*(values[var] for var in step.operands)))
+            values.update(zip(step.results, results, strict=True))
+        return values
+
+    def unused(self) -> list[Var]:
+        used = {var for step in self.steps for var in step.operands}
+        return [var for step in self.steps for var in step.results if var not in used]
+
+
+def _epsilon(dtype: Any) -> float:
+    return float(jnp.finfo(dtype).eps) if is_inexact(dtype) else 0
+
+
+def _is_reusable(var: Var) -> bool:
+    """Keeps programs small, and floats far from overflow."""
+    in_range = not is_inexact(var.dtype) or var.bound <= (256 if var.dtype.itemsize < 4 else 1 << 20)
+    return 0 < var.size <= MAX_ELEMENTS and var.rank <= MAX_RANK and in_range

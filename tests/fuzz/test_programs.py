@@ -1,0 +1,35 @@
+"""A fixed share of the fuzzer's work. `python -m tests.fuzz` runs as much more of it as you like."""
+
+import random
+
+import pytest
+
+from meshcut.rules.registry import EXPANSIONS, RULES
+from tests.fuzz.cases import draw_case, precision
+from tests.fuzz.checks import check_forced
+from tests.fuzz.draws import GENERATORS
+
+MAX_DRAWS = 200
+
+
+def test_every_rule_has_a_generator():
+    claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
+    built_in = {name for name, rule in (RULES | EXPANSIONS).items() if rule.__module__.startswith("meshcut.")}
+    assert built_in - claimed == set()
+
+
+@pytest.mark.parametrize("name", GENERATORS)
+def test_generator(name):
+    """Runs a few cases, and then more until each primitive that the generator answers for has been run."""
+    generator = GENERATORS[name]
+    missing = set(generator.primitives)
+    for seed in range(MAX_DRAWS):
+        if seed >= 2 * generator.weight and not missing:
+            break
+        case = draw_case(random.Random(f"{name} {seed}"), generator)
+        with precision(case.has_64_bits):
+            drawn = case.primitives()
+        if seed < 2 * generator.weight or drawn & missing:
+            check_forced(case)
+            missing -= drawn
+    assert not missing, f"{name} never drew these"

@@ -1,0 +1,118 @@
+"""Runs any JAX function partitioned, with all padding poisoned, and compares it with one device.
+
+    assert_matches_one_device(lambda x, w: x @ w, x, w)                   # under random strategies, however bad
+    assert_matches_one_device(f, x, mesh={"a": 5}, layouts=[P("a")])      # the same, with x's layout given
+    assert_planned_matches(f, x, mesh={"a": 5}, layouts=[P("a")])         # as the real planner would run it
+
+Arguments are arrays (typed keys too), and results may be any pytree.
+"""
+
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax.sharding import PartitionSpec
+
+from meshcut.engines.jax.virtual import VirtualMesh
+from meshcut.ir import Spec
+from meshcut.ir.importer import import_jaxpr
+from meshcut.ir.keys import to_stored
+from meshcut.ir.simplify import simplify
+from meshcut.layout import Links, Mesh
+from meshcut.partition import Program, partition
+from meshcut.partition.verifier import verify
+from meshcut.planner import Boundary, Pin, Problem, add_shares
+from meshcut.rules import expand
+
+Layouts = Sequence[PartitionSpec | None] | None
+"""One for each array. None leaves it open."""
+
+AWKWARD_MESH = {"x": 2, "y": 3, "z": 2}
+QUICK_COMPILE = {
+    "xla_backend_optimization_level": 0,
+    "xla_llvm_disable_expensive_passes": True,
+    "xla_allow_excess_precision": False,  # Or where a narrow float is rounded would depend on what XLA fuses.
+}
+
+
+def problem_of(
+    function: Callable[..., Any],
+    arguments: Sequence[Any],
+    mesh: Mapping[str, int],
+    layouts: Layouts = None,
+    out_layouts: Layouts = None,
+) -> Problem:
+    graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand), Mesh.of(mesh)
+    simplify(graph)
+    add_shares(graph)
+
+    def pins(values: Sequence[Any], specs: Layouts) -> list[Pin]:
+        parsed = [
+            Spec.open(value.rank) if spec is None else Spec.parse(spec, value.rank, "a test's array")
+            for value, spec in zip(values, specs or [None] * len(values), strict=True)
+        ]
+        return [Pin(spec.resolve(grid, "a test's array")) for spec in parsed]
+
+    return Problem(graph, Boundary(pins(graph.params, layouts), pins(graph.results, out_layouts)), grid)
+
+
+def forced_program(problem: Problem, seed: int, links: Links = Links()) -> Program:
+    program = partition(problem.plan(problem.random_strategies(random.Random(seed)), links))
+    verify(program)
+    return program
+
+
+def run_poisoned(program: Program, arguments: Sequence[Any]) -> list[np.ndarray]:
+    return VirtualMesh(program, poison=True, compiler_options=QUICK_COMPILE)(*map(to_stored, arguments))
+
+
+def run_on_one_device(function: Callable[..., Any], arguments: Sequence[Any]) -> list[np.ndarray]:
+    results = jax.jit(function, compiler_options=QUICK_COMPILE)(*arguments)
+    return [np.asarray(to_stored(result)) for result in jax.tree.leaves(results)]
+
+
+def assert_matches_one_device(
+    function: Callable[..., Any],
+    *arguments: Any,
+    mesh: Mapping[str, int] = AWKWARD_MESH,
+    layouts: Layouts = None,
+    out_layouts: Layouts = None,
+    seeds: Iterable[int] = range(4),
+    rtol: float | None = None,
+) -> None:
+    wanted, problem = (
+        run_on_one_device(function, arguments),
+        problem_of(function, arguments, mesh, layouts, out_layouts),
+    )
+    assert not problem.unsplit, f"no rule for {[op.name for op in problem.unsplit]}"
+    for seed in seeds:
+        program = forced_program(problem, seed)
+        assert_all_close(run_poisoned(program, arguments), wanted, rtol, f"seed {seed}\n{outline(program)}")
+
+
+def assert_all_close(got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], rtol: float | None, story: str) -> None:
+    """Integers exactly. Floats to within `rtol` of the largest element, or by default to a few roundings of it."""
+    for index, (one, other) in enumerate(zip(got, wanted, strict=True)):
+        message = f"result {index}, {story}"
+        assert (one.shape, one.dtype) == (other.shape, other.dtype), message
+        if not jnp.issubdtype(other.dtype, jnp.inexact):
+            np.testing.assert_array_equal(one, other, message)
+            continue
+        relative = (
+            (4 if other.dtype.itemsize < 4 else 128) * float(jnp.finfo(other.dtype).eps) if rtol is None else rtol
+        )
+        one, other = (array.astype(np.complex128 if array.dtype.kind == "c" else np.float64) for array in (one, other))
+        largest = np.abs(other[np.isfinite(other)]).max(initial=0)
+        np.testing.assert_allclose(one, other, rtol=0, atol=relative * largest, err_msg=message)
+
+
+def outline(program: Program) -> str:
+    lines = [f"mesh {program.mesh}: ({', '.join(map(str, program.main.params))})"]
+    for instruction in program.main.walk():
+        name = instruction.op.name if hasattr(instruction, "op") else type(instruction).__name__.lower()
+        results, operands = (", ".join(map(str, arrays)) for arrays in (instruction.results, instruction.operands))
+        lines.append(f"  {results} = {name}({operands})")
+    return "\n".join(lines)
