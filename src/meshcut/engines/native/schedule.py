@@ -73,7 +73,7 @@ class Schedule:
 
 def bucket_key(bucket: Bucket) -> int:
     """Names a bucket by its content, so that all functions of a bundle share one table of schedules."""
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(bucket))
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(bucket)) >> 1  # MLIR attributes take 63 bits.
 
 
 def schedule(bucket: Bucket, mesh: Mesh, links: Links, rank: int) -> Schedule:
