@@ -28,7 +28,7 @@ class Config:
     length: int
 
 
-SIZES = {"tiny": Config(199, 3, 509, 7, 23, 30), "small": Config(65536, 4, 1 << 20, 256, 4096, 512)}
+SIZES = {"tiny": Config(199, 3, 509, 7, 23, 30), "small": Config(65536, 4, 1 << 20, 64, 2048, 1024)}
 
 MESHES = {
     "tiny": synthetic.meshes("data model spare", (2, 2), (3, 2), (2, 5), (2, 3, 2)),
@@ -76,7 +76,7 @@ def step(state, batch):
         "clusters": jnp.sum(labels == jnp.arange(len(labels))),
         "richest_document": jnp.argmax(distinct_words),
         "median_word": jnp.sum(2 * jnp.cumsum(counts) < counts.sum()),
-        "checksum": jnp.bitwise_xor.reduce(lax.population_count(signatures) + signatures, axis=None),
+        "checksum": jnp.bitwise_xor.reduce(lax.population_count(signatures) + signatures, axis=1).sum(),
     }
     return state | changed, metrics
 
