@@ -127,7 +127,7 @@ def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.
     features = inputs.shape[input_spec[1]]
     windows[input_spec[1]] = spaced(0, features, features, operand.ways(input_spec[1]))
     inputs = read(local, operand, inputs, windows, 0)
-    skips = {each: pick(reaches[each].skips, operand.index(each.input_dim)) for each in split}
+    skips = {each: pick(reaches[each].skips, operand, each.input_dim) for each in split}
     for each in split:
         if each.is_summed:
             filters = _delayed(filters, each.filter_dim, skips[each], reaches[each].steps)

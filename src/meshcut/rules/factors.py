@@ -34,7 +34,7 @@ class AnyOf(tuple[Factor, ...]):
 
 Dim = Factor | tuple[Factor, ...] | None
 """None cannot be split. A tuple is a product of factors, major first: a later one may be split only
-when those before it are split exactly as many ways as their sizes."""
+when those before it are split at least as many ways as their sizes."""
 
 Strategy = tuple[Parts, ...]
 """The parts given to each of `Rule.factors`, and then to each of `Rule.linear`."""

@@ -87,7 +87,8 @@ def _joined_dims(shape: Sequence[int], axis: int, sweeps: Sequence[Sweep], held:
 
     def moved(ways: int) -> float:
         sent = sum(sweep.moved(ways) * ceil_div(sweep.size, ways) for sweep in sweeps)
-        return sent / max(sum(ceil_div(size, ways) for size in held), 1)
+        # Each piece has a different busiest device, and none sends or receives more than it holds.
+        return min(sent / max(sum(ceil_div(size, ways) for size in held), 1), 1)
 
     return [Factor(size, moved if dim == axis else None) for dim, size in enumerate(shape)]
 

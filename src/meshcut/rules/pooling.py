@@ -125,7 +125,7 @@ def unpool(op: Op) -> Rule:
         padding = tuple((0, 0) if dim in split else old for dim, old in enumerate(op.params["padding"]))
         block = local.apply(*blocks, padding=padding)
         for dim in split:
-            block = cut(block, dim, pick(spreads[dim].offsets, result.index(dim)), result.block_shape[dim])
+            block = cut(block, dim, pick(spreads[dim].offsets, result, dim), result.block_shape[dim])
         return block
 
     def factor(sweep: Sweep, padding: tuple[int, int]) -> Dim:

@@ -57,7 +57,7 @@ def merge(local: Local, held: Held, dim: int) -> Held:
     # A run is then no longer than a row, so it crosses one gap at most.
     beyond = tuple(start + gap if kept < wanted else length for start, kept in zip(starts, in_row, strict=True))
     tail = read(local, buffers, block, {dim: Window(beyond, wanted)})
-    return Held(merged, lax.select(between(head.shape, dim, 0, pick(in_row, merged.index(dim))), head, tail))
+    return Held(merged, lax.select(between(head.shape, dim, 0, pick(in_row, merged, dim)), head, tail))
 
 
 def divide(local: Local, held: Held, dim: int, columns: int, minor: Parts) -> Held:

@@ -64,7 +64,7 @@ def _read_at_home(placed: Placed, block: jax.Array, dim: int, window: Window) ->
     offsets = [start - index * block.shape[dim] for index, start in enumerate(window.starts)]
     hits = [at for at, start in zip(offsets, window.starts, strict=True) if -window.size < start < placed.shape[dim]]
     first, spread = min(hits, default=0), max(hits, default=0) - min(hits, default=0)
-    mine = pick([min(max(offset - first, 0), spread) for offset in offsets], placed.index(dim))
+    mine = pick([min(max(offset - first, 0), spread) for offset in offsets], placed, dim)
     return cut(cut(block, dim, first, spread + window.size), dim, mine, window.size)
 
 
@@ -73,15 +73,16 @@ def _fill_outside(placed: Placed, block: jax.Array, dim: int, window: Window, fi
     highs = [min(max(placed.shape[dim] - start, 0), window.size) for start in window.starts]
     if max(lows) == 0 and min(highs) == window.size:
         return block
-    inside = between(block.shape, dim, pick(lows, placed.index(dim)), pick(highs, placed.index(dim)))
+    inside = between(block.shape, dim, pick(lows, placed, dim), pick(highs, placed, dim))
     return lax.select(inside, block, filled(block.shape, fill, block.dtype))
 
 
-def pick(values: Sequence[int], index: Any) -> Any:
-    """This device's entry. It stays a Python integer if all devices agree, so that even splits get static code."""
+def pick(values: Sequence[int], placed: Placed, dim: int) -> Any:
+    """The entry for this device's block. It is a Python integer if all agree, so that even splits get static code."""
     if len(set(values)) == 1:
         return values[0]
-    return lax.dynamic_index_in_dim(jnp.asarray(values, np.int32), index, keepdims=False, allow_negative_indices=False)
+    table = jnp.asarray(values, np.int32)
+    return lax.dynamic_index_in_dim(table, placed.index(dim), keepdims=False, allow_negative_indices=False)
 
 
 def between(shape: Sequence[int], dim: int, low: Any, high: Any) -> jax.Array:
@@ -172,5 +173,5 @@ def windows_of(reaches: Mapping[int, Reach]) -> dict[int, Window]:
 def own_steps(result: Placed, block: jax.Array, reaches: Mapping[int, Reach]) -> jax.Array:
     """Drops the steps that a device took only to stay in phase."""
     for dim, reach in reaches.items():
-        block = cut(block, dim, pick(reach.skips, result.index(dim)), result.block_shape[dim])
+        block = cut(block, dim, pick(reach.skips, result, dim), result.block_shape[dim])
     return block
