@@ -1,1 +1,24 @@
-"""Meshcut runs a single-device JAX training step across many machines."""
+"""Meshcut runs a single-device JAX training step across many machines.
+
+Names are imported on first use, because agents and workers must start quickly and need none of the compiler.
+"""
+
+import importlib
+from typing import Any
+
+_HOMES = {
+    "meshcut.errors": ["BadInput", "DoesNotFit", "MeshcutError"],
+    "meshcut.layout": ["Combiner", "Link", "Links"],
+    "meshcut.ir": ["constrain"],
+    "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
+    "meshcut.job": ["Job"],
+}
+
+__all__ = sorted(name for names in _HOMES.values() for name in names)
+
+
+def __getattr__(name: str) -> Any:
+    for home, names in _HOMES.items():
+        if name in names:
+            return getattr(importlib.import_module(home), name)
+    raise AttributeError(f"module 'meshcut' has no attribute {name!r}")

@@ -44,6 +44,10 @@ class ArrayType(NamedTuple):
         return not isinstance(self.dtype, np.dtype) and jax.dtypes.issubdtype(self.dtype, jax.dtypes.prng_key)
 
     @property
+    def is_number(self) -> bool:
+        return not self.is_key and jax.dtypes.issubdtype(self.dtype, np.number)
+
+    @property
     def dtype_name(self) -> str:
         name = str(self.dtype)
         return next((name.replace(long, short) for long, short in _SHORT_NAMES.items() if name.startswith(long)), name)

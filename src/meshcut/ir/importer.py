@@ -74,7 +74,7 @@ class _Importer:
                 equation.primitive.name,
                 [read(atom) for atom in equation.invars],
                 [_new_value(var.aval) for var in equation.outvars],
-                equation.params,
+                _local_params(equation),
                 source_of(equation, caller),
                 equation.primitive,
             )
@@ -169,6 +169,13 @@ class _Importer:
 
     def add_platform_index(self, op: Op) -> list[Value]:
         return [_constant(_portable_branch(op.params["platforms"]), op.results[0].type)]
+
+
+def _local_params(equation: Any) -> dict[str, Any]:
+    """A sharding that JAX inferred for a result describes the whole array, and would be wrong for a block."""
+    if equation.primitive.name in CONSTRAINTS:
+        return equation.params
+    return {key: None if key in ("sharding", "out_sharding") else value for key, value in equation.params.items()}
 
 
 def _sharding_of(op: Op) -> Any:

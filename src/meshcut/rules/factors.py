@@ -91,6 +91,12 @@ class Rule:
         return tuple(dict.fromkeys(factor for dims in arrays for dim in dims for factor in factors_of(dim)))
 
     @cached_property
+    def products(self) -> list[list[int]]:
+        """The dimensions that are products of factors, in terms of positions in a strategy."""
+        dims = [dim for dims in (*self.operands, *self.results) for dim in dims if type(dim) is tuple]
+        return [[self.factors.index(factor) for factor in dim] for dim in dims]
+
+    @cached_property
     def ports(self) -> tuple["Port", ...]:
         """The operands and then the results, in terms of positions in a strategy."""
         position = {factor: index for index, factor in enumerate(self.factors)}

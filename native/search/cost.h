@@ -1,0 +1,50 @@
+// Predicted seconds for moving an array between layouts: bytes over each kind of link, plus latency.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "assignment.h"
+
+namespace meshcut::search {
+
+struct Link {
+  double bytes_per_s;
+  double latency_s;
+};
+
+struct Hardware {
+  std::vector<int> part_sizes;
+  PartSet inside_parts;  // devices that differ only along these share a machine
+  Link inside;
+  Link between;
+
+  std::int64_t ways(PartSet parts) const;
+};
+
+struct ArrayType {
+  std::vector<std::int64_t> shape;
+  int item_bytes;
+
+  int rank() const { return static_cast<int>(shape.size()); }
+  auto operator<=>(const ArrayType&) const = default;
+};
+
+// Slots below the rank are dimensions. The slot after them holds the partial parts.
+struct Layout {
+  Assignment slots;
+  int combiner = 0;
+
+  bool operator==(const Layout&) const = default;
+};
+
+double block_bytes(const Hardware& hardware, const ArrayType& type, const Layout& layout);
+
+// One direct transfer. It is `pooled` if the devices of a machine cross the slow link once between them.
+double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to,
+                        bool pooled);
+
+// What the best route would take, estimated without finding it.
+double reshard_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to);
+
+}  // namespace meshcut::search

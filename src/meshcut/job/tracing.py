@@ -1,0 +1,191 @@
+"""Traces the user's functions into graphs, from shapes alone, and attaches their annotations."""
+
+import re
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import jax
+import numpy as np
+from jax.sharding import AbstractMesh, NamedSharding, PartitionSpec
+
+from meshcut.errors import BadInput
+from meshcut.ir import ArrayType, Region, Spec
+from meshcut.ir.importer import import_jaxpr
+from meshcut.ir.printer import fingerprint
+from meshcut.ir.simplify import simplify
+from meshcut.job.job import Job, named_leaves
+from meshcut.job.user_code import user_code
+from meshcut.layout import Mesh
+from meshcut.planner import Boundary, Pin, add_shares
+from meshcut.rules import expand
+
+
+class Annotated(NamedTuple):
+    """An argument or result, with what the user said about it."""
+
+    name: str
+    type: ArrayType
+    spec: Spec
+    origin: str = ""
+
+    def pin(self, mesh: Mesh) -> Pin:
+        return Pin(self.spec.resolve(mesh, f'"{self.name}"'), self.origin)
+
+
+@dataclass(frozen=True)
+class Function:
+    graph: Region
+    fingerprint: str
+    inputs: list[Annotated]
+    outputs: list[Annotated]
+    result_shapes: Any
+    carried: int = 0
+
+    def boundary(self, mesh: Mesh) -> Boundary:
+        return Boundary(
+            [each.pin(mesh) for each in self.inputs], [each.pin(mesh) for each in self.outputs], self.carried
+        )
+
+
+def trace_job(job: Job) -> dict[str, Function]:
+    """The functions that engines/bundle.py describes."""
+    key = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
+    init, state = _trace(lambda data: job.init(jax.random.wrap_key_data(data)), [key], job.mesh, "init")
+    leaves = _by_rules(state, job.state_rules, "state_rules")
+    functions = {"init": _function(init, _replicated({"key": key}), leaves, state)}
+
+    batch = _batch_shapes(job.batch, "batch")
+    step, result = _trace(job.step, [state, batch], job.mesh, "step")
+    _check_state_is_kept(state, result)
+    inputs = leaves + _by_rules(batch, job.batch_rules, "batch_rules")
+    functions["step"] = _function(step, inputs, leaves + _replicated(result[1]), result, carried=len(leaves))
+
+    if job.evaluate and job.eval_batch:
+        batch = _batch_shapes(job.eval_batch, "eval_batch")
+        evaluate, metrics = _trace(job.evaluate, [state, batch], job.mesh, "evaluate")
+        inputs = leaves + _by_rules(batch, job.batch_rules, "batch_rules", all_must_match=False)
+        functions["evaluate"] = _function(evaluate, inputs, _replicated(metrics), metrics)
+    return functions
+
+
+def trace_function(
+    function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], in_layouts: Any, out_layouts: Any
+) -> Function:
+    """Layouts are prefixes of their pytrees, as for `jax.jit`. None leaves the choice to the compiler."""
+    shapes = tuple(jax.tree.map(_shape_of, list(arguments)))
+    jaxpr, result = _trace(function, shapes, mesh, getattr(function, "__name__", "the function"))
+    in_layouts = tuple(in_layouts) if isinstance(in_layouts, list) else in_layouts
+    return _function(
+        jaxpr, _by_prefix(shapes, in_layouts, "in_layouts"), _by_prefix(result, out_layouts, "out_layouts"), result
+    )
+
+
+def _function(
+    jaxpr: Any, inputs: list[Annotated], outputs: list[Annotated], result_shapes: Any, carried: int = 0
+) -> Function:
+    graph = import_jaxpr(jaxpr, expand)
+    for param, annotated in zip(graph.params, inputs, strict=True):
+        param.name = annotated.name
+    simplify(graph)
+    name = fingerprint(graph)
+    add_shares(graph)
+    return Function(graph, name, inputs, outputs, result_shapes, carried)
+
+
+def _trace(
+    function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
+) -> tuple[Any, Any]:
+    with user_code(f"tracing {name}"):
+        try:
+            return jax.make_jaxpr(function, return_shape=True)(*arguments)
+        except (RuntimeError, ValueError) as error:
+            if "mesh" not in str(error).lower():
+                raise
+        # `with_sharding_constraint` needs a mesh. Other code is traced without, as it would be on one device.
+        with jax.sharding.use_abstract_mesh(AbstractMesh(tuple(mesh.values()), tuple(mesh))):
+            return jax.make_jaxpr(function, return_shape=True)(*arguments)
+
+
+def _shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
+    with user_code(f"reading an argument of type {type(leaf).__name__}"):
+        aval = jax.typeof(leaf)
+    return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
+
+
+def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
+    with user_code(f"calling {name}(0)"):
+        batch = make_batch(0)
+    for path, leaf in named_leaves(batch).items():
+        if not hasattr(leaf, "dtype") and np.asarray(leaf).dtype.kind not in "biufc":
+            raise BadInput(
+                f'{name}(0) has a {type(leaf).__name__} at "{path}". A batch may hold only arrays and numbers.'
+            )
+    return jax.tree.map(_shape_of, batch)
+
+
+def _type_of(leaf: Any) -> ArrayType:
+    return ArrayType(tuple(leaf.shape), leaf.dtype)
+
+
+def _replicated(tree: Any) -> list[Annotated]:
+    return [Annotated(name, _type_of(leaf), Spec.replicated(leaf.ndim)) for name, leaf in named_leaves(tree).items()]
+
+
+def _by_rules(tree: Any, rules: Mapping[str, Any], table: str, all_must_match: bool = True) -> list[Annotated]:
+    leaves = named_leaves(tree)
+    for pattern in rules:
+        try:
+            is_used = any(re.search(pattern, name) for name in leaves)
+        except (re.error, TypeError) as error:
+            raise BadInput(
+                f"The key {pattern!r} of {table} is not a regular expression: {error}. Correct it."
+            ) from None
+        if all_must_match and not is_used:
+            names = ", ".join(list(leaves)[:12]) + (", ..." if len(leaves) > 12 else "")
+            raise BadInput(
+                f'The rule "{pattern}" of {table} matches no leaf. The leaves are: {names}\nCorrect or remove it.'
+            )
+
+    def annotated(name: str, leaf: Any) -> Annotated:
+        pattern = next((pattern for pattern in rules if re.search(pattern, name)), None)
+        if pattern is None or rules[pattern] is None:
+            return Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
+        spec = Spec.parse(rules[pattern], leaf.ndim, f'"{name}" ({_type_of(leaf)})')
+        return Annotated(name, _type_of(leaf), spec, f'{table}["{pattern}"]')
+
+    return [annotated(name, leaf) for name, leaf in leaves.items()]
+
+
+def _by_prefix(tree: Any, layouts: Any, table: str) -> list[Annotated]:
+    def is_layout(node: Any) -> bool:
+        return node is None or isinstance(node, PartitionSpec | NamedSharding)
+
+    prefixes, structure = jax.tree.flatten(layouts, is_layout)
+    try:
+        subtrees = structure.flatten_up_to(tree)
+    except ValueError as error:
+        raise BadInput(
+            f"{table} does not match its arrays: {str(error)[:300]}\nGive one layout, or None, for each."
+        ) from None
+    specs = [layout for layout, subtree in zip(prefixes, subtrees, strict=True) for _ in jax.tree.leaves(subtree)]
+    return [
+        Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
+        if spec is None
+        else Annotated(name, _type_of(leaf), Spec.parse(spec, leaf.ndim, f"{table}[{name}]"), f"{table}[{name}]")
+        for (name, leaf), spec in zip(named_leaves(tree).items(), specs, strict=True)
+    ]
+
+
+def _check_state_is_kept(state: Any, result: Any) -> None:
+    if not isinstance(result, tuple | list) or len(result) != 2:
+        raise BadInput(f"step returned a {type(result).__name__}. Return a pair: (new state, metrics).")
+    before, after = ({name: _type_of(leaf) for name, leaf in named_leaves(tree).items()} for tree in (state, result[0]))
+    for name in (*before, *after):
+        if before.get(name) != after.get(name):
+            raise BadInput(
+                f'step changes the state\'s leaf "{name}" from {before.get(name, "nothing")} to {after.get(name, "nothing")}.\n'
+                "Return (new state, metrics), where the new state has the leaves, shapes and dtypes that init gives it."
+            )
+    if list(before) != list(after):
+        raise BadInput("step returns the state's leaves in another order. Use the same containers as init does.")

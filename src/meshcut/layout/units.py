@@ -1,0 +1,22 @@
+"""Byte counts as people write them. GB and MB are decimal."""
+
+import re
+
+from meshcut.errors import BadInput
+
+_UNITS = {"b": 1, "kb": 10**3, "mb": 10**6, "gb": 10**9, "tb": 10**12}
+_UNITS |= {"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40}
+
+
+def parse_bytes(text: str) -> int:
+    found = re.fullmatch(r"\s*(\d+\.?\d*(?:e\d{1,2})?)\s*([a-z]*)\s*", text.lower())
+    if not found or (found[2] or "b") not in _UNITS:
+        raise BadInput(f'"{text}" is not an amount of memory. Write it like 32GB, 256MiB or 1.5GB.')
+    return int(float(found[1]) * _UNITS[found[2] or "b"])
+
+
+def describe_bytes(count: float) -> str:
+    for unit, size in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
+        if abs(count) >= size:
+            return f"{count / size:,.{0 if abs(count) >= 100 * size else 1}f} {unit}"
+    return f"{count:.0f} B"

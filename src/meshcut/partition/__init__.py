@@ -1,0 +1,17 @@
+"""Rewrites a planned graph as one per-device program with explicit, totally ordered collectives."""
+
+from meshcut.partition.partitioner import partition
+from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+
+__all__ = [
+    "Array",
+    "Body",
+    "Compute",
+    "Constant",
+    "Control",
+    "Instruction",
+    "Program",
+    "Reshard",
+    "Unreduce",
+    "partition",
+]

@@ -1,0 +1,113 @@
+"""Finds the fastest solution that stays within a memory budget.
+
+Memory is rented out: ticks that are over budget grow dearer until a solution fits, and the rent is then lowered
+as far as it can be. Rent alone treats equal bargains alike (keep every gathered weight, or none), so whatever
+room is left is filled with independent pieces of the faster solutions that did not fit.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshcut.planner.search import Search, Solution
+
+
+@dataclass(frozen=True)
+class Effort:
+    """Counted in steps and never in time, so that every machine finds the same plan."""
+
+    fresh_starts: int = 8
+    sweeps: int = 6
+    bisections: int = 3
+
+
+QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1)
+
+FIRST_RENT = 0.05
+"""What the fastest solution's peak costs at first, as a share of its time."""
+RENT_GROWTH = 3.0
+MOST_RAISES = 14
+
+
+class Fitter:
+    """Remembers what it has found, because the compiler asks again when the engine needs more than was estimated."""
+
+    def __init__(self, search: Search, effort: Effort = Effort()):
+        self.search, self.effort = search, effort
+        self.fastest = search.solve(search.seeds(), None, effort.fresh_starts, effort.sweeps)
+        self.found = [self.fastest]
+        self.rent: np.ndarray | None = None
+        """What memory cost when the latest answer was found."""
+
+    def within(self, budget_bytes: float | None) -> Solution:
+        """If nothing fits, the smallest solution found."""
+        self.rent = None
+        if budget_bytes is None or self.fastest.peak_bytes <= budget_bytes:
+            return self.fastest
+        too_low, enough = self._raise_rent(budget_bytes)
+        self.rent = enough
+        if self._best(budget_bytes).peak_bytes > budget_bytes:
+            return self._best(budget_bytes)
+        for _ in range(self.effort.bisections):
+            rent = (too_low + enough) / 2
+            if self._solve(rent, budget_bytes).peak_bytes <= budget_bytes:
+                self.rent = enough = rent
+            else:
+                too_low = rent
+        for rent in (enough, too_low, too_low / 2, None)[: self.effort.bisections + 1]:
+            best = self._best(budget_bytes)
+            self.found.append(self._filled(best, self.search.solve([best.choice], rent, 0, 1), budget_bytes))
+        return self._best(budget_bytes)
+
+    def _best(self, budget_bytes: float) -> Solution:
+        return min(self.found, key=lambda solution: (max(solution.peak_bytes, budget_bytes), solution.seconds))
+
+    def _solve(self, rent: np.ndarray, budget_bytes: float) -> Solution:
+        starts = {id(each): each.choice for each in (self.found[-1], self._best(budget_bytes), self.fastest)}
+        self.found.append(self.search.solve(list(starts.values()), rent, self.effort.fresh_starts // 2, 2))
+        return self.found[-1]
+
+    def _raise_rent(self, budget_bytes: float) -> tuple[np.ndarray, np.ndarray]:
+        """The last rent that was too low, and the first that was enough."""
+        solution = self.fastest
+        too_low = rent = np.zeros_like(solution.memory)
+        increase = FIRST_RENT * solution.seconds / solution.peak_bytes
+        for _ in range(MOST_RAISES):
+            excess = np.maximum(solution.memory - max(budget_bytes, 0.8 * solution.peak_bytes), 0)
+            too_low, rent = rent, rent + increase * excess / excess.sum()
+            solution = self._solve(rent, budget_bytes)
+            if solution.peak_bytes <= budget_bytes:
+                break
+            increase *= RENT_GROWTH
+        return too_low, rent
+
+    def _filled(self, fitting: Solution, faster: Solution, budget_bytes: float) -> Solution:
+        """Takes over the connected groups of changes that save the most time, while they fit."""
+
+        def with_changes(solution: Solution, group: list[int]) -> Solution:
+            choice = list(solution.choice)
+            for site in group:
+                choice[site] = faster.choice[site]
+            return self.search.evaluate(choice)
+
+        groups = [(with_changes(fitting, group).seconds, group) for group in self._changed_groups(fitting, faster)]
+        for _, group in sorted(groups):
+            changed = with_changes(fitting, group)
+            if changed.peak_bytes <= budget_bytes and changed.seconds < fitting.seconds:
+                fitting = changed
+        return fitting
+
+    def _changed_groups(self, one: Solution, other: Solution) -> list[list[int]]:
+        groups = {
+            site: [site] for site, pair in enumerate(zip(one.choice, other.choice, strict=True)) if pair[0] != pair[1]
+        }
+        for edge in self.search.edges:
+            if (
+                edge.producer in groups
+                and edge.consumer in groups
+                and groups[edge.producer] is not groups[edge.consumer]
+            ):
+                smaller, larger = sorted((groups[edge.producer], groups[edge.consumer]), key=len)
+                larger += smaller
+                groups.update(dict.fromkeys(smaller, larger))
+        return list({id(group): group for group in groups.values()}.values())

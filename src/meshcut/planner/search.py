@@ -1,0 +1,161 @@
+"""States the problem for the search in native/search/, and says what a solution costs in time and memory."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+
+from meshcut import _search
+from meshcut.layout import Links, Mesh
+from meshcut.planner.cost import COMBINERS, hardware
+from meshcut.planner.lifetimes import NEVER, lifetimes
+from meshcut.planner.problem import Edge, Problem, Site
+from meshcut.planner.propagation import propagate
+from meshcut.planner.repeats import representatives
+from meshcut.rules import Factor, Strategy
+
+FUSED_SHARE = 0.25
+"""What touching an array costs when it never reaches memory, relative to one that does."""
+
+Choice = list[list[list[int]]]
+"""For each distinct site and each slot of its strategy, the numbers of the mesh's parts."""
+
+
+@dataclass(frozen=True)
+class Solution:
+    choice: Choice
+    seconds: float
+    memory: np.ndarray
+    """Estimated bytes at each tick."""
+
+    @property
+    def peak_bytes(self) -> float:
+        return float(self.memory.max())
+
+
+class Search:
+    def __init__(self, problem: Problem, links: Links):
+        self.problem, self.links = problem, links
+        self.lifetimes = lifetimes(problem)
+        self._merge_repeats()
+        self._place_buffers()
+        mesh = problem.mesh
+        axes = [[mesh.parts.index(part) for part in mesh.parts_of(name)] for name, size in mesh.axes if size > 1]
+        sites = [
+            _native_site(site, int(count), mesh, links) for site, count in zip(self.sites, self._counts, strict=True)
+        ]
+        edges = [_search.Edge(*edge) for edge in self.edges]
+        self._native = _search.Search(_search.Model(hardware(mesh, links), axes, sites, edges))
+        self._time_only = self._prices(np.zeros(self.lifetimes.ticks))
+
+    def seeds(self) -> list[Choice]:
+        """Propagation from the data first and the state after it, and from every annotation at once."""
+        pinned = [index for index, site in enumerate(self.sites) if site.pin and any(site.pin.dims)]
+        state = set(self.problem.graph.params[: self.problem.boundary.carried])
+        data = [index for index in pinned if self.sites[index].values[-1] not in state]
+        orders = [[data, pinned], [pinned]] if state else [[pinned]]
+        return [self.encode(propagate(self.sites, self.edges, waves)) for waves in orders]
+
+    def solve(self, starts: Sequence[Choice], rent: np.ndarray | None, fresh_starts: int, sweeps: int) -> Solution:
+        """`rent` charges so many seconds for each byte that is held at each tick."""
+        prices = self._time_only if rent is None else self._prices(rent)
+        return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps))
+
+    def avoiding(self, solution: Solution, edge: int, rent: np.ndarray | None) -> Solution:
+        prices = self._time_only if rent is None else self._prices(rent)
+        return self.evaluate(self._native.avoiding(prices, solution.choice, edge))
+
+    def evaluate(self, choice: Choice) -> Solution:
+        measured = self._native.measure(self._time_only, choice)
+        held = np.array([*measured.port_bytes, *measured.copy_bytes])[self._buffers]
+        changes = np.bincount(self._firsts, held, self.lifetimes.ticks + 1)
+        changes -= np.bincount(self._lasts + 1, held, self.lifetimes.ticks + 1)
+        return Solution(choice, math.fsum([*measured.site_seconds, *measured.edge_seconds]), np.cumsum(changes)[:-1])
+
+    def edge_seconds(self, solution: Solution) -> list[float]:
+        return self._native.measure(self._time_only, solution.choice).edge_seconds
+
+    def encode(self, distinct: Sequence[Strategy]) -> Choice:
+        numbers = {part: number for number, part in enumerate(self.problem.mesh.parts)}
+        return [[[numbers[part] for part in slot] for slot in strategy] for strategy in distinct]
+
+    def strategies(self, choice: Choice) -> list[Strategy]:
+        """One for each of the problem's sites."""
+        parts = self.problem.mesh.parts
+        distinct = [tuple(tuple(parts[number] for number in slot) for slot in slots) for slots in choice]
+        return [distinct[index] for index in self.site_numbers]
+
+    def _merge_repeats(self) -> None:
+        firsts, numbers = np.unique(np.array(representatives(self.problem), int), return_inverse=True)
+        self.sites = [self.problem.sites[first] for first in firsts]
+        self.site_numbers: list[int] = numbers.tolist()
+        self._counts = np.bincount(numbers)
+        trips: dict[tuple[int, int, int, int], int] = {}
+        ends = [
+            (self.site_numbers[edge.producer], edge.producer_port, self.site_numbers[edge.consumer], edge.consumer_port)
+            for edge in self.problem.edges
+        ]
+        for key, edge in zip(ends, self.problem.edges, strict=True):
+            trips[key] = trips.get(key, 0) + edge.trips
+        self.edges = [Edge(*key, count) for key, count in trips.items()]
+        edge_numbers = {key: number for number, key in enumerate(trips)}
+        self.edge_numbers = [edge_numbers[key] for key in ends]
+
+    def _place_buffers(self) -> None:
+        """Numbers all ports and then all edges, and notes which of them each block in memory belongs to."""
+        self._port_starts = np.cumsum([0, *(len(site.values) for site in self.sites)]).tolist()
+        self._work = np.zeros(self._port_starts[-1] + len(self.edges))
+        buffers = [
+            (self._port_starts[-1] + edge, *span)
+            for edge, span in zip(self.edge_numbers, self.lifetimes.copies, strict=True)
+        ]
+        for edge, number in zip(self.problem.edges, self.edge_numbers, strict=True):
+            self._work[self._port_starts[-1] + number] += edge.trips * FUSED_SHARE
+        arguments = set(self.problem.graph.params)
+        for site, number in zip(self.problem.sites, self.site_numbers, strict=True):
+            for port, value in enumerate(site.values, self._port_starts[number]):
+                is_stored = value in self.lifetimes.values
+                if site.op or value in arguments:
+                    self._work[port] += site.trips * (1 if is_stored else FUSED_SHARE)
+                if port - self._port_starts[number] >= site.uses:
+                    buffers.append((port, *self.lifetimes.values.get(value, NEVER)))
+        # The state is held twice while a snapshot of it is being saved.
+        for param in self.problem.graph.params[: self.problem.boundary.carried]:
+            site, port = self.problem.producers[param]
+            buffers.append((self._port_starts[self.site_numbers[site]] + port, 0, self.lifetimes.ticks - 1))
+        self._buffers, self._firsts, self._lasts = np.array(buffers, int).reshape(-1, 3).T
+
+    def _prices(self, rent: np.ndarray) -> _search.Prices:
+        paid = np.concatenate([[0], np.cumsum(rent)])
+        rents = np.bincount(self._buffers, paid[self._lasts + 1] - paid[self._firsts], len(self._work))
+        prices = (self._work / self.links.memory_bytes_per_s + rents).tolist()
+        ports = [prices[start:stop] for start, stop in zip(self._port_starts, self._port_starts[1:], strict=False)]
+        return _search.Prices(ports, prices[self._port_starts[-1] :])
+
+
+def _native_site(site: Site, count: int, mesh: Mesh, links: Links) -> _search.Site:
+    def slot(factor: Factor | None, pinned: tuple | None) -> _search.Slot:
+        moved = {ways: factor.moved(ways) for ways in _divisors(mesh.size)} if factor and factor.moved else {}
+        numbers = None if pinned is None else [mesh.parts.index(part) for part in pinned]
+        return _search.Slot(size=max(factor.size, 1) if factor else 0, pinned=numbers, moved=moved)
+
+    rule, trips = site.rule, site.trips * count
+    slots = [slot(*pair) for pair in zip([*rule.factors, *[None] * len(rule.linear)], site.pinned, strict=True)]
+    ports = [
+        _search.Port(
+            _search.ArrayType(value.shape, value.dtype.itemsize),
+            port.dims,
+            port.partial,
+            COMBINERS.index(port.combiner),
+            index < site.uses,
+        )
+        for index, (port, value) in enumerate(zip(rule.ports, site.values, strict=True))
+    ]
+    return _search.Site(slots, rule.products, ports, float(trips), trips * rule.flops / links.flops_per_s)
+
+
+@cache
+def _divisors(number: int) -> list[int]:
+    return [divisor for divisor in range(2, number + 1) if number % divisor == 0]
