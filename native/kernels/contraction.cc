@@ -19,6 +19,7 @@ namespace {
 namespace ffi = xla::ffi;
 
 using Gemm = void (*)(const Product&, const Workspace&);
+using Result = ffi::Result<ffi::AnyBuffer>;
 using Axes = ffi::Span<const int64_t>;
 
 std::vector<std::pair<std::string, Gemm>> supported_gemms() {
@@ -88,20 +89,20 @@ void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
   pointer = static_cast<Byte*>(pointer) + elements * static_cast<int64_t>(ffi::ByteWidth(buffer.element_type()));
 }
 
-// A third operand shares its memory with the result, and the product is added to it.
-ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::RemainingArgs addend, ffi::Result<ffi::AnyBuffer> out,
-                    Axes batch, Axes rows, Axes columns, Axes depth) {
+// To accumulate, a further operand shares its memory with the result. The stamps only put calls in order.
+ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch,
+                    Axes rows, Axes columns, Axes depth, bool accumulate) {
   Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
-  product.accumulate = !addend.empty();
+  product.accumulate = accumulate;
   run(product);
   return ffi::Error::Success();
 }
 
 // Consecutive groups of the rows, or of the depth, each have their own slice of the arrays that have a group axis.
 // What no group covers is zero.
-ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<ffi::S32> sizes,
-                           ffi::Result<ffi::AnyBuffer> out, Axes batch, Axes rows, Axes columns, Axes depth,
-                           Axes groups, bool ragged_depth) {
+ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<ffi::S32> sizes, ffi::RemainingArgs,
+                           Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth, Axes groups,
+                           bool ragged_depth) {
   std::memset(out->untyped_data(), 0, out->size_bytes());
   Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
   const Axis group = *nest_of(groups).axes;
@@ -117,6 +118,9 @@ ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<f
   return ffi::Error::Success();
 }
 
+// Its results are its operands, in the same memory, but XLA cannot know that.
+ffi::Error fence(ffi::RemainingArgs, ffi::RemainingRets) { return ffi::Error::Success(); }
+
 }  // namespace
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
@@ -125,16 +129,20 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
                                   .Arg<ffi::AnyBuffer>()
                                   .RemainingArgs()
                                   .Ret<ffi::AnyBuffer>()
+                                  .Ret<ffi::AnyBuffer>()
                                   .Attr<Axes>("batch")
                                   .Attr<Axes>("rows")
                                   .Attr<Axes>("columns")
-                                  .Attr<Axes>("depth"));
+                                  .Attr<Axes>("depth")
+                                  .Attr<bool>("accumulate"));
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
                               ffi::Ffi::Bind()
                                   .Arg<ffi::AnyBuffer>()
                                   .Arg<ffi::AnyBuffer>()
                                   .Arg<ffi::Buffer<ffi::S32>>()
+                                  .RemainingArgs()
+                                  .Ret<ffi::AnyBuffer>()
                                   .Ret<ffi::AnyBuffer>()
                                   .Attr<Axes>("batch")
                                   .Attr<Axes>("rows")
@@ -142,6 +150,8 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
                                   .Attr<Axes>("depth")
                                   .Attr<Axes>("groups")
                                   .Attr<bool>("ragged_depth"));
+
+XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutFence, fence, ffi::Ffi::Bind().RemainingArgs().RemainingRets());
 
 std::vector<std::string> instruction_sets() {
   std::vector<std::string> names;

@@ -2,6 +2,7 @@
 // second-level cache, and a few rows of the left operand at a time are multiplied with all of it.
 #include "gemm.h"
 
+#include "lanewise.h"
 #include "packing.h"
 #include "simd.h"
 
@@ -238,10 +239,17 @@ class Gemm {
   bool lhs_depth_is_dense_;
 };
 
+template <class Stored, class Out>
+void multiply_into(const Product& product, const Workspace& workspace) {
+  const bool left_has_columns = product.columns.axes[0].lhs != 0;
+  if (left_has_columns) return Lanewise<Stored, Out>(product).run();
+  Gemm<Stored, Out>(product, workspace).run();
+}
+
 template <class Stored>
 void multiply(const Product& product, const Workspace& workspace) {
-  if (product.out_type == product.operand_type) return Gemm<Stored, Stored>(product, workspace).run();
-  Gemm<Stored, Wide<Stored>>(product, workspace).run();
+  if (product.out_type == product.operand_type) return multiply_into<Stored, Stored>(product, workspace);
+  multiply_into<Stored, Wide<Stored>>(product, workspace);
 }
 
 }  // namespace

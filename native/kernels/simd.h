@@ -119,6 +119,11 @@ inline float widen(BFloat16 value) {
 
 inline float widen(Float16 value) { return from_bytes<_Float16>(&value.bits); }
 
+template <class T>
+void narrow(T value, T& to) {
+  to = value;
+}
+
 inline void narrow(float value, BFloat16& to) {
   const auto bits = from_bytes<uint32_t>(&value);
   to.bits = value != value ? 0x7fc0 : (bits + 0x7fff + (bits >> 16 & 1)) >> 16;

@@ -1,16 +1,20 @@
 """What `engines.emit` needs from the native engine while it traces a per-device program."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import jax
 
-from meshcut.engines.native.collectives import Collectives
+from meshcut.engines.native.collectives import Collectives, Moves, Pending
 from meshcut.engines.native.kernels import KERNELS
 from meshcut.layout import Links, Mesh
 
 
 class Backend(Collectives):
-    """The rank and the transport's token are arguments of the executable, so one executable serves every device."""
+    """The rank and the transport's token are arguments of the executable, so one executable serves every device.
+
+    Collectives already wait for every product before them (rewrite/order.py), so `after` is not needed. The token
+    holds the place of the stamp that they will wait for.
+    """
 
     def __init__(self, mesh: Mesh, links: Links, token: jax.Array, rank: jax.Array) -> None:
         super().__init__(mesh, links)
@@ -22,6 +26,19 @@ class Backend(Collectives):
 
     def rank(self) -> jax.Array:
         return self._rank
+
+    def transfer(
+        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        return super().transfer(token, moves, [token])
+
+    def begin(self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()) -> tuple[jax.Array, Pending]:
+        return super().begin(token, moves, [token])
+
+    def finish(
+        self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        return super().finish(token, pending, [token])
 
     def kernel(self, primitive_name: str) -> Callable[..., jax.Array] | None:
         return KERNELS.get(primitive_name)

@@ -41,14 +41,17 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
     product = dot_product(lhs_view, rhs_view, out_strides, contracted, batch)
     if count(product.depth if ragged_depth else product.rows) != lhs.shape[ragged]:
         return dense(lhs, rhs, sizes)
-    return jax.ffi.ffi_call("meshcut_ragged_contract", out)(
+    stamp = jnp.zeros(1, jnp.int32)  # See rewrite/order.py.
+    _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [stamp, out])(
         lhs,
         rhs,
         sizes.astype(jnp.int32),
+        stamp,
         **product.attributes(),
         groups=np.array(groups, np.int64),
         ragged_depth=ragged_depth,
     )
+    return result
 
 
 KERNELS: dict[str, Callable[..., jax.Array]] = {"ragged_dot_general": ragged_dot_general}

@@ -65,6 +65,8 @@ def compiler_environment(numerics: Mapping[str, str]) -> dict[str, str]:
         "--xla_cpu_enable_platform_dependent_math=false",
         # YNNPACK chooses its kernels at run time, and allocates scratch that XLA does not report.
         "--xla_cpu_experimental_ynn_fusion_type=",
+        "--xla_disable_hlo_passes=tree_reduction_rewriter",  # See rewrite/reduce.py.
+        "--xla_cpu_scheduler_type=CPU_SCHEDULER_TYPE_MEMORY_OPTIMIZED",
     ]
     if numerics["isa"] in _CPU_FLAGS:
         flags.append(f"--xla_cpu_max_isa={numerics['isa'].upper()}")

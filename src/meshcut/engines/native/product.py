@@ -31,7 +31,17 @@ class Product(NamedTuple):
 
     def is_better_swapped(self) -> bool:
         """Vectors run along the columns, so those should be adjacent in the result."""
+        if self.lanewise() or self.swapped().lanewise():
+            return not self.lanewise()
         return _least_out_stride(self.rows) < _least_out_stride(self.columns)
+
+    def lanewise(self) -> "Product | None":
+        """The form that native/kernels/lanewise.h takes, if no element of `lhs` is reused and it can be streamed."""
+        others = _merged(sorted([*self.batch, *self.rows], key=lambda axis: -axis.out))
+        *outer, lanes = others
+        if count(self.columns) > 1 or lanes.size < 8 or (lanes.lhs, lanes.out) != (1, 1) or lanes.rhs > 1:
+            return None
+        return Product(batch=outer, rows=[], columns=[lanes], depth=self.depth)
 
     def attributes(self) -> dict[str, np.ndarray]:
         """For the kernel: in each nest, the axis that is adjacent in memory comes last."""

@@ -1,15 +1,16 @@
 """Small tools for reading and editing StableHLO."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import Any
 
 import numpy as np
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 
-def operations(root: ir.Module | ir.Operation, *names: str) -> list[ir.Operation]:
+def operations(root: ir.Module | ir.Operation | ir.OpView, *names: str) -> list[ir.Operation]:
     """Those with one of these names, or all, in program order. An operation comes after those nested in it."""
     found = []
 
@@ -34,10 +35,16 @@ def element(value: ir.Value) -> ir.Type:
     return ir.RankedTensorType(value.type).element_type
 
 
+def bits(kind: Any) -> int:
+    return 2 * kind.element_type.width if isinstance(kind, ir.ComplexType) else kind.width
+
+
 def element_bytes(kind: ir.Type) -> int:
-    if isinstance(kind, ir.ComplexType):
-        return 2 * element_bytes(kind.element_type)
-    return -(-kind.width // 8)
+    return -(-bits(kind) // 8)
+
+
+def is_half(kind: ir.Type) -> bool:
+    return isinstance(kind, ir.BF16Type | ir.F16Type)
 
 
 def size_bytes(value: ir.Value) -> int:
@@ -58,19 +65,32 @@ def producer(value: ir.Value, name: str) -> ir.Operation | None:
     return None if isinstance(owner, ir.Block) or owner.operation.name != name else owner.operation
 
 
+def users(value: ir.Value) -> list[ir.Operation]:
+    return [use.owner.operation for use in value.uses]
+
+
 def only_user(value: ir.Value, name: str) -> ir.Operation | None:
     """The operation that uses `value`, if there is just one use and it has this name."""
-    users = [use.owner.operation for use in value.uses]
-    return users[0] if len(users) == 1 and users[0].name == name else None
+    found = users(value)
+    return found[0] if len(found) == 1 and found[0].name == name else None
 
 
 def convert(value: ir.Value, kind: ir.Type) -> ir.Value:
     return value if element(value) == kind else stablehlo.convert(tensor(shape(value), kind), value)
 
 
+def dense(numbers: Any, **options: Any) -> ir.Attribute:
+    array: Any = np.array(numbers, order="C")
+    return ir.DenseElementsAttr.get(array, **options)
+
+
+def full(dims: Sequence[int], kind: ir.Type, number: int) -> ir.Value:
+    scalar = convert(stablehlo.constant(dense(np.float32(number))), kind)
+    return stablehlo.broadcast_in_dim(tensor(dims, kind), scalar, ir.DenseI64ArrayAttr.get([]))
+
+
 def zeros(dims: Sequence[int], kind: ir.Type) -> ir.Value:
-    zero = convert(stablehlo.constant(ir.DenseElementsAttr.get(np.zeros((), np.float32))), kind)
-    return stablehlo.broadcast_in_dim(tensor(dims, kind), zero, ir.DenseI64ArrayAttr.get([]))
+    return full(dims, kind, 0)
 
 
 @contextmanager
@@ -86,6 +106,13 @@ def replace(op: ir.Operation, results: Sequence[ir.Value]) -> None:
     op.erase()
 
 
+def copy_region(source: ir.Operation, target: ir.Operation) -> None:
+    """Gives `target` the body that `source` has."""
+    copy = source.clone(ir.InsertionPoint(source)).operation
+    copy.regions[0].blocks[0].append_to(target.regions[0])
+    copy.erase()
+
+
 def call_target(op: ir.Operation) -> str:
     return ir.StringAttr(op.attributes["call_target_name"]).value
 
@@ -94,14 +121,14 @@ def ffi_call(
     target: str,
     operands: Sequence[ir.Value],
     results: Sequence[ir.Type],
-    attributes: dict[str, np.ndarray],
-    aliases: dict[int, int],
+    attributes: Mapping[str, ir.Attribute],
+    aliases: Mapping[int, int],
 ) -> list[ir.Value]:
     """`aliases` maps an operand to the result that takes over its memory."""
 
     def row_major(types: Sequence[ir.Type]) -> ir.Attribute:
-        orders = (np.arange(ir.RankedTensorType(kind).rank)[::-1].copy() for kind in types)
-        return ir.ArrayAttr.get([ir.DenseIntElementsAttr.get(order, type=ir.IndexType.get()) for order in orders])
+        orders = (np.arange(ir.RankedTensorType(kind).rank)[::-1] for kind in types)
+        return ir.ArrayAttr.get([dense(order, type=ir.IndexType.get()) for order in orders])
 
     shared = [
         stablehlo.OutputOperandAlias.get([result] if len(results) > 1 else [], operand, [])
@@ -111,7 +138,7 @@ def ffi_call(
         results,
         operands,
         target,
-        backend_config=ir.DictAttr.get({name: ir.DenseElementsAttr.get(array) for name, array in attributes.items()}),
+        backend_config=ir.DictAttr.get(dict(attributes)),
         api_version=ir.IntegerAttr.get(ir.IntegerType.get_signless(32), 4),
         operand_layouts=row_major([operand.type for operand in operands]),
         result_layouts=row_major(results),

@@ -1,0 +1,63 @@
+"""Makes XLA run products and collectives in the order of the program, which is the order that was planned.
+
+Left alone, XLA issues gathers as early as it can and holds all their results, moves arithmetic out from under a
+background transfer, and merges a recomputation with the forward pass that it repeats.
+
+Each of our calls has a stamp as its first result, and waits for its last operand. Both are int32[1].
+"""
+
+from collections.abc import Mapping, Sequence
+
+from jax.extend.mlir import ir
+
+from meshcut.engines.native.rewrite import hlo
+
+ORDERED = {f"meshcut_{name}" for name in ("contract", "ragged_contract", "fence", "transfer", "begin", "finish")}
+
+
+def ordered_call(
+    target: str,
+    operands: Sequence[ir.Value],
+    results: Sequence[ir.Type],
+    attributes: Mapping[str, ir.Attribute],
+    aliases: Mapping[int, int],
+) -> list[ir.Value]:
+    """Like `hlo.ffi_call`, with the stamps added and hidden."""
+    stamp = hlo.zeros((1,), ir.IntegerType.get_signless(32))
+    aliases = {operand: result + 1 for operand, result in aliases.items()}
+    return hlo.ffi_call(target, [*operands, stamp], [stamp.type, *results], attributes, aliases)[1:]
+
+
+def chain_calls(module: ir.Module) -> None:
+    latest: dict[ir.Block, ir.Value] = {}
+    for call in hlo.operations(module, "stablehlo.custom_call"):
+        if hlo.call_target(call) in ORDERED:
+            if call.block in latest:
+                call.operands[len(call.operands) - 1] = latest[call.block]
+            latest[call.block] = call.results[0]
+
+
+def fence_barriers(module: ir.Module) -> None:
+    """XLA removes barriers before it last merges equal operations, and before it schedules. A call stays."""
+    for barrier in hlo.operations(module, "stablehlo.optimization_barrier"):
+        results = list(barrier.operands)
+        held = [index for index, result in enumerate(barrier.results) if _could_be_merged(results[index], result)]
+        if held:
+            with hlo.before(barrier):
+                operands = [results[index] for index in held]
+                aliases = {index: index for index in range(len(held))}
+                fenced = ordered_call("meshcut_fence", operands, [value.type for value in operands], {}, aliases)
+            for index, value in zip(held, fenced, strict=True):
+                results[index] = value
+        hlo.replace(barrier, results)
+
+
+def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
+    """Fencing may cost a copy, so it is only for arrays that XLA's own operations use on both sides."""
+
+    def used_by_xla(value: ir.Value) -> bool:
+        return any(
+            user.name not in ("stablehlo.custom_call", "stablehlo.optimization_barrier") for user in hlo.users(value)
+        )
+
+    return used_by_xla(before) and used_by_xla(after)

@@ -1,0 +1,117 @@
+"""Reshapes reductions into forms that XLA runs well. XLA's own pass for this is switched off.
+
+That pass cuts every reduction into windows of 32, which cannot be fused with what they read, and are not vectorised.
+Without it, reducing rows is fused and vectorised, but reducing columns strides through memory, and a long sum
+loses accuracy. Those two cases are mended here.
+"""
+
+import math
+
+from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
+
+from meshcut.engines.native.product import Axis, Product, dense_strides
+from meshcut.engines.native.rewrite import contract, hlo
+
+LONGEST_SUM = 2048
+"""Terms that are added one after another. The rounding error grows with this, and only slowly with the stages."""
+
+WINDOW = 32
+
+
+def stage_reductions(module: ir.Module) -> None:
+    for op in hlo.operations(module, "stablehlo.reduce"):
+        if len(op.results) > 1 or hlo.size(op.operands[0]) == 0:
+            continue
+        array, start = op.operands
+        dims = sorted(hlo.integers(op, "dimensions"))
+        with hlo.before(op):
+            if _is_float_sum(op):
+                wide = hlo.element(array) if hlo.bits(hlo.element(array)) >= 32 else ir.F32Type.get()
+                total = _sum(array, dims, wide)
+                start = stablehlo.broadcast_in_dim(total.type, hlo.convert(start, wide), ir.DenseI64ArrayAttr.get([]))
+                hlo.replace(op, [hlo.convert(stablehlo.add(total, start), hlo.element(array))])
+            elif _keeps_columns(hlo.shape(array), dims):
+                op.operands[0] = _reduce_windows(op, dims)
+
+
+def _is_float_sum(op: ir.Operation) -> bool:
+    block = op.regions[0].blocks[0]
+    first, *others = (inner.operation for inner in block.operations)
+    adds = first.name == "stablehlo.add" and len(others) == 1 and set(first.operands) == set(block.arguments)
+    return adds and isinstance(hlo.element(op.result), ir.FloatType | ir.ComplexType)
+
+
+def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
+    """Whether the terms of one result lie more than a cache line apart, and are too many to stay in the cache."""
+    dims = [dim for dim in dims if shape[dim] > 1]
+    return math.prod(shape[dim] for dim in dims) > WINDOW and math.prod(shape[dims[-1] + 1 :]) >= 16
+
+
+def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
+    shape = hlo.shape(array)
+    if _keeps_columns(shape, dims) and not isinstance(wide, ir.ComplexType):
+        return _sum_columns(array, dims, wide)
+    array = hlo.convert(array, wide)
+    if math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+        return _plain_sum(array, dims)
+    if shape[dims[-1]] > LONGEST_SUM:
+        array, dims = _cut(array, dims[-1]), [*dims, dims[-1] + 1]
+    shape, later = hlo.shape(array), len(dims) - 1
+    while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
+        later -= 1
+    # Without the barrier, XLA would join the stages again.
+    partial_sums = stablehlo.optimization_barrier([_plain_sum(array, dims[later:])])
+    return _sum(partial_sums, dims[:later], wide)
+
+
+def _plain_sum(array: ir.Value, dims: list[int]) -> ir.Value:
+    kind = hlo.element(array)
+    kept = [size for dim, size in enumerate(hlo.shape(array)) if dim not in dims]
+    op = stablehlo.ReduceOp([hlo.tensor(kept, kind)], [array], [hlo.zeros((), kind)], ir.DenseI64ArrayAttr.get(dims))
+    block = op.regions[0].blocks.append(hlo.tensor((), kind), hlo.tensor((), kind))
+    with ir.InsertionPoint(block):
+        stablehlo.return_([stablehlo.add(*block.arguments)])
+    return op.result
+
+
+def _cut(array: ir.Value, dim: int) -> ir.Value:
+    """Makes two dimensions of one, the second no longer than LONGEST_SUM. Pads with zeros if it has to."""
+    shape, kind = hlo.shape(array), hlo.element(array)
+    run = next((run for run in range(LONGEST_SUM, 127, -1) if shape[dim] % run == 0), LONGEST_SUM)
+    none = [0] * len(shape)
+    high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
+    padded = stablehlo.pad(array, hlo.zeros((), kind), none, high, none)
+    return stablehlo.reshape(hlo.tensor([*shape[:dim], -(-shape[dim] // run), run, *shape[dim + 1 :]], kind), padded)
+
+
+def _sum_columns(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
+    """As a product with ones, which our kernel streams through."""
+    if (widened := hlo.producer(array, "stablehlo.convert")) and hlo.is_half(hlo.element(widened.operands[0])):
+        array = widened.operands[0] if wide == hlo.element(array) else array
+    shape, strides = hlo.shape(array), dense_strides(hlo.shape(array))
+    kept = [dim for dim in range(len(shape)) if dim not in dims]
+    out_shape = [shape[dim] for dim in kept]
+    rows = [
+        Axis(shape[dim], lhs=strides[dim], out=out) for dim, out in zip(kept, dense_strides(out_shape), strict=True)
+    ]
+    product = Product([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
+    return contract.multiply(array, hlo.full((), hlo.element(array), 1), product, out_shape, wide)
+
+
+def _reduce_windows(op: ir.Operation, dims: list[int]) -> ir.Value:
+    """Shortens the reduced dimensions, a few rows at a time, until what is left fits in the cache."""
+    array, start = op.operands
+    while _keeps_columns(shape := hlo.shape(array), dims):
+        dim = max(dims, key=lambda dim: shape[dim])
+        window = [min(size, WINDOW) if index == dim else 1 for index, size in enumerate(shape)]
+        padding = [(0, -size % length) for size, length in zip(shape, window, strict=True)]
+        shorter = hlo.tensor(
+            [-(-size // length) for size, length in zip(shape, window, strict=True)], hlo.element(array)
+        )
+        stage = stablehlo.ReduceWindowOp(
+            [shorter], [array], [start], window, window_strides=window, padding=hlo.dense(padding)
+        )
+        hlo.copy_region(op, stage.operation)
+        array = stage.result
+    return array
