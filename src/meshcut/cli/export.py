@@ -12,6 +12,7 @@ from meshcut import store, wire
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
 from meshcut.store.export import export_safetensors
+from meshcut.store.orbax import export_orbax
 
 
 def export(
@@ -35,7 +36,7 @@ def export(
         secret=wire.Secret.read(secret_file) if secret_file else None,
         servers=[wire.Address.parse(server) for server in servers.split(",") if server],
     ) as reader:
-        export_safetensors(reader, out)
+        (export_orbax if orbax else export_safetensors)(reader, out)
     typer.echo(f"Exported step {reader.commit.step} to {out}.")
 
 

@@ -12,6 +12,7 @@ from meshcut.store.run_dir import open_log, read_saved, remember_etcd
 from meshcut.store.schema import SavedLeaf, Schema
 from meshcut.store.shard_file import SCRATCH_BYTES
 from meshcut.store.shards import Shards
+from meshcut.store.weights import check_weights, open_weights
 
 __all__ = [
     "SCRATCH_BYTES",
@@ -35,9 +36,11 @@ __all__ = [
     "Schema",
     "Shards",
     "Unreachable",
+    "check_weights",
     "is_live",
     "lock_run",
     "open_log",
+    "open_weights",
     "read_saved",
     "remember_etcd",
 ]

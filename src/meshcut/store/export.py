@@ -29,7 +29,9 @@ def export_safetensors(reader: Reader, path: Path) -> None:
         raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
     leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # Keeps every array aligned.
     metadata = {"step": str(reader.commit.step)}
-    metadata |= {f"dtype:{leaf.name}": leaf.dtype for leaf in leaves if leaf.dtype not in tensor_format.DTYPE_CODES}
+    for leaf in leaves:
+        if leaf.dtype not in tensor_format.DTYPE_CODES:
+            metadata[tensor_format.dtype_key(leaf.name)] = leaf.dtype
 
     def content() -> Iterator[Bytes]:
         yield tensor_format.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)

@@ -35,6 +35,11 @@ class Tensor(msgspec.Struct, frozen=True, gc=False):
     data_offsets: tuple[int, int]
 
 
+def dtype_key(name: str) -> str:
+    """Where an export's metadata gives the true dtype of an array that had to be written as bytes."""
+    return f"dtype:{name}"
+
+
 def encode_header(arrays: Iterable[tuple[str, str, tuple[int, ...]]], metadata: dict[str, str]) -> bytes:
     """For arrays given as (name, dtype, shape), whose bytes will follow in this order.
 

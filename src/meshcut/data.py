@@ -1,0 +1,188 @@
+"""Real data as a job's `batch`.
+
+A batch is a pure function of its step, so a run resumes at the right batch with no cursor to save.
+
+    batch = TokenFiles("corpus/*.npy", batch_size=1024, length=4096)
+    batch = Examples(grain.MapDataset.source(records).shuffle(seed=0).repeat().map(parse), batch_size=256)
+"""
+
+import bisect
+import functools
+import glob
+import hashlib
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.errors import BadInput
+
+_SHUFFLE_ROUNDS = 4
+
+
+class Rows:
+    """An array of a batch whose rows are loaded when they are asked for. Each machine asks only for its own."""
+
+    def __init__(self, shape: Sequence[int], dtype: Any, row: Callable[[int], Any]) -> None:
+        self.shape = tuple(shape)
+        self.dtype = np.dtype(jax.dtypes.canonicalize_dtype(dtype))
+        self.ndim = len(self.shape)
+        self._row = row
+
+    def __getitem__(self, index: Any) -> np.ndarray:
+        first, *rest = index if isinstance(index, tuple) and index else (index,)
+        if not isinstance(first, slice):
+            return np.asarray(self)[index]
+        numbers = range(*first.indices(self.shape[0]))
+        rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)
+        for place, number in enumerate(numbers):
+            row = np.asarray(self._row(number))
+            if row.shape != self.shape[1:]:
+                raise BadInput(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")
+            rows[place] = row
+        return rows[(slice(None), *rest)]
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
+        return np.asarray(self[:], dtype)
+
+
+class TokenFiles:
+    """Gives {"inputs", "targets"}, both int32[batch_size, length], with the targets one token ahead.
+
+    Files are .npy arrays, or raw tokens of `dtype`. They are cut into sequences, and each pass over them takes
+    every sequence once, in a new order. With `seed=None` the order is that of the files.
+    """
+
+    def __init__(
+        self,
+        files: str | Path | Iterable[str | Path],
+        batch_size: int,
+        length: int,
+        seed: int | None = 0,
+        dtype: Any = np.uint16,
+    ) -> None:
+        paths = sorted(glob.glob(str(files))) if isinstance(files, str | Path) else [str(file) for file in files]
+        self._files = [_map_tokens(path, dtype) for path in paths]
+        self._firsts = [0, *itertools.accumulate(max(len(tokens) - 1, 0) // length for tokens in self._files)]
+        self._batch_size, self._length, self._seed = batch_size, length, seed
+        self.sequences = self._firsts[-1]
+        if not self.sequences:
+            raise BadInput(f"No file of {files} has the {length + 1} tokens of one sequence. Check the path.")
+
+    def __call__(self, step: int) -> dict[str, Rows]:
+        shape, first = (self._batch_size, self._length), step * self._batch_size
+        sequence = functools.cache(lambda row: self._sequence(first + row))
+        return {
+            "inputs": Rows(shape, np.int32, lambda row: sequence(row)[:-1]),
+            "targets": Rows(shape, np.int32, lambda row: sequence(row)[1:]),
+        }
+
+    def _sequence(self, position: int) -> np.ndarray:
+        passes, index = divmod(position, self.sequences)
+        if self._seed is not None:
+            index = _shuffled(index, self.sequences, f"{self._seed} {passes}")
+        file = bisect.bisect_right(self._firsts, index) - 1
+        start = (index - self._firsts[file]) * self._length
+        return self._files[file][start : start + self._length + 1]
+
+
+class Examples:
+    """Batches anything with `len` and indexing, such as a Grain MapDataset, and starts over at its end.
+
+    An example is a pytree of arrays or numbers, and the batch is the same tree with one more dimension.
+    """
+
+    def __init__(self, dataset: Any, batch_size: int) -> None:
+        self._dataset, self._batch_size = dataset, batch_size
+        self._tree: Any
+        leaves, self._tree = jax.tree.flatten(self._example(0))
+        self._like = [np.asarray(leaf) for leaf in leaves]
+
+    def __call__(self, step: int) -> Any:
+        first = step * self._batch_size
+        leaves_of = functools.cache(lambda row: self._tree.flatten_up_to(self._example(first + row)))
+
+        def column(index: int, like: np.ndarray) -> Rows:
+            return Rows((self._batch_size, *like.shape), like.dtype, lambda row: leaves_of(row)[index])
+
+        return self._tree.unflatten(itertools.starmap(column, enumerate(self._like)))
+
+    def _example(self, position: int) -> Any:
+        example = self._dataset[position % len(self._dataset)]
+        if example is None:
+            raise BadInput(f"Example {position} was filtered out. Use meshcut.data.Stream for a dataset with gaps.")
+        return example
+
+
+class Stream:
+    """For whole batches that can only be iterated, such as a Grain IterDataset that filters or packs.
+
+    Each `iter` must yield the same batches. Every machine makes all of each batch, and a new process replays
+    those before the one that it needs, so prefer `Examples` where it will do.
+    """
+
+    BOOKMARK_EVERY = 256
+
+    def __init__(self, batches: Iterable[Any]) -> None:
+        self._batches = batches
+        self._iterator: Any = None
+        self._position = 0
+        self._bookmarks: dict[int, Any] = {}
+
+    def __call__(self, step: int) -> Any:
+        if self._iterator is None or step < self._position:
+            self._rewind(step)
+        while self._position < step:
+            self._next()
+        return self._next()
+
+    def _rewind(self, step: int) -> None:
+        self._iterator = iter(self._batches)
+        if self._iterator is self._batches:
+            raise BadInput("A Stream must be able to start over after a failure. Give it a dataset, not an iterator.")
+        self._position = max((position for position in self._bookmarks if position <= step), default=0)
+        if self._position:
+            self._iterator.set_state(self._bookmarks[self._position])
+
+    def _next(self) -> Any:
+        iterator, self._iterator = self._iterator, None  # If it raises, its position is no longer known.
+        if self._position % self.BOOKMARK_EVERY == 0 and hasattr(iterator, "get_state"):
+            self._bookmarks[self._position] = iterator.get_state()
+        try:
+            batch = next(iterator)
+        except StopIteration:
+            raise BadInput(f"The data ends after {self._position} batches. Repeat it, or train fewer steps.") from None
+        self._iterator, self._position = iterator, self._position + 1
+        return batch
+
+
+def _map_tokens(path: str, dtype: Any) -> np.ndarray:
+    try:
+        tokens = np.load(path, mmap_mode="r") if path.endswith(".npy") else np.memmap(path, dtype, mode="r")
+    except (OSError, ValueError, EOFError) as error:
+        raise BadInput(
+            f"Cannot read tokens from {path}: {error}. Name a .npy file, or raw {np.dtype(dtype)}."
+        ) from None
+    if tokens.dtype.kind not in "iu":
+        raise BadInput(f"{path} holds {tokens.dtype}. Tokens must be integers.")
+    return tokens.reshape(-1)
+
+
+def _shuffled(index: int, count: int, key: str) -> int:
+    """One element of a permutation of range(count), in constant memory and alike under every NumPy version.
+
+    A Feistel network permutes a power of four. Applying it until the value is in range permutes the rest.
+    """
+    half_bits = ((count - 1).bit_length() + 1) // 2
+    mask = (1 << half_bits) - 1
+    while True:
+        left, right = index >> half_bits, index & mask
+        for turn in range(_SHUFFLE_ROUNDS):
+            noise = hashlib.blake2b(f"{key} {turn} {right}".encode(), digest_size=8).digest()
+            left, right = right, left ^ (int.from_bytes(noise, "little") & mask)
+        index = left << half_bits | right
+        if index < count:
+            return index

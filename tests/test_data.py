@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshcut import data
+from meshcut.errors import BadInput
+
+
+@settings(deadline=None)
+@given(st.integers(1, 300), st.text(max_size=3, alphabet="abc"))
+def test_the_shuffle_is_a_permutation(count, key):
+    assert sorted(data._shuffled(index, count, key) for index in range(count)) == list(range(count))
+
+
+def test_each_pass_over_token_files_takes_every_sequence_once_in_a_new_order(tmp_path):
+    np.save(tmp_path / "a.npy", np.arange(0, 83))
+    np.arange(100, 103, dtype=np.uint16).tofile(tmp_path / "b.bin")
+    np.arange(200, 241, dtype=np.uint16).tofile(tmp_path / "c.bin")
+    batch = data.TokenFiles(tmp_path / "*", batch_size=6, length=4)
+    inputs, targets = (np.concatenate([batch(step)[name] for step in range(10)]) for name in ("inputs", "targets"))
+    assert inputs.dtype == np.int32 and (targets == inputs + 1).all()
+    first, second = inputs[:30, 0].tolist(), inputs[30:, 0].tolist()
+    assert sorted(first) == sorted(second) == [*range(0, 80, 4), *range(200, 240, 4)]
+    assert sorted(first) != first != second
+    assert (data.TokenFiles(tmp_path / "*", 6, 4)(7)["inputs"][2:4, 1:] == inputs[44:46, 1:]).all()
+
+
+def test_missing_token_files_are_bad_input(tmp_path):
+    with pytest.raises(BadInput, match="Check the path"):
+        data.TokenFiles(tmp_path / "*.npy", 2, 4)
+
+
+def test_only_the_rows_that_are_asked_for_are_loaded_and_only_once():
+    grain = pytest.importorskip("grain")
+    loaded = []
+
+    def parse(number):
+        loaded.append(number)
+        return {"image": np.full((2, 3), number, np.float32), "label": number}
+
+    batch = data.Examples(grain.MapDataset.range(100).repeat().map(parse), batch_size=8)(13)
+    loaded.clear()
+    assert (batch["label"].shape, batch["label"].dtype, batch["label"][2:4].tolist()) == ((8,), np.int32, [6, 7])
+    assert batch["image"][2:4, :1].tolist() == [[[6] * 3], [[7] * 3]]
+    assert loaded == [6, 7]
+
+
+def test_a_stream_gives_the_same_batches_in_any_order():
+    grain = pytest.importorskip("grain")
+    dataset = grain.MapDataset.range(4000).shuffle(seed=1).filter(lambda number: number % 3)
+    batches = dataset.to_iter_dataset(grain.ReadOptions(num_threads=0)).batch(4)
+    expected, stream = list(batches), data.Stream(batches)
+    for step in (0, 0, 1, 600, 599, 300, 3, 601):
+        assert (stream(step) == expected[step]).all()
+    with pytest.raises(BadInput, match="ends after 667 batches"):
+        stream(700)
+    with pytest.raises(BadInput, match="not an iterator"):
+        data.Stream(iter(expected))(0)
