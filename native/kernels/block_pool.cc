@@ -109,4 +109,9 @@ void route_to_pool(const char* library) {
   mallopt(M_ARENA_MAX, 1);
 }
 
+void return_free_memory() {
+  xla_pool().trim();
+  malloc_trim(0);
+}
+
 }  // namespace meshcut

@@ -47,4 +47,7 @@ BlockPool& xla_pool();
 // From now on, the large aligned allocations of the library with this file name come from xla_pool().
 void route_to_pool(const char* library);
 
+// Both the pool's and malloc's.
+void return_free_memory();
+
 }  // namespace meshcut

@@ -30,5 +30,5 @@ NB_MODULE(_kernels, module) {
       .def_ro("mappings_made", &BlockPool::Usage::mappings_made);
   module.def("route_to_pool", route_to_pool);
   module.def("pool_usage", [] { return xla_pool().usage(); });
-  module.def("trim_pool", [] { xla_pool().trim(); });
+  module.def("return_free_memory", return_free_memory);
 }

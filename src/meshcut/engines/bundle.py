@@ -51,6 +51,8 @@ class Executable(msgspec.Struct, frozen=True):
     """What the code's collective calls refer to, by index."""
     peak_bytes: int
     """Bound on arguments, results, temporaries, kernel scratch and message buffers during one call."""
+    loaded_bytes: int = 0
+    """Bound on the code once it is loaded, which is part of an idle worker."""
 
 
 class Bundle(msgspec.Struct, frozen=True):

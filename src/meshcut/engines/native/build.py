@@ -50,16 +50,15 @@ def start(
         raise
     bytecode, targets = io.BytesIO(), _ffi_targets(module)
     module.operation.write_bytecode(bytecode)
-    scratch_bytes = memory.scratch_bytes(module)
+    demands = memory.Demands.of(module)
 
     def finish() -> Executable:
         try:
             code = compiler.compile(bytecode.getvalue(), targets)
         finally:
             compiler.give_back()
-        peak_bytes = memory.call_bytes(code, len(inputs) + len(outputs), scratch_bytes)
-        peak_bytes += memory.loaded_bytes([code.serialized], buckets, mesh, links)
-        return Executable(code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes)
+        peak_bytes, loaded_bytes = memory.certify(code, demands, len(inputs) + len(outputs), buckets, mesh, links)
+        return Executable(code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes)
 
     return _in_background(finish)
 

@@ -34,16 +34,19 @@ class Device:
     def __init__(self, bundle: Bundle, transport: Transport, rank: int = 0) -> None:
         numerics.check(bundle.numerics)
         warm()
-        _kernels.trim_pool()  # What an earlier bundle left is not part of this one's bound.
+        _kernels.return_free_memory()  # What an earlier bundle left is not part of this one's bound.
         self.rank = rank
         self._transport = transport
         self._runtime = _runtime()
         if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
             self._runtime.load_lapack()
-        self._functions = {name: self._runtime.load(each.code) for name, each in bundle.functions.items()}
+        self._functions = {}
+        for name, executable in bundle.functions.items():
+            self._functions[name] = self._runtime.load(executable.code)
+            _kernels.return_free_memory()
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
-        """Runs to the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
+        """Returns when it has finished, and does not hold the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
         extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
         try:
             return self._runtime.execute(self._functions[name], [*blocks, *extras])

@@ -5,6 +5,7 @@ XLA's buffer assignment covers arrays and temporaries. The rest is here; docs/me
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from jax.extend.mlir import ir
 
@@ -16,8 +17,8 @@ from meshcut.layout import Links, Mesh
 
 MIB = 1 << 20
 
-IDLE_BYTES = 200 * MIB
-"""A worker with nothing loaded: Python, JAX, and the pages of their libraries that a worker comes to touch."""
+IDLE_BYTES = 150 * MIB
+"""A forked worker with nothing loaded: Python, JAX, and the pages of their libraries that it comes to touch."""
 
 LAPACK_BYTES = 40 * MIB
 """The same for SciPy and its OpenBLAS, which are loaded only for a program that uses them."""
@@ -25,41 +26,60 @@ LAPACK_BYTES = 40 * MIB
 ARRAY_OVERHEAD_BYTES = 6 << 10
 """Rounding up to a page, and the objects that describe an array."""
 
-CODE_EXPANSION = 8
-"""Loaded, an executable is its machine code, its HLO, its thunks, and copies of its constants."""
+INSTRUCTION_BYTES = 5 << 10
+"""A loaded executable keeps its HLO and its buffer assignment, and gives each kernel pages of its own."""
+
+CODE_COPIES = 3
+"""Of the serialised code, and so of the constants in it: the bundle's, the HLO's and the runtime's."""
 
 
-def call_bytes(code: xla.Code, arrays: int, scratch_bytes: int) -> int:
-    """What is held only while a function runs."""
-    return code.array_bytes + code.temp_bytes + (arrays + 1) * ARRAY_OVERHEAD_BYTES + scratch_bytes
+class Demands(NamedTuple):
+    """What a module needs that XLA's figures leave out."""
+
+    scratch_bytes: int
+    constant_bytes: int
+
+    @staticmethod
+    def of(module: ir.Module) -> "Demands":
+        # One kernel runs at a time, and frees its scratch when it ends.
+        scratch = max((_SCRATCH[op.name](op) for op in hlo.operations(module, *_SCRATCH)), default=0)
+        constants = [op for op in hlo.operations(module, "stablehlo.constant") if hlo.size(op.result) > 1]
+        return Demands(scratch, sum(hlo.size_bytes(op.result) for op in constants))
 
 
-def loaded_bytes(codes: Iterable[bytes], buckets: Sequence[Bucket], mesh: Mesh, links: Links) -> int:
-    """What is held from loading on, whichever function runs."""
-    code_bytes = CODE_EXPANSION * sum(len(code) for code in codes)
-    return code_bytes + _kernels.WORKSPACE_BYTES + schedule.buffer_bytes(buckets, mesh, links)
+def certify(
+    code: xla.Code, demands: Demands, arrays: int, buckets: Sequence[Bucket], mesh: Mesh, links: Links
+) -> tuple[int, int]:
+    """An executable's `peak_bytes` and `loaded_bytes`."""
+    running = code.array_bytes + code.temp_bytes + (arrays + 1) * ARRAY_OVERHEAD_BYTES + demands.scratch_bytes
+    peak = running + CODE_COPIES * demands.constant_bytes + _shared_bytes([code.serialized], buckets, mesh, links)
+    return peak, INSTRUCTION_BYTES * code.instructions + CODE_COPIES * len(code.serialized)
 
 
 def peak_bytes(functions: Mapping[str, Executable], mesh: Mesh, links: Links) -> int:
     """For a worker that has all these functions loaded and runs one at a time."""
     executables = functions.values()
-    running = max(each.peak_bytes - loaded_bytes([each.code], each.collectives, mesh, links) for each in executables)
+    own = max(each.peak_bytes - _shared_bytes([each.code], each.collectives, mesh, links) for each in executables)
     buckets = [bucket for each in executables for bucket in each.collectives]
-    return running + loaded_bytes([each.code for each in executables], buckets, mesh, links)
+    return own + _shared_bytes([each.code for each in executables], buckets, mesh, links)
 
 
 def process_bytes(peak_bytes: int, functions: Mapping[str, Executable]) -> int:
     """The bound on VmHWM, given the bound on all that the worker holds beyond an idle one."""
-    return peak_bytes + IDLE_BYTES + LAPACK_BYTES * any(uses_lapack(each) for each in functions.values())
+    loaded = [each.loaded_bytes for each in functions.values()]
+    lapack = LAPACK_BYTES if any(uses_lapack(each) for each in functions.values()) else 0
+    # Loading takes more than as much again, for a moment, but the worker has no arrays yet.
+    return IDLE_BYTES + lapack + sum(loaded) + max(peak_bytes, max(loaded) * 3 // 2)
+
+
+def _shared_bytes(codes: Iterable[bytes], buckets: Sequence[Bucket], mesh: Mesh, links: Links) -> int:
+    """The buffers for messages and for packing, which outlast a call and serve every function."""
+    multiplies = any(b"meshcut_contract" in code or b"meshcut_ragged_contract" in code for code in codes)
+    return schedule.buffer_bytes(buckets, mesh, links) + (_kernels.WORKSPACE_BYTES if multiplies else 0)
 
 
 def uses_lapack(executable: Executable) -> bool:
     return b"lapack_" in executable.code
-
-
-def scratch_bytes(module: ir.Module) -> int:
-    """What kernels allocate behind XLA's back. One runs at a time, and frees its scratch when it ends."""
-    return max((_SCRATCH[op.name](op) for op in hlo.operations(module, *_SCRATCH)), default=0)
 
 
 def _sort_scratch(op: ir.Operation) -> int:

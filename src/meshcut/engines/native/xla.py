@@ -28,6 +28,7 @@ class Code(NamedTuple):
     array_bytes: int
     """Arguments and results, counting once those that share memory."""
     temp_bytes: int
+    instructions: int
 
 
 class Compiler:

@@ -23,6 +23,7 @@ def compile_module(client: xla_client.Client, module: bytes, ffi_targets: list[s
     reply = {
         "array_bytes": stats.argument_size_in_bytes + stats.output_size_in_bytes - stats.alias_size_in_bytes,
         "temp_bytes": stats.temp_size_in_bytes,
+        "instructions": executable.hlo_modules()[0].to_string().count(" = "),
     }
     return reply, client.serialize_executable(executable)
 
