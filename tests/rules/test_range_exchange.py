@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from jax import lax
 
+from meshcut import layout
 from meshcut.engines.jax.virtual import VirtualMesh
-from meshcut.layout import Links
 from meshcut.partition import partition
 from meshcut.partition.verifier import verify
 from tests.support import partitioned
@@ -19,17 +19,24 @@ def numbers(*shape, dtype=np.float32):
     return np.random.default_rng(shape).integers(-9, 10, shape).astype(dtype)
 
 
+def acting_strategy(rule, parts):
+    """The largest factor that must communicate, or that a result lacks, gets all parts that its majors leave."""
+    strategy = [()] * (len(rule.factors) + len(rule.linear))
+    acting = [slot for slot, factor in enumerate(rule.factors) if factor.moved or slot in rule.ports[-1].partial]
+    if acting:
+        chosen = max(acting, key=lambda slot: rule.factors[slot].size)
+        majors = [slot for dim in rule.products if chosen in dim for slot in dim[: dim.index(chosen)]]
+        for part in parts:
+            slot = next((slot for slot in majors if layout.ways(strategy[slot]) < rule.factors[slot].size), chosen)
+            strategy[slot] += (part,)
+    return tuple(strategy)
+
+
 def split_where_it_acts(function, arguments, ways):
-    """Each operation's largest factor that must communicate, or that a result lacks, gets all the devices."""
     problem = partitioned.problem_of(function, arguments, {"x": ways})
-    strategies = []
-    for site in problem.sites:
-        rule = site.rule
-        acting = [slot for slot, factor in enumerate(rule.factors) if factor.moved or slot in rule.ports[-1].partial]
-        chosen = max(acting, key=lambda slot: rule.factors[slot].size, default=None)
-        strategies.append(tuple(problem.mesh.parts if slot == chosen else () for slot in range(len(site.pinned))))
+    strategies = [acting_strategy(site.rule, problem.mesh.parts) for site in problem.sites]
     assert any(map(any, strategies))
-    program = partition(problem.plan(strategies, Links()))
+    program = partition(problem.plan(strategies, layout.Links()))
     verify(program)
     return VirtualMesh(program, poison=True, compiler_options=partitioned.QUICK_COMPILE)
 

@@ -1,4 +1,4 @@
-"""The geometry that the range exchange rests on, against brute force, and the code that it emits when splits are even."""
+"""The geometry of the range exchange against brute force, and the code that it emits when splits are even."""
 
 import itertools
 import random

@@ -96,7 +96,7 @@ def filled(shape: Sequence[int], value: Any, dtype: Any) -> jax.Array:
 
 def cut(block: jax.Array, dim: int, start: Any, size: int) -> jax.Array:
     """A run of positions from a block. A static run may overhang the block; a traced one must lie inside it."""
-    if not isinstance(start, int):
+    if isinstance(start, jax.Array):
         return lax.dynamic_slice_in_dim(block, start, size, dim, allow_negative_indices=False)
     after = start + size - block.shape[dim]
     if start == after == 0:

@@ -30,7 +30,7 @@ def _mostly_one(d: Draws, most: int = 3) -> int:
 @generator("reshape", weight=3)
 def reshape(d: Draws) -> None:
     x = _moved(d, rank=(0, 4))
-    order = d.shuffled(range(x.rank)) if d.integer(0, 5) == 5 else None
+    order = d.shuffled(range(x.rank)) if x.dtype not in KEY and d.integer(0, 5) == 5 else None
     primes = [prime for size in x.shape for prime in d.shuffled(prime_factors(size))]
     primes = list(d.shuffled(primes)) if d.integer(0, 2) == 2 else primes
     cuts = sorted(d.integer(0, len(primes)) for _ in range(d.integer(0, 3)))
@@ -125,7 +125,7 @@ def dynamic_update_slice(d: Draws) -> None:
 def cumulative(d: Draws) -> None:
     function = d.choice([lax.cumsum, lax.cumsum, lax.cumprod, lax.cummax, lax.cummin, lax.cumlogsumexp])
     if function is lax.cumprod:
-        x = d.given(d.numpy().choice([-1, 1], d.shape((1, 3))).astype(d.choice(FLOATS + (np.int32,))))
+        x = d.given(d.numpy().choice([-1, 1], d.shape((1, 3))).astype(d.choice((*FLOATS, np.int32))))
     else:
         x = d.array({lax.cumsum: NUMBERS, lax.cumlogsumexp: WIDE_FLOATS}.get(function, REALS), rank=(1, 3))
     axis = d.integer(0, x.rank - 1)
