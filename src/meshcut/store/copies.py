@@ -17,7 +17,8 @@ from meshcut.store.records import Checkpoint, Machine, Placement, Save
 from meshcut.store.shard_file import NO_FILE, ShardFile, Source
 from meshcut.store.shards import Shards
 
-PULL_THREADS = 4
+PULL_THREADS = 2
+"""More only contend for the interpreter, since TLS is read 16 kB at a time."""
 PULL_BATCH_BYTES = 1 << 23
 WORKING_EVERY_S = 1.0
 
@@ -132,8 +133,8 @@ class CopyService:
     async def _send_bytes(self, channel: wire.Channel, request: GetBytes) -> None:
         copy, stop = self._shards.local_copy(request.save, request.rank), request.offset + request.length
         for start in range(request.offset, stop, peers.CHUNK_BYTES):
-            data = bytearray(min(peers.CHUNK_BYTES, stop - start))
-            await self._read(copy.read_into, start, memoryview(data))
+            data = memoryview(bytearray(min(peers.CHUNK_BYTES, stop - start)))
+            await self._read(copy.read_into, start, data)
             channel.send(Chunk(data))
             await channel.drain()
 

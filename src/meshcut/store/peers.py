@@ -9,9 +9,10 @@ import msgspec
 
 from meshcut.store.failures import BadCopy
 from meshcut.store.records import Checkpoint, Machine, Save
+from meshcut.store.shard_file import SCRATCH_BYTES
 from meshcut.wire import Address, BlockingChannel, ChannelClosed, Secret, connect_blocking
 
-CHUNK_BYTES = 1 << 18
+CHUNK_BYTES = SCRATCH_BYTES // 2
 SILENCE_S = 5.0
 """A machine that says nothing for this long is passed over for the next copy."""
 OPEN_CONNECTIONS = 8
@@ -51,7 +52,7 @@ class Hold(msgspec.Struct, tag=True):
 
 
 class Chunk(msgspec.Struct, tag=True):
-    data: bytearray
+    data: memoryview
 
 
 class Size(msgspec.Struct, tag=True):
@@ -150,6 +151,7 @@ class RemoteCopy(NamedTuple):
                     raise ChannelClosed("it sent a chunk of the wrong size")
                 buffer[: len(data)] = data
                 buffer = buffer[len(data) :]
+                del data  # Or two chunks would be held at once.
 
 
 def expect(message: Any, kind: type) -> Any:
