@@ -58,7 +58,14 @@ class Channel {
 
 // Each holds at most `budget_bytes` of memory.
 std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes);
-// `memory` is a zeroed file that both ends map, and `first` is true at exactly one end.
-std::unique_ptr<Channel> shared_channel(int peer, File socket, File memory, size_t budget_bytes, bool first, bool lend);
+
+// Both ends map the same zeroed `memory`, of shared_bytes(budget_bytes).
+size_t shared_bytes(size_t budget_bytes);
+struct SharedOptions {
+  size_t budget_bytes;
+  bool first;   // True at exactly one end.
+  bool borrow;  // Whether to read long runs straight from the peer's memory, where the kernel allows it.
+};
+std::unique_ptr<Channel> shared_channel(int peer, File socket, std::shared_ptr<Mapping> memory, SharedOptions options);
 
 }  // namespace meshcut

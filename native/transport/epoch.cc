@@ -9,19 +9,22 @@ namespace {
 
 constexpr int kWatchTickMs = 200;
 
-bool same_memory(Bytes one, Bytes other) { return one.size() == other.size() && (one.empty() || one.data() == other.data()); }
+bool same_memory(Bytes one, Bytes other) {
+  return one.size() == other.size() && (one.empty() || one.data() == other.data());
+}
 
 }  // namespace
 
-Epoch::Epoch(EpochOptions options, std::shared_ptr<const Schedules> schedules, Channels foreground,
-             Channels background, std::shared_ptr<Status> status)
+Epoch::Epoch(EpochOptions options, std::shared_ptr<const Schedules> schedules, Channels foreground, Channels background,
+             std::shared_ptr<Status> status)
     : options_(options),
       schedules_(std::move(schedules)),
       status_(std::move(status)),
       foreground_({options.identity, options.rank, false, options.spin_ns}, std::move(foreground), alarm_, *status_),
       background_({options.identity, options.rank, true, 0}, std::move(background), alarm_, *status_) {
   auto is_remote = [](const auto& entry) { return !entry.second->worth_spinning(); };
-  if (std::ranges::any_of(foreground_.channels(), is_remote) || std::ranges::any_of(background_.channels(), is_remote)) {
+  if (std::ranges::any_of(foreground_.channels(), is_remote) ||
+      std::ranges::any_of(background_.channels(), is_remote)) {
     watcher_ = std::thread(&Epoch::watch_links, this);
   }
 }
@@ -55,13 +58,16 @@ bool Epoch::begin(Call call, Buffers buffers) {
 
 bool Epoch::finish(Buffers buffers) {
   std::unique_lock lock(mutex_);
-  auto job = std::ranges::find_if(jobs_, [&](const Job& job) { return std::ranges::equal(job.buffers, buffers, same_memory); });
+  auto job = std::ranges::find_if(
+      jobs_, [&](const Job& job) { return std::ranges::equal(job.buffers, buffers, same_memory); });
   if (job == jobs_.end()) {
     alarm_.raise({"diverged", "a background collective was finished with other buffers than it began with", {}});
   } else {
+    int64_t start_ns = now_ns();
     finishing_ = true;
     changed_.wait(lock, [&] { return job->done || alarm_.raised(); });
     finishing_ = false;
+    status_->stalled_ns += now_ns() - start_ns;
     if (job->done) spare_jobs_.splice(spare_jobs_.end(), jobs_, job);
   }
   lock.unlock();

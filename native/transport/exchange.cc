@@ -159,7 +159,8 @@ bool Exchange::copy_local() {
 }
 
 Exchange::Incoming& Exchange::from(int peer) {
-  return *std::ranges::lower_bound(incoming_, peer, {}, [](const Incoming& message) { return message.channel->peer(); });
+  return *std::ranges::lower_bound(incoming_, peer, {},
+                                   [](const Incoming& message) { return message.channel->peer(); });
 }
 
 bool Exchange::blocked(Channel* channel, Need need) {

@@ -6,7 +6,8 @@ namespace {
 using std::to_string;
 
 std::string position(const Header& header) {
-  return "collective " + to_string(header.site) + " of the program (sequence number " + to_string(header.sequence) + ")";
+  return "collective " + to_string(header.site) + " of the program (sequence number " + to_string(header.sequence) +
+         ")";
 }
 
 std::string shape(const Header& header) {

@@ -56,6 +56,7 @@ bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
     return false;
   }
   span_.end_ns = now_ns();
+  if (!options_.background) status_.stalled_ns += span_.waited_ns;
   status_.spans.add(span_);
   return true;
 }

@@ -73,9 +73,12 @@ Channels to_channels(nb::list connections, bool background, int rank, bool lend)
     auto budget_bytes = field<size_t>(connection, "budget_bytes");
     File socket = duplicate(connection.attr("socket"));
     nb::object memory = connection.attr("memory");
-    channels[peer] = memory.is_none()
-                         ? tcp_channel(peer, std::move(socket), budget_bytes)
-                         : shared_channel(peer, std::move(socket), duplicate(memory), budget_bytes, rank < peer, lend);
+    if (memory.is_none()) {
+      channels[peer] = tcp_channel(peer, std::move(socket), budget_bytes);
+    } else {
+      auto mapping = std::make_shared<Mapping>(duplicate(memory), shared_bytes(budget_bytes));
+      channels[peer] = shared_channel(peer, std::move(socket), mapping, {budget_bytes, rank < peer, lend});
+    }
   }
   return channels;
 }
@@ -99,6 +102,7 @@ void bind_status(nb::module_& module) {
       .def("set_lease_end_ns", [](StatusHandle& self, int64_t end_ns) { self.status->lease_end_ns = end_ns; })
       .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
       .def("beats", [](StatusHandle& self) { return self.status->beats.load(); })
+      .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
       .def("take_spans", [](StatusHandle& self) {
         nb::list spans;
@@ -113,8 +117,9 @@ void bind_epoch(nb::module_& module) {
   auto make = [](EpochHandle* self, Program& program, StatusHandle& status, nb::list connections, uint64_t run,
                  uint64_t plan, uint64_t epoch, int rank, int64_t spin_ns, int64_t silence_ns, bool lend) {
     EpochOptions options{{run, plan, epoch}, rank, spin_ns, silence_ns};
-    new (self) EpochHandle{std::make_shared<Epoch>(options, program.schedules, to_channels(connections, false, rank, lend),
-                                                   to_channels(connections, true, rank, lend), status.status)};
+    new (self)
+        EpochHandle{std::make_shared<Epoch>(options, program.schedules, to_channels(connections, false, rank, lend),
+                                            to_channels(connections, true, rank, lend), status.status)};
   };
   auto abort = [](EpochHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
     self.epoch->abort({kind, reason, suspect});
@@ -145,13 +150,16 @@ void bind_epoch(nb::module_& module) {
 }  // namespace
 
 NB_MODULE(_transport, module) {
-  nb::class_<Program>(module, "Program").def(nb::init()).def("add", [](Program& self, uint64_t key, nb::handle schedule, uint8_t padding) {
-    self.schedules->emplace(key, to_schedule(schedule, padding));
-  });
+  nb::class_<Program>(module, "Program")
+      .def(nb::init())
+      .def("add", [](Program& self, uint64_t key, nb::handle schedule, uint8_t padding) {
+        self.schedules->emplace(key, to_schedule(schedule, padding));
+      });
   bind_status(module);
   bind_epoch(module);
   module.def("unbind", [](int32_t token) { bind_token(token, nullptr); });
-  module.def("can_combine", [](std::string dtype, std::string combiner) { return find_combine(dtype, combiner) != nullptr; });
+  module.def("can_combine",
+             [](std::string dtype, std::string combiner) { return find_combine(dtype, combiner) != nullptr; });
   module.def("ffi_targets", [] {
     nb::dict targets;
     for (const auto& [name, handler] : ffi_targets()) targets[name.c_str()] = nb::capsule(handler);

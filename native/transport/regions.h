@@ -71,7 +71,7 @@ class Cursor {
   size_t left_ = 0;
   const Region* region_ = nullptr;
   Buffers buffers_;
-  size_t next_byte_ = 0;        // Within the region, of the run after this one.
+  size_t next_byte_ = 0;         // Within the region, of the run after this one.
   size_t runs_left_in_row_ = 0;  // That are one innermost stride on.
   std::byte* run_start_ = nullptr;
 };

@@ -2,7 +2,6 @@
 //
 // A ring costs two copies. So a long run is lent instead: the ring says where it is, and the reader copies it
 // straight out of the writer's memory with process_vm_readv. Where the kernel does not allow that, all goes by ring.
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -15,9 +14,9 @@
 namespace meshcut {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kChunkBytes = 32 * 1024;   // Of a ring, published at a time, so that both ends work at once.
-constexpr size_t kLoanBytes = 32 * 1024;    // A shorter run is not worth a system call.
+constexpr size_t kCacheLineBytes = 64, kPageBytes = 4096;
+constexpr size_t kChunkBytes = 32 * 1024;  // Of a ring, published at a time, so that both ends work at once.
+constexpr size_t kLoanBytes = 32 * 1024;   // A shorter run is not worth a system call.
 constexpr size_t kBounceBytes = 128 * 1024;
 constexpr size_t kDirectBytes = 16 * 1024;  // A loan goes straight into a run this long.
 constexpr size_t kPullBytes = 4 << 20;      // At a time, so that an abort is noticed soon.
@@ -44,18 +43,16 @@ struct Ring {
 
 class SharedChannel final : public Channel {
  public:
-  SharedChannel(int peer, File socket, File memory, size_t budget_bytes, bool first, bool lend)
-      : Channel(peer), socket_(std::move(socket)), bounce_(std::min(budget_bytes / 4, kBounceBytes)) {
-    capacity_ = ((budget_bytes - bounce_.size()) / 2 - sizeof(Ring)) / kCacheLineBytes * kCacheLineBytes;
-    size_t half = sizeof(Ring) + capacity_;
-    void* start = mmap(nullptr, 2 * half, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, memory.fd(), 0);
-    if (start == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-    mapping_ = {static_cast<std::byte*>(start), 2 * half};
-    out_ = reinterpret_cast<Ring*>(mapping_.data() + (first ? 0 : half));
-    in_ = reinterpret_cast<Ring*>(mapping_.data() + (first ? half : 0));
-    in_->reader_borrows = lend && can_read_peer();
+  SharedChannel(int peer, File socket, std::shared_ptr<Mapping> memory, SharedOptions options)
+      : Channel(peer),
+        socket_(std::move(socket)),
+        memory_(std::move(memory)),
+        capacity_(memory_->size() / 2 - sizeof(Ring)),
+        out_(reinterpret_cast<Ring*>(memory_->data() + (options.first ? 0 : memory_->size() / 2))),
+        in_(reinterpret_cast<Ring*>(memory_->data() + (options.first ? memory_->size() / 2 : 0))),
+        bounce_(options.budget_bytes - memory_->size()) {
+    in_->reader_borrows = options.borrow && !bounce_.empty() && can_read_peer();
   }
-  ~SharedChannel() override { munmap(mapping_.data(), mapping_.size()); }
 
   size_t write(Cursor& from) override {
     if (from.run().size() >= kLoanBytes && out_->reader_borrows) return lend(from);
@@ -184,7 +181,7 @@ class SharedChannel final : public Channel {
   File socket_;
   pid_t peer_pid_ = 0;
   bool peer_gone_ = false;
-  Bytes mapping_;
+  std::shared_ptr<Mapping> memory_;
   size_t capacity_;
   Ring *out_, *in_;
   uint64_t written_ = 0, lent_ = 0;
@@ -195,8 +192,12 @@ class SharedChannel final : public Channel {
 
 }  // namespace
 
-std::unique_ptr<Channel> shared_channel(int peer, File socket, File memory, size_t budget_bytes, bool first, bool lend) {
-  return std::make_unique<SharedChannel>(peer, std::move(socket), std::move(memory), budget_bytes, first, lend);
+size_t shared_bytes(size_t budget_bytes) {
+  return budget_bytes - std::min(budget_bytes / 4, kBounceBytes) / kPageBytes * kPageBytes;
+}
+
+std::unique_ptr<Channel> shared_channel(int peer, File socket, std::shared_ptr<Mapping> memory, SharedOptions options) {
+  return std::make_unique<SharedChannel>(peer, std::move(socket), std::move(memory), options);
 }
 
 }  // namespace meshcut

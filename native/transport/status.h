@@ -34,7 +34,8 @@ class SpanLog {
   std::vector<Span> take() {
     std::lock_guard lock(mutex_);
     std::vector<Span> taken;
-    for (size_t i = added_ - std::min(added_, spans_.size()); i < added_; ++i) taken.push_back(spans_[i % spans_.size()]);
+    for (size_t i = added_ - std::min(added_, spans_.size()); i < added_; ++i)
+      taken.push_back(spans_[i % spans_.size()]);
     added_ = 0;
     return taken;
   }
@@ -48,7 +49,8 @@ class SpanLog {
 struct Status {
   std::atomic<int64_t> lease_end_ns = std::numeric_limits<int64_t>::max();
   std::atomic<uint64_t> sent_bytes = 0;
-  std::atomic<uint64_t> beats = 0;  // Grows while a lane waits, which tells waiting from being frozen.
+  std::atomic<uint64_t> beats = 0;      // Grows while a lane waits, which tells waiting from being frozen.
+  std::atomic<int64_t> stalled_ns = 0;  // That the calling thread has spent waiting for peers.
   SpanLog spans;
 };
 

@@ -1,10 +1,13 @@
 // Small wrappers of the operating system.
 #pragma once
 
+#include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 
+#include <cstddef>
 #include <cstdint>
+#include <system_error>
 #include <utility>
 
 namespace meshcut {
@@ -29,6 +32,23 @@ class File {
 
  private:
   int fd_;
+};
+
+// A whole file, shared with whoever else maps it, and resident from the start.
+class Mapping {
+ public:
+  Mapping(const File& file, size_t bytes)
+      : start_(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.fd(), 0)), bytes_(bytes) {
+    if (start_ == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  }
+  Mapping(const Mapping&) = delete;
+  ~Mapping() { munmap(start_, bytes_); }
+  std::byte* data() const { return static_cast<std::byte*>(start_); }
+  size_t size() const { return bytes_; }
+
+ private:
+  void* start_;
+  size_t bytes_;
 };
 
 }  // namespace meshcut

@@ -55,6 +55,8 @@ class Progress(NamedTuple):
     """Payload, over all epochs."""
     beats: int
     """Grows several times a second while a collective waits, unless the process is frozen."""
+    stalled_s: float
+    """How long arithmetic has stood still waiting for peers, over all epochs. The slowest worker has the least."""
 
 
 class Span(NamedTuple):
@@ -174,7 +176,9 @@ class Transport:
         epoch = self._epoch
         sequence, collective, peer, since_ns = epoch.progress() if epoch else (0, 0, None, 0)
         waited_s = 0.0 if peer is None else max(time.monotonic() - since_ns / 1e9, 0.0)
-        return Progress(sequence, collective, peer, waited_s, self._status.sent_bytes(), self._status.beats())
+        status = self._status
+        totals = status.sent_bytes(), status.beats(), status.stalled_ns() / 1e9
+        return Progress(sequence, collective, peer, waited_s, *totals)
 
     def record_spans(self, capacity: int) -> None:
         """Keeps the latest `capacity` spans from now on."""

@@ -1,0 +1,89 @@
+// A peer sends a good conversation with random damage, in random pieces, and hangs up. The receiver must touch no
+// memory but its own, and must end: with the right answer, or with a fault that says what was wrong.
+#include <algorithm>
+#include <cstring>
+#include <random>
+
+#include "harness.h"
+
+namespace meshcut::test {
+namespace {
+
+constexpr Identity kIdentity{11, 22, 33};
+constexpr Call kCall{44, 5};
+constexpr AllReduce kSum{2, 7, 3};
+constexpr size_t kPayloadBytes = kSum.rows * kSum.columns * sizeof(int32_t);
+constexpr size_t kMessageBytes = sizeof(Header) + kPayloadBytes + padding_bytes(kPayloadBytes);
+
+using Stream = std::vector<std::byte>;
+
+Stream conversation() {
+  Stream stream(2 * kMessageBytes);
+  for (uint32_t round : {0, 1}) {
+    Header header{Header::kMagic, 1, kIdentity, 1, kCall.key, kCall.site, round, kPayloadBytes};
+    std::memcpy(&stream[round * kMessageBytes], &header, sizeof header);
+  }
+  return stream;
+}
+
+Stream damaged(std::mt19937& random) {
+  Stream stream = conversation();
+  for (int count = random() % 3; count > 0 && !stream.empty(); --count) {
+    auto at = stream.begin() + random() % stream.size();
+    switch (random() % 5) {
+      case 0: *at ^= std::byte(1 << random() % 8); break;
+      case 1: std::generate(at, stream.end(), [&] { return std::byte(random()); }); break;
+      case 2: stream.insert(at, 1 + random() % 100, std::byte(random())); break;
+      case 3: stream.erase(at); break;
+      case 4: stream.erase(at, stream.end()); break;
+    }
+  }
+  return stream;
+}
+
+// The kind of fault that the stream deserves, if any.
+std::string verdict(const Stream& stream) {
+  Stream good = conversation();
+  for (size_t start : {size_t{0}, kMessageBytes}) {
+    if (stream.size() < start + sizeof(Header)) return "closed";
+    if (std::memcmp(&stream[start], &good[start], sizeof(Header)) != 0) return "diverged";
+  }
+  return stream.size() < good.size() ? "closed" : "";
+}
+
+std::string receive(const Stream& stream, unsigned seed) {
+  auto [ours, theirs] = unix_pair();
+  std::jthread peer([&, fd = theirs.fd()] {
+    std::mt19937 random(seed);
+    for (size_t sent = 0, bytes; sent < stream.size(); sent += bytes) {
+      bytes = std::min<size_t>(1 + random() % 90, stream.size() - sent);
+      send(fd, &stream[sent], bytes, MSG_NOSIGNAL);
+      std::this_thread::yield();
+    }
+    shutdown(fd, SHUT_WR);
+  });
+  Channels channels;
+  channels[1] = tcp_channel(1, std::move(ours), 8 << 10);
+  Alarm alarm;
+  Status status;
+  Lane lane({kIdentity, 0, false, 0}, std::move(channels), alarm, status);
+  Arrays arrays(kSum.elements());
+  if (lane.run(kSum.schedule(0), kCall, arrays.buffers())) return "";
+  expect(alarm.fault()->suspect == 1 && alarm.fault()->reason.starts_with("rank 1 "));
+  return alarm.fault()->kind;
+}
+
+}  // namespace
+}  // namespace meshcut::test
+
+int main() {
+  using namespace meshcut::test;
+  std::mt19937 random(0);
+  std::map<std::string, int> outcomes;
+  for (int attempt = 0; attempt < 5000; ++attempt) {
+    Stream stream = damaged(random);
+    expect(receive(stream, random()) == verdict(stream));
+    ++outcomes[verdict(stream)];
+  }
+  expect(outcomes.size() == 3);
+}

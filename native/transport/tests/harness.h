@@ -1,0 +1,105 @@
+// A mesh of workers as threads of one process, so that the sanitizers see both ends of every channel.
+#pragma once
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <source_location>
+
+#include "../epoch.h"
+
+namespace meshcut::test {
+
+inline void expect(bool condition, std::source_location where = std::source_location::current()) {
+  if (condition) return;
+  std::fprintf(stderr, "%s:%u: expectation failed\n", where.file_name(), where.line());
+  std::abort();
+}
+
+inline std::pair<File, File> tcp_pair() {
+  File listener(socket(AF_INET, SOCK_STREAM, 0)), dialer(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t length = sizeof address;
+  expect(bind(listener.fd(), generic, length) == 0 && listen(listener.fd(), 1) == 0);
+  expect(getsockname(listener.fd(), generic, &length) == 0 && connect(dialer.fd(), generic, length) == 0);
+  return {File(accept(listener.fd(), nullptr, nullptr)), std::move(dialer)};
+}
+
+inline std::pair<File, File> unix_pair() {
+  int ends[2];
+  expect(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+  return {File(ends[0]), File(ends[1])};
+}
+
+struct Wiring {
+  int ranks;
+  int per_machine;
+  size_t budget_bytes;
+  bool borrow;
+};
+
+// Every rank's channels to every other.
+inline std::vector<Channels> wire(Wiring wiring) {
+  std::vector<Channels> channels(wiring.ranks);
+  for (int low = 0; low < wiring.ranks; ++low) {
+    for (int high = low + 1; high < wiring.ranks; ++high) {
+      if (low / wiring.per_machine != high / wiring.per_machine) {
+        auto [one, other] = tcp_pair();
+        channels[low][high] = tcp_channel(high, std::move(one), wiring.budget_bytes);
+        channels[high][low] = tcp_channel(low, std::move(other), wiring.budget_bytes);
+        continue;
+      }
+      auto [one, other] = unix_pair();
+      File file(memfd_create("test", 0));
+      expect(ftruncate(file.fd(), wiring.budget_bytes) == 0);
+      auto memory = std::make_shared<Mapping>(file, shared_bytes(wiring.budget_bytes));
+      channels[low][high] = shared_channel(high, std::move(one), memory, {wiring.budget_bytes, true, wiring.borrow});
+      channels[high][low] = shared_channel(low, std::move(other), memory, {wiring.budget_bytes, false, wiring.borrow});
+    }
+  }
+  return channels;
+}
+
+// Sums an int32[rows, ranks * columns] over all ranks. Each rank combines one band of columns, then spreads it.
+struct AllReduce {
+  static constexpr uint32_t kSource = 0, kTarget = 1;
+  int ranks;
+  size_t rows, columns;
+
+  size_t elements() const { return rows * ranks * columns; }
+
+  Regions band(uint32_t buffer, int owner) const {
+    Regions regions;
+    Axis box[] = {{rows, ranks * columns * sizeof(int32_t)}, {columns, sizeof(int32_t)}};
+    regions.add(buffer, sizeof(int32_t), owner * columns, 0, rows * columns, box);
+    return regions;
+  }
+
+  Schedule schedule(int rank) const {
+    Schedule schedule(std::vector<size_t>(2, elements() * sizeof(int32_t)), {}, {}, 2);
+    Receive sum{band(kTarget, rank), {}, sizeof(int32_t), find_combine("int32", "sum")};
+    for (int peer = 0; peer < ranks; ++peer) {
+      sum.terms.push_back(peer == rank ? Term(band(kSource, rank)) : Term(peer));
+      if (peer == rank) continue;
+      schedule.send(0, peer, band(kSource, peer));
+      schedule.send(1, peer, band(kTarget, rank));
+      schedule.receive(1, {band(kTarget, peer), {peer}, sizeof(int32_t), nullptr});
+    }
+    schedule.receive(0, std::move(sum));
+    return schedule;
+  }
+};
+
+// The arrays of one call, exactly as large as they must be, and freed as soon as it has ended.
+struct Arrays {
+  explicit Arrays(size_t elements) : source(elements), target(elements) {}
+  std::array<Bytes, 2> buffers() {
+    return {std::as_writable_bytes(std::span(source)), std::as_writable_bytes(std::span(target))};
+  }
+  std::vector<int32_t> source, target;
+};
+
+}  // namespace meshcut::test

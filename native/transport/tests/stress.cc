@@ -1,0 +1,85 @@
+// Both lanes of every rank work at once, while other threads watch them and abort them at a random moment.
+#include <numeric>
+#include <random>
+
+#include "harness.h"
+
+namespace meshcut::test {
+namespace {
+
+constexpr int kRanks = 4;
+constexpr uint64_t kStepsBeforeAbort = 8;
+// Tiny, many short runs, runs that wrap around the rings, and runs long enough to be lent.
+constexpr AllReduce kCases[] = {{kRanks, 1, 1}, {kRanks, 700, 3}, {kRanks, 5, 1021}, {kRanks, 2, 20'001}};
+
+Arrays inputs(const AllReduce& sum, int rank, int step) {
+  Arrays arrays(sum.elements());
+  std::iota(arrays.source.begin(), arrays.source.end(), step + rank);
+  return arrays;
+}
+
+void check(const Arrays& arrays, int step) {
+  for (size_t i = 0; i < arrays.target.size(); ++i) {
+    expect(arrays.target[i] == kRanks * (step + static_cast<int>(i)) + kRanks * (kRanks - 1) / 2);
+  }
+}
+
+void step_until_aborted(Epoch& epoch, int rank) {
+  for (int step = 0;; ++step) {
+    uint32_t slow = step % 4, quick = (step + 1) % 4, last = (step + 2) % 4;
+    Arrays first = inputs(kCases[slow], rank, step), second = inputs(kCases[quick], rank, step);
+    Arrays third = inputs(kCases[last], rank, step);
+    bool finished = epoch.begin({slow, 0}, first.buffers()) && epoch.begin({last, 1}, third.buffers()) &&
+                    epoch.transfer({quick, 2}, second.buffers()) && epoch.finish(third.buffers()) &&
+                    epoch.finish(first.buffers());
+    if (!finished) return;
+    for (const Arrays* arrays : {&first, &second, &third}) check(*arrays, step);
+  }
+}
+
+void run_epoch(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
+  std::vector<Channels> foreground = wire(wiring), background = wire(wiring);
+  auto status = std::make_shared<Status>();
+  status->spans.reserve(16);
+  std::vector<std::unique_ptr<Epoch>> epochs;
+  for (int rank = 0; rank < kRanks; ++rank) {
+    auto schedules = std::make_shared<Schedules>();
+    for (uint64_t key = 0; key < 4; ++key) schedules->emplace(key, kCases[key].schedule(rank));
+    EpochOptions options{{1, 2, 3}, rank, spin_ns, 60'000 * kMillisecondNs};
+    epochs.push_back(
+        std::make_unique<Epoch>(options, schedules, std::move(foreground[rank]), std::move(background[rank]), status));
+  }
+  std::vector<std::jthread> threads;
+  for (int rank = 0; rank < kRanks; ++rank) threads.emplace_back(step_until_aborted, std::ref(*epochs[rank]), rank);
+
+  for (uint64_t sequence = 3 * kStepsBeforeAbort + random() % 12; epochs[0]->progress().sequence < sequence;) {
+    for (const auto& epoch : epochs) expect(!epoch->fault());
+    status->spans.take();
+    usleep(100);
+  }
+  if (random() % 4 == 0) {
+    status->lease_end_ns = now_ns();
+  } else {
+    for (int i = 0, first = random() % kRanks; i < kRanks; ++i) {
+      threads.emplace_back([&epoch = *epochs[(first + i) % kRanks], delay_us = random() % 2000] {
+        usleep(delay_us);
+        epoch.abort({"aborted", "test", std::nullopt});
+      });
+    }
+  }
+}
+
+}  // namespace
+}  // namespace meshcut::test
+
+int main() {
+  using namespace meshcut::test;
+  std::mt19937 random(0);
+  for (int per_machine : {1, 2, 4}) {
+    for (size_t budget_bytes : {8 << 10, 20 << 10, 512 << 10}) {
+      for (bool borrow : {false, true}) {
+        for (int64_t spin_ns : {0, 20'000}) run_epoch({kRanks, per_machine, budget_bytes, borrow}, spin_ns, random);
+      }
+    }
+  }
+}
