@@ -14,6 +14,7 @@ from meshcut.engines.bundle import Bucket, Executable
 from meshcut.engines.native import schedule, xla
 from meshcut.engines.native.rewrite import hlo
 from meshcut.layout import Links, Mesh
+from meshcut.layout.mesh import prime_factors
 
 MIB = 1 << 20
 
@@ -23,7 +24,10 @@ IDLE_BYTES = 150 * MIB
 LAPACK_BYTES = 40 * MIB
 """The same for SciPy and its OpenBLAS, which are loaded only for a program that uses them."""
 
-ARRAY_OVERHEAD_BYTES = 6 << 10
+CALL_OVERHEAD_BYTES = 256 << 10
+"""Stacks, and the executor's own state."""
+
+ARRAY_OVERHEAD_BYTES = 10 << 10
 """Rounding up to a page, and the objects that describe an array."""
 
 INSTRUCTION_BYTES = 5 << 10
@@ -51,7 +55,8 @@ def certify(
     code: xla.Code, demands: Demands, arrays: int, buckets: Sequence[Bucket], mesh: Mesh, links: Links
 ) -> tuple[int, int]:
     """An executable's `peak_bytes` and `loaded_bytes`."""
-    running = code.array_bytes + code.temp_bytes + (arrays + 1) * ARRAY_OVERHEAD_BYTES + demands.scratch_bytes
+    running = code.array_bytes + code.temp_bytes + demands.scratch_bytes
+    running += CALL_OVERHEAD_BYTES + arrays * ARRAY_OVERHEAD_BYTES
     peak = running + CODE_COPIES * demands.constant_bytes + _shared_bytes([code.serialized], buckets, mesh, links)
     return peak, INSTRUCTION_BYTES * code.instructions + CODE_COPIES * len(code.serialized)
 
@@ -94,16 +99,28 @@ def _top_k_scratch(op: ir.Operation) -> int:
 
 
 def _fft_scratch(op: ir.Operation) -> int:
-    """A copy of the larger side, and tables and buffers that grow with each length, most for large primes."""
-    lengths = hlo.integers(op, "fft_length")
+    """A copy of the array, and buffers for up to 16 lines at once. Large primes need Bluestein's longer transforms."""
     largest = max(op.operands[0], op.result, key=hlo.size_bytes)
-    return hlo.size_bytes(largest) + 2 * MIB + 64 * sum(lengths) * hlo.element_bytes(hlo.element(largest))
+    complex_bytes = max(hlo.element_bytes(hlo.element(value)) for value in (op.operands[0], op.result))
+    total = hlo.size_bytes(largest) + MIB
+    for length in filter(None, hlo.integers(op, "fft_length")):
+        copies = 8 if max(prime_factors(length), default=1) > 11 else 3
+        lines = -(-max(hlo.size(op.operands[0]), hlo.size(op.result)) // length)
+        total += copies * min(lines, 16) * length * complex_bytes
+    return total
 
 
 def _linear_algebra_scratch(op: ir.Operation) -> int:
-    """LAPACK works on one matrix at a time, and no routine asks for more than eight of the largest."""
-    values = [*op.operands, *op.results]
-    return 8 * max(math.prod(hlo.shape(value)[-2:]) * hlo.element_bytes(hlo.element(value)) for value in values) + MIB
+    """LAPACK works on one matrix at a time. OpenBLAS packs pieces of it into a buffer of 32 MiB."""
+    largest = max([*op.operands, *op.results], key=_matrix_bytes)
+    packing = min(2 * _matrix_bytes(largest), 32 * MIB) + MIB
+    if hlo.call_target(op).removesuffix("_ffi").endswith(_IN_PLACE_ROUTINES):
+        return packing + 64 * sum(hlo.shape(largest)[-2:]) * hlo.element_bytes(hlo.element(largest))
+    return packing + 8 * _matrix_bytes(largest)
+
+
+def _matrix_bytes(value: ir.Value) -> int:
+    return math.prod(hlo.shape(value)[-2:]) * hlo.element_bytes(hlo.element(value))
 
 
 def _custom_call_scratch(op: ir.Operation) -> int:
@@ -112,6 +129,9 @@ def _custom_call_scratch(op: ir.Operation) -> int:
         return _linear_algebra_scratch(op)
     return _top_k_scratch(op) if target.lower().endswith("topk") else 0
 
+
+_IN_PLACE_ROUTINES = ("potrf", "getrf", "geqrf", "orgqr", "ungqr", "trsm")
+"""These need only a panel. No other asks for more than eight matrices."""
 
 _SCRATCH = {
     "stablehlo.sort": _sort_scratch,

@@ -1,0 +1,94 @@
+"""The rewrites of reductions and of bf16 moves must not change what a program means."""
+
+import itertools
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+
+from meshcut.engines.native import build
+from tests.support import one_device
+
+
+def run(function, *arrays):
+    return one_device.run(one_device.compile_local(function, arrays), arrays)
+
+
+def lowered(function, *arrays) -> str:
+    inputs, outputs = one_device.leaves(arrays), one_device.leaves(jax.eval_shape(function, *arrays))
+    return str(build.lower(lambda _: function, inputs, outputs, 0, one_device.MESH, one_device.LINKS)[0])
+
+
+@pytest.mark.parametrize("shape", [(70, 33, 20), (3, 5003, 2), (2, 1, 10_007), (1100, 1, 40), (4, 0, 50)])
+@pytest.mark.parametrize("dtype", ["float32", "complex64", "int32"])
+def test_reductions_over_any_dimensions(shape, dtype):
+    x = np.random.default_rng(0).integers(-5, 6, shape).astype(dtype)
+    choices = [dims for count in range(4) for dims in itertools.combinations(range(3), count)]
+
+    def reductions(np, x):
+        sums = [np.sum(x, dims, dtype=dtype) for dims in choices]
+        return (
+            sums + [np.max(x.real, dims, initial=-9) for dims in choices] + [np.all(x != 5, dims) for dims in choices]
+        )
+
+    for got, want in zip(run(lambda x: reductions(jnp, x), x), reductions(np, x), strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+def test_a_sum_counts_its_start_once():
+    x = np.ones((5000, 64), np.float32)
+    got = run(lambda x: [lax.reduce(x, np.float32(7), lambda a, b: a + b, dims) for dims in ((0,), (0, 1))], x)
+    assert (got[0][0], got[1]) == (5007, 320_007)
+
+
+@pytest.mark.parametrize("shape", [(20_000_003,), (1 << 20, 16), (1 << 22, 3)])
+def test_long_sums_are_accurate(shape):
+    """One after another in f32, these are off by a tenth or more."""
+    (got,) = run(lambda x: [x.sum(0)], np.full(shape, 0.1, np.float32))
+    np.testing.assert_allclose(got, 0.1 * shape[0], rtol=3e-5)
+
+
+def test_bf16_is_summed_in_f32():
+    rows, columns = run(
+        lambda x: [lax.reduce_sum(x, (1,)), lax.reduce_sum(x, (0,))], np.ones((1024, 512), jnp.bfloat16)
+    )
+    assert (rows[0], columns[0]) == (512, 1024)
+
+
+def test_moving_bf16_keeps_every_bit():
+    def function(x, index):
+        def body(carry, row):
+            return lax.cond(index > 0, lambda: jnp.flip(row), lambda: carry), jnp.pad(carry, 1)[::2]
+
+        last, stacked = lax.scan(body, x[0], x)
+        looped = lax.while_loop(lambda s: s[0] < index, lambda s: (s[0] + 1, jnp.roll(s[1], 1, 0)), (0, x))[1]
+        return [last, stacked, looped.T, x[jnp.array([3, 1]) * index], jnp.concatenate([x, -x])]
+
+    x = np.random.default_rng(0).normal(size=(9, 11)).astype(jnp.bfloat16)
+    x[0, :2] = -0.0, np.inf
+    for got, want in zip(run(function, x, np.array(2, np.int32)), function(x, 2), strict=True):
+        assert got.tobytes() == np.asarray(want).tobytes()
+
+
+def test_transposes_and_sums_of_products_are_folded():
+    def function(a, b, c):
+        return [jnp.einsum("bshk,bthk->shtb", a, b.transpose(1, 0, 2, 3)) + jnp.einsum("bshk,bthk->shtb", a, c)]
+
+    shapes = (2, 3, 4, 5), (6, 2, 4, 5), (2, 6, 4, 5)
+    arrays = [np.random.default_rng(0).integers(-3, 4, shape).astype(np.float32) for shape in shapes]
+    text = lowered(function, *arrays)
+    assert "stablehlo.add" not in text
+    assert "accumulate = true" in text
+    np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])
+
+
+def test_an_addend_that_is_still_needed_survives():
+    def function(a, b):
+        first = a @ b
+        return [first + b @ a, first, a + a @ a]
+
+    a, b = np.random.default_rng(0).integers(-3, 4, (2, 20, 20)).astype(np.float32)
+    for got, want in zip(run(function, a, b), function(a, b), strict=True):
+        np.testing.assert_array_equal(got, want)
