@@ -1,0 +1,127 @@
+"""`meshcut train`."""
+
+import contextlib
+import dataclasses
+import json
+import socket
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from meshcut import runtime
+from meshcut.cli import agent as machines
+from meshcut.cli import etcd as disks
+from meshcut.cli import options as flags
+from meshcut.errors import BadInput
+from meshcut.runtime.addresses import parse_ports
+from meshcut.runtime.processes import process_age_s
+from meshcut.runtime.progress import Progress
+from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
+from meshcut.runtime.request import CHANGES
+from meshcut.wire import Address
+
+
+def _saving(help: str, **more: Any) -> Any:
+    return typer.Option(help=help, rich_help_panel="Saving and resuming", **more)
+
+
+def _cluster(help: str, **more: Any) -> Any:
+    return typer.Option(help=help, rich_help_panel=machines.PANEL, **more)
+
+
+def train(
+    job: flags.JobFile,
+    steps: Annotated[int, typer.Option(help="The total, counting steps that are committed already.")],
+    run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits and events. Name it again to resume.")],
+    mesh: flags.MeshOption = None,
+    devices: flags.DevicesOption = None,
+    settings: flags.SetOption = None,
+    memory: flags.MemoryOption = None,
+    links: flags.LinksOption = None,
+    engine: flags.EngineOption = "native",
+    replay: flags.PlanOption = None,
+    seed: Annotated[int, typer.Option(help="For the job's `init`.")] = 0,
+    eval_every: Annotated[int | None, typer.Option(metavar="K", help="Run the job's `evaluate` this often.")] = None,
+    step_deadline: Annotated[
+        float, typer.Option(metavar="SECONDS", help="A step that stays busy for longer is a fault.")
+    ] = STEP_DEADLINE_S,
+    as_json: flags.JsonOption = False,
+    commit_every: Annotated[int | None, _saving("By default, chosen from the cost of saving.", metavar="K")] = None,
+    keep: Annotated[int, _saving("How many commits to keep. 0 keeps all.")] = 2,
+    init_from: Annotated[
+        str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH")
+    ] = None,
+    from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
+    allow_change: Annotated[
+        str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
+    ] = "",
+    listen: Annotated[str, _cluster("Where agents reach this coordinator.", metavar="HOST:PORT")] = "127.0.0.1:0",
+    coordinators: machines.Coordinators = "",
+    secret_file: machines.SecretFile = None,
+    workers_per_machine: Annotated[int | None, _cluster("Tells the planner which workers share a machine.")] = None,
+    workers: Annotated[int | None, _cluster("On this machine. By default --workers-per-machine, or all.")] = None,
+    machine: machines.MachineName = "",
+    host: machines.Host = None,
+    ports: machines.Ports = None,
+    etcd: disks.EtcdEndpoints = "",
+    etcd_name: disks.EtcdName = "",
+    etcd_tls: disks.EtcdTls = None,
+    copies: Annotated[int, _cluster("With --etcd: how many machines keep each shard.")] = 2,
+) -> None:
+    """Train until --steps is committed, recovering from failures. Run it again to resume."""
+    started_at = time.time() - process_age_s()
+    if mesh is not None and devices is None:
+        sizes = flags.parse_mesh(mesh)  # Without importing the compiler, so that the agent starts first.
+    else:
+        _, sizes = flags.job_and_mesh(job, settings, mesh, devices, flags.compiler_options(memory, links, engine))
+    training = runtime.Training(
+        job=job,
+        mesh=sizes,
+        steps=steps,
+        run_dir=run_dir,
+        settings=flags.parse_settings(settings),
+        seed=seed,
+        engine=engine,
+        compiler_options=_compiler_options(memory, links, replay, workers_per_machine),
+        commit_every=commit_every,
+        keep=keep or None,
+        eval_every=eval_every,
+        init_from=init_from,
+        from_step=from_step,
+        allow_changes=frozenset(filter(None, allow_change.split(","))),
+        step_deadline_s=step_deadline,
+    )
+    cluster = runtime.Cluster(
+        listen=Address.parse(listen),
+        coordinators=machines.addresses(coordinators),
+        secret_file=secret_file,
+        workers=workers_per_machine if workers is None and secret_file else workers,
+        machine=machine or socket.gethostname(),
+        host=host,
+        ports=parse_ports(ports),
+        etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+        copies=copies,
+    )
+    with contextlib.closing(Progress(steps)) as progress:
+        result = runtime.train(training, cluster, [progress], started_at)
+    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
+    if result.stopped_by:
+        raise typer.Exit(128 + result.stopped_by)
+
+
+def _compiler_options(memory: str | None, links: Path | None, replay: Path | None, per_machine: int | None) -> dict:
+    described = flags.read_links(links)
+    if per_machine is not None:
+        if per_machine < 1:
+            raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
+        described = dataclasses.replace(described, devices_per_machine=per_machine)
+    return {"memory": flags.parse_memory(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
+
+
+def _summary(result: runtime.TrainResult, run_dir: Path) -> str:
+    if result.committed_step is None:
+        return "Stopped before any step was committed."
+    text = f"Step {result.committed_step} is committed in {run_dir}, with digest {result.state_digest}."
+    return f"Stopped. {text} Run the same command again to resume." if result.stopped_by else text

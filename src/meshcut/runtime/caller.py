@@ -1,0 +1,91 @@
+"""A worker that runs plain functions for `Workers`, instead of training."""
+
+import contextlib
+import os
+import queue
+import socket
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from meshcut.engines.bundle import Bundle
+from meshcut.errors import MeshcutError
+from meshcut.runtime import processes
+from meshcut.runtime.engine import Engine, start_engine
+from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.protocol.messages import Endpoint, Message
+from meshcut.wire import BlockingChannel, ChannelClosed
+
+
+class LoadBundle(Message, frozen=True):
+    """The bundle is in the program file."""
+
+    epoch: int
+    rank: int
+    endpoints: tuple[Endpoint, ...]
+
+
+class Call(Message, frozen=True):
+    function: str
+    blocks: list[bytes]
+
+
+class Listening(Message, frozen=True):
+    endpoint: Endpoint
+
+
+class Returned(Message, frozen=True):
+    blocks: list[bytes] = []
+    sent_bytes: int = 0
+    process_bytes: int = 0
+
+
+class Raised(Message, frozen=True):
+    reason: str
+    is_consequence: bool
+    """Of a failure elsewhere."""
+
+
+Request = LoadBundle | Call
+Reply = Listening | Returned | Raised
+
+
+def _listen(channel: BlockingChannel, requests: queue.SimpleQueue) -> None:
+    """On a thread, so that the process ends with its owner even in the middle of a collective."""
+    with contextlib.suppress(ChannelClosed):
+        while True:
+            requests.put(channel.receive())
+    os._exit(0)
+
+
+def _call(engine: Engine, bundle: Bundle, call: Call) -> Returned:
+    leaves = bundle.functions[call.function].inputs
+    inputs = [
+        engine.put(np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape))
+        for leaf, data in zip(leaves, call.blocks, strict=True)
+    ]
+    sent_before = engine.sent_bytes()
+    blocks = [engine.view(block).tobytes() for block in engine.call(call.function, inputs)]
+    return Returned(blocks, engine.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
+
+
+def main(sock: socket.socket, setup: ChildSetup) -> None:
+    channel, requests = BlockingChannel(sock, Request), queue.SimpleQueue[Request]()
+    processes.start_helper("listen", lambda: _listen(channel, requests))
+    engine = start_engine(setup)
+    channel.send(Listening(engine.endpoint))
+    epoch = 0
+    while True:
+        try:
+            match requests.get():
+                case LoadBundle(epoch, rank, endpoints):
+                    bundle = msgspec.msgpack.decode(Path(setup.program_path).read_bytes(), type=Bundle)
+                    engine.load(bundle)
+                    engine.connect(setup.agent, epoch, rank, endpoints)
+                    channel.send(Returned())
+                case Call() as call:
+                    channel.send(_call(engine, bundle, call))
+        except Exception as error:
+            reason = str(error) if isinstance(error, MeshcutError) else f"{type(error).__name__}: {error}"
+            channel.send(Raised(reason, is_consequence=engine.fault(epoch) is not None))

@@ -1,0 +1,157 @@
+"""The coordinator's process: sockets to the agents, and a thread for the commit log."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+from meshcut import store, wire
+from meshcut.errors import MeshcutError
+from meshcut.runtime.events import EventWriter
+from meshcut.runtime.program import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, PackedProgram
+from meshcut.runtime.protocol import Coordinator
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.messages import Finish, StandingBy, Status
+from meshcut.runtime.shell import MIRROR_EVERY_S, Shell, connections, mirror_events
+from meshcut.runtime.supervisor import Done, run_supervised
+
+LINGER_S = 2.0
+
+
+def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
+    """Carries out one request. May raise whatever the log raises."""
+    match request:
+        case s.BeginEpoch(reason, takeover):
+            if takeover:
+                log.refresh()
+            is_first = log.leader in ("", ADMISSION) and log.latest is None
+            log.begin_epoch(leader, reason[:1000])
+            homes = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
+            return s.EpochBegun(log.epoch, _state_of(log), homes, is_first)
+        case s.RecordPlacement(placement):
+            if placement:
+                log.record_placement(placement)
+            return s.Placed(log.checkpoint())
+        case s.WriteCommit(step, checksums):
+            log.commit(step, checksums, keep)
+            return s.Committed(_state_of(log))
+
+
+def _state_of(log: store.CommitLog) -> s.LogState:
+    latest = log.latest
+    return s.LogState(latest.step if latest else None, latest.digest if latest else None, log.retained)
+
+
+class CoordinatorShell(Shell):
+    def __init__(self, setup: CoordinatorSetup, listener: socket.socket) -> None:
+        super().__init__(Coordinator(time.monotonic(), setup.mission).handle)
+        self._setup = setup
+        self._events = EventWriter(setup.run_dir)
+        self._shards = store.Shards(setup.run_dir)
+        self._log: store.CommitLog | None = None
+        self._log_thread = ThreadPoolExecutor(1)
+        self._sweeper = ThreadPoolExecutor(1)
+        self._channels: dict[str, wire.Channel] = {}
+        self._packed: asyncio.Future[bytes] | None = None
+        listener.setblocking(False)
+        incoming = Status | Finish | FetchProgram | EventLines
+        self._server = wire.Server(listener, setup.secret, incoming, self._serve)
+        self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
+        for standby in setup.others if setup.etcd else ():
+            self.spawn(self._mirror_to(standby))
+
+    def perform(self, effect: s.Effect) -> None:
+        match effect:
+            case s.ToAgent(agent, message) if agent in self._channels:
+                self._channels[agent].send(message)
+            case s.Record(event, fields):
+                self._events.record(event, fields)
+            case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
+                self.spawn(self._ask_log(effect))
+            case s.Discard(save):
+                self._sweeper.submit(self._shards.discard, save)
+            case s.Conclude(outcome):
+                self.finish(Done(outcome))
+
+    async def close(self) -> None:
+        """Agents hang up once they have heard that the run is over."""
+        deadline = time.monotonic() + LINGER_S
+        while self._channels and time.monotonic() < deadline:
+            await asyncio.sleep(0.005)
+        if self._setup.others and self._setup.etcd:
+            await asyncio.sleep(3 * MIRROR_EVERY_S)
+        await asyncio.to_thread(self._events.close)
+        await asyncio.to_thread(self._sweeper.shutdown)
+
+    async def _serve(self, channel: wire.Channel) -> None:
+        agent = None
+        try:
+            async for message in channel:
+                match message:
+                    case Status():
+                        agent, self._channels[message.agent] = message.agent, channel
+                        self.feed(message)
+                    case Finish():
+                        self.feed(message)
+                    case FetchProgram():
+                        channel.send(await self._program_for(channel))
+                    case EventLines(lines) if not self._events.closed:
+                        self._events.merge(lines)
+                        if agent is None:
+                            channel.send(StandingBy())  # Another coordinator, which needs to know that we hear it.
+        finally:
+            if agent is not None and self._channels.get(agent) is channel:
+                del self._channels[agent]
+                self.feed(s.AgentLost(agent))
+
+    async def _program_for(self, channel: wire.Channel) -> PackedProgram:
+        if channel.peer_host == channel.local_host:
+            return PackedProgram(self._setup.program, compressed=False)
+        if self._packed is None:
+            self._packed = asyncio.ensure_future(asyncio.to_thread(zlib.compress, self._setup.program, 3))
+        return PackedProgram(await asyncio.shield(self._packed), compressed=True)
+
+    async def _mirror_to(self, address: wire.Address) -> None:
+        async for channel in connections(address, self._setup.secret, StandingBy):
+            sending = self.spawn(mirror_events(self._setup.run_dir, channel, lambda _: True))
+            with contextlib.suppress(wire.ChannelClosed, TimeoutError):
+                while True:
+                    channel.send(EventLines([]))
+                    await asyncio.wait_for(channel.receive(), 2 * self._setup.mission.timing.silence_s)
+                    await asyncio.sleep(self._setup.mission.timing.heartbeat_s)
+            sending.cancel()
+
+    async def _ask_log(self, request: s.LogRequest) -> None:
+        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        if isinstance(result, s.EpochBegun | s.Committed):
+            self._sweeper.submit(self._shards.collect, result.log.retained)
+            if isinstance(request, s.BeginEpoch) and request.takeover and result.log.step is not None:
+                self._events.record_if_missing("commit", {"step": result.log.step, "digest": result.log.digest})
+        self.feed(result)
+
+    def _use_log(self, request: s.LogRequest) -> s.Event:
+        setup = self._setup
+        try:
+            self._log = self._log or store.open_log(setup.run_dir, setup.etcd)
+            return answer(self._log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
+        except store.Fenced:
+            return s.Fenced()
+        except (store.LogUnavailable, store.SaveFailed, OSError) as error:
+            return s.LogFailed(str(error))
+        except MeshcutError as error:
+            return s.LogFailed(str(error), permanent=True)
+
+
+async def serve(setup: CoordinatorSetup, stop: asyncio.Event) -> Done:
+    shell = CoordinatorShell(setup, socket.socket(fileno=int(sys.argv[3])))
+    done = await shell.run(stop)
+    await shell.close()
+    return done
+
+
+if __name__ == "__main__":
+    run_supervised(CoordinatorSetup, serve)

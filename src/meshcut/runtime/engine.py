@@ -1,0 +1,68 @@
+"""All that a worker needs from an engine. Nothing here imports JAX, so agents and coordinators stay light."""
+
+import importlib
+from collections.abc import Sequence
+from types import ModuleType
+from typing import Any, Protocol
+
+import numpy as np
+
+from meshcut.engines.bundle import Bundle
+from meshcut.errors import BadInput
+from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.protocol.messages import Endpoint, Fault
+
+Block = Any
+"""An array on the engine's device."""
+
+ADAPTERS = {"native": "meshcut.runtime.native_engine"}
+"""Each module has `start(setup) -> Engine`. The fork server imports it, so that must start no thread or backend."""
+
+
+class Engine(Protocol):
+    endpoint: Endpoint
+    survives_abort: bool
+    """If not, the worker exits after an abort, and is replaced."""
+
+    def load(self, bundle: Bundle) -> None:
+        """Raises a MeshcutError if this machine cannot run it, or would get other bits."""
+
+    def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None: ...
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        """Returns when the results are ready."""
+
+    def put(self, array: np.ndarray) -> Block:
+        """Copies."""
+
+    def view(self, block: Block) -> np.ndarray:
+        """Good until the block is passed to `call`."""
+
+    def sent_bytes(self) -> int:
+        """So far."""
+
+    # These are called from another thread, and never block.
+
+    def extend_lease(self, until: float) -> None: ...
+
+    def halt(self, epoch: int, reason: str) -> None:
+        """Sends nothing more in this epoch, even one that is not connected yet. `connect` and `call` raise."""
+
+    def fault(self, epoch: int) -> Fault | None:
+        """What the engine itself has found wrong in this epoch."""
+
+    def pulse(self) -> int:
+        """Keeps changing while the working thread waits for others."""
+
+
+def check_engine(name: str) -> None:
+    if name not in ADAPTERS:
+        raise BadInput(f"There is no engine called {name!r}. Choose among: {', '.join(ADAPTERS)}.")
+
+
+def import_engine(name: str) -> ModuleType:
+    return importlib.import_module(ADAPTERS[name])
+
+
+def start_engine(setup: ChildSetup) -> Engine:
+    return import_engine(setup.engine).start(setup)

@@ -1,0 +1,241 @@
+"""The commands' own process: it compiles, starts the coordinator and this machine's agent, and watches them."""
+
+import contextlib
+import dataclasses
+import os
+import socket
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from meshcut import store, wire
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.layout import Mesh
+from meshcut.runtime.addresses import open_listener
+from meshcut.runtime.engine import check_engine
+from meshcut.runtime.events import EventTail, Observer, append_lines, decode_events, encode_event
+from meshcut.runtime.program import AgentSetup, CoordinatorSetup, JobSource
+from meshcut.runtime.protocol import Mission, Timing
+from meshcut.runtime.protocol.messages import Outcome
+from meshcut.runtime.request import Cluster, Training
+from meshcut.runtime.result import Tally, TrainResult
+from meshcut.runtime.supervisor import Done, Interrupted, Signals, Supervised, supervise
+from meshcut.store.run_dir import remembered_etcd
+
+if TYPE_CHECKING:
+    from meshcut.runtime.admission import Candidate
+
+AGENT_PATIENCE_S = 3600.0
+
+
+class Stopped(MeshcutError):
+    """By a signal, before there was anything to commit or without waiting for it."""
+
+    def __init__(self, number: int) -> None:
+        super().__init__("Stopped. Everything that was committed is safe; run the same command again to resume.")
+        self.exit_code = 128 + number
+
+
+def train(
+    training: Training,
+    cluster: Cluster | None = None,
+    observers: Sequence[Observer] = (),
+    started_at: float | None = None,
+) -> TrainResult:
+    """Trains until `training.steps` is committed, resuming and recovering as needed.
+
+    Observers are called with each line of events.jsonl as it appears, and first with a "compiled" event that is
+    not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
+    """
+    signals = Signals()
+    try:
+        with signals.caught(), contextlib.ExitStack() as stack:
+            return _Launch(training, cluster or Cluster(), observers, started_at or time.time(), stack).run(signals)
+    except Interrupted:
+        raise Stopped(signals.received or 0) from None
+
+
+def run_agent(
+    run_dir: str | Path, cluster: Cluster, engine: str = "native", patience_s: float = AGENT_PATIENCE_S
+) -> int | None:
+    """Offers this machine to a job until that job ends. Returns the signal that stopped it, if one did."""
+    if not (cluster.coordinators and cluster.secret_file and cluster.workers):
+        raise BadInput("An agent needs --coordinators, --secret-file, and --workers of at least 1.")
+    check_engine(engine)
+    setup = _agent_setup(run_dir, cluster, wire.Secret.read(cluster.secret_file), cluster.coordinators, cluster.workers)
+    signals = Signals()
+    with contextlib.suppress(Interrupted), signals.caught(), contextlib.closing(Supervised("agent")) as agent:
+        agent.begin(msgspec.structs.replace(setup, engine=engine, patience_s=patience_s))
+        for _ in supervise([agent], signals, Timing()):
+            if agent.done:
+                _raise_if_failed(agent.done)
+                break
+    return signals.received
+
+
+class _Launch:
+    def __init__(
+        self,
+        training: Training,
+        cluster: Cluster,
+        observers: Sequence[Observer],
+        started_at: float,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self._training = dataclasses.replace(training, run_dir=os.path.abspath(training.run_dir))
+        self._run_dir = os.path.abspath(training.run_dir)
+        self._cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(self._run_dir))
+        self._mesh = Mesh.of(training.mesh)
+        self._source = JobSource(os.path.abspath(training.job), dict(training.settings), self._mesh.sizes)
+        self._tally = Tally(started_at)
+        self._observers: list[Observer] = [self._tally, *observers]
+        self._started_at = started_at
+        self._stack = stack
+        self._has_standbys = len(cluster.coordinators) > 1
+        self._slots = self._mesh.size if cluster.workers is None else cluster.workers
+
+    def run(self, signals: Signals) -> TrainResult:
+        self._check()
+        cluster = self._cluster
+        secret = wire.Secret.read_or_create(cluster.secret_file) if cluster.secret_file else wire.Secret.generate()
+        listener = self._stack.enter_context(open_listener(cluster.listen))
+        # Both start now, so that their imports and their forking overlap the compiler's work.
+        agent = self._start_agent(secret, listener) if self._slots else None
+        coordinator = self._stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
+        candidate, log = self._admit()
+        self._notify("compiled", plan_hash=candidate.run.plan_hash, peak_bytes=candidate.program.bundle.peak_bytes)
+        if (latest := log.latest) and latest.step >= self._training.steps and self._slots >= self._mesh.size:
+            self._verify(log)
+            append_lines(self._run_dir, encode_event("resume", {"step": latest.step, "epoch": log.epoch}))
+            return self._result(candidate, Outcome(latest.step, latest.digest), None)
+        tail = EventTail(self._run_dir, from_end=True)
+        coordinator.begin(self._coordinator_setup(candidate, secret))
+        outcome = self._watch(coordinator, agent, signals, tail)
+        if outcome.error:
+            if self._tally.damaged:
+                log.refresh()
+                self._verify(log)  # Names every lost shard, where a worker knows only of its own.
+            raise MeshcutError(outcome.error)
+        return self._result(candidate, outcome, signals.received)
+
+    def _check(self) -> None:
+        cluster = self._cluster
+        check_engine(self._training.engine)
+        if os.path.exists(self._run_dir) and not os.path.isdir(self._run_dir):
+            raise BadInput(f"{self._run_dir} is not a directory. Choose another --run-dir.")
+        if not self._has_standbys and store.is_live(self._run_dir):
+            raise BadInput(
+                f"{self._run_dir} is in use by a run that is still going. Stop it, or use another --run-dir."
+            )
+        if cluster.coordinators and cluster.listen not in cluster.coordinators:
+            raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
+        if (self._slots < self._mesh.size or self._has_standbys) and not (cluster.secret_file and cluster.listen.port):
+            raise BadInput("For other machines to join, give --listen HOST:PORT and --secret-file FILE.")
+        if self._training.from_step is not None and self._has_standbys:
+            raise BadInput("A standby that restarted would go back again. Use --from-step with one coordinator.")
+
+    def _start_agent(self, secret: wire.Secret, listener: socket.socket) -> Supervised:
+        cluster = self._cluster
+        addresses = cluster.coordinators or (wire.Address(cluster.listen.host, listener.getsockname()[1]),)
+        setup = _agent_setup(self._run_dir, cluster, secret, addresses, self._slots)
+        agent = self._stack.enter_context(contextlib.closing(Supervised("agent")))
+        agent.begin(msgspec.structs.replace(setup, engine=self._training.engine, likely_job=self._source))
+        return agent
+
+    def _admit(self) -> tuple["Candidate", store.CommitLog]:
+        from meshcut.runtime import admission  # Imports JAX and the compiler, which takes a while.
+
+        candidate = admission.prepare(self._training, self._cluster, self._source, self._note)
+        self._stack.enter_context(store.lock_run(self._run_dir, shared=self._has_standbys))
+        while (log := admission.admit(self._training, self._cluster, candidate)) is None:
+            candidate = admission.prepare(self._training, self._cluster, self._source, self._note)
+        return candidate, log
+
+    def _coordinator_setup(self, candidate: "Candidate", secret: wire.Secret) -> CoordinatorSetup:
+        training, cluster, bundle = self._training, self._cluster, candidate.program.bundle
+        mission = Mission(
+            program=candidate.program.id,
+            rank_order=tuple(bundle.links.placement(bundle.mesh)),
+            last_step=training.steps,
+            commit_every=training.commit_every,
+            copies=cluster.copies if cluster.etcd else None,
+            seat=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
+            seats=max(len(cluster.coordinators), 1),
+        )
+        others = tuple(address for address in cluster.coordinators if address != cluster.listen)
+        program = msgspec.msgpack.encode(candidate.program)
+        return CoordinatorSetup(
+            mission, program, secret, cluster.machine, self._run_dir, training.keep, cluster.etcd, others
+        )
+
+    def _watch(self, coordinator: Supervised, agent: Supervised | None, signals: Signals, tail: EventTail) -> Outcome:
+        children = [coordinator, *([agent] if agent else [])]
+        try:
+            for _ in supervise(children, signals, Timing()):
+                self._pass_on(tail)
+                if coordinator.done:
+                    return coordinator.done.outcome or Outcome(error=coordinator.done.error)
+                if agent and agent.done and agent.done.error:
+                    _raise_if_failed(agent.done)
+                if agent and agent.done and agent.done.outcome:
+                    coordinator.wait(5.0)
+                    return agent.done.outcome
+            raise AssertionError("supervision never ends by itself")
+        finally:
+            self._pass_on(tail)
+
+    def _pass_on(self, tail: EventTail) -> None:
+        for event in decode_events(tail.read()):
+            # A standby with its own disk is also sent the history from before it started.
+            if not self._has_standbys or event["time"] >= self._started_at:
+                for observer in self._observers:
+                    observer(event)
+
+    def _note(self, text: str) -> None:
+        self._notify("note", text=text)
+
+    def _notify(self, event: str, **fields: object) -> None:
+        for observer in self._observers:
+            observer({"time": time.time(), "event": event, **fields})
+
+    def _verify(self, log: store.CommitLog) -> None:
+        from meshcut.runtime.admission import verify
+
+        if (checkpoint := log.checkpoint()) and not self._cluster.etcd:
+            verify(self._run_dir, checkpoint)
+
+    def _result(self, candidate: "Candidate", outcome: Outcome, stopped_by: int | None) -> TrainResult:
+        bundle = candidate.program.bundle
+        return TrainResult(
+            fits=True,
+            mesh=bundle.mesh.sizes,
+            plan_hash=bundle.plan_hash,
+            peak_bytes=bundle.peak_bytes,
+            process_bytes=bundle.process_bytes,
+            sent_bytes=bundle.sent_bytes,
+            collectives=bundle.collectives,
+            predicted_step_s=bundle.predicted_step_s,
+            committed_step=outcome.committed_step,
+            state_digest=outcome.state_digest,
+            metrics=self._tally.metrics,
+            measured_sent_bytes=outcome.measured_sent_bytes,
+            measured_process_bytes=outcome.measured_process_bytes,
+            failures=self._tally.failures,
+            stopped_by=stopped_by,
+            **self._tally.step_times(),
+        )
+
+
+def _agent_setup(
+    run_dir: str | Path, cluster: Cluster, secret: wire.Secret, coordinators: tuple[wire.Address, ...], slots: int
+) -> AgentSetup:
+    run_dir = os.path.abspath(run_dir)
+    return AgentSetup(coordinators, secret, cluster.machine, slots, run_dir, host=cluster.host, ports=cluster.ports)
+
+
+def _raise_if_failed(done: Done) -> None:
+    if message := done.error or (done.outcome and done.outcome.error):
+        raise (BadInput if done.exit_code == BadInput.exit_code else MeshcutError)(message)

@@ -1,0 +1,86 @@
+"""The native engine, as a worker sees it."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from meshcut.engines.bundle import Bundle
+from meshcut.engines.native import device
+from meshcut.engines.native.transport import Address, Transport
+from meshcut.errors import BadInput
+from meshcut.runtime.engine import Block
+from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
+
+CONNECT_TIMEOUT_S = 30.0
+CROWDED_CONNECT_TIMEOUT_S = 300.0
+
+
+class NativeEngine:
+    survives_abort = True
+
+    def __init__(self, setup: ChildSetup) -> None:
+        network = setup.network
+        try:
+            self.transport = Transport(
+                setup.secret.derive("transport"),
+                machine=setup.agent,
+                host=network.bind,
+                advertise=network.advertise,
+                ports=network.port_range,
+                silence_s=setup.timing.silence_s,
+            )
+        except OSError as error:
+            raise BadInput(f"A worker cannot listen on {network.bind}: {error}. Give --ports a wider range.") from None
+        self.endpoint = msgspec.msgpack.encode(self.transport.address)
+        self._connect_timeout_s = CROWDED_CONNECT_TIMEOUT_S if setup.crowded else CONNECT_TIMEOUT_S
+        self._scheduled_rank: int | None = None
+        self._connected_epoch = 0
+        device.warm()
+
+    def load(self, bundle: Bundle) -> None:
+        self._bundle = bundle
+        self._device = device.Device(bundle, self.transport)
+        self._scheduled_rank = None
+
+    def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
+        if rank != self._scheduled_rank:
+            self.transport.load(self._bundle, rank)
+            self._device.rank = self._scheduled_rank = rank
+        peers = [msgspec.msgpack.decode(endpoint, type=Address) for endpoint in endpoints]
+        try:
+            self.transport.connect(run, epoch, peers, self._connect_timeout_s)
+        finally:
+            self._connected_epoch = epoch  # Until now, the transport's fault was that of the epoch before.
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        return self._device.call(function, blocks)
+
+    def put(self, array: np.ndarray) -> Block:
+        return self._device.put(array)
+
+    def view(self, block: Block) -> np.ndarray:
+        return self._device.view(block)
+
+    def sent_bytes(self) -> int:
+        return self.transport.progress().sent_bytes
+
+    def extend_lease(self, until: float) -> None:
+        self.transport.lease_until(until)
+
+    def halt(self, epoch: int, reason: str) -> None:
+        self.transport.abort(reason, epoch=epoch)
+
+    def fault(self, epoch: int) -> Fault | None:
+        found = self.transport.fault() if epoch == self._connected_epoch else None
+        if found is None:
+            return None
+        return Fault(Cause.DIVERGENCE if found.kind == "diverged" else Cause.LINK, found.reason, found.suspect)
+
+    def pulse(self) -> int:
+        progress = self.transport.progress()
+        return progress.sequence + progress.beats
+
+
+start = NativeEngine

@@ -1,0 +1,125 @@
+"""The Linux details of starting, watching and limiting processes."""
+
+import contextlib
+import ctypes
+import os
+import resource
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+HELPER_PREFIX = "mc-"
+"""Threads with such a name do none of a worker's work, so their activity does not show that it is getting on."""
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+
+
+def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None) -> subprocess.Popen:
+    """Only the command acts on Ctrl-C and SIGTERM, and only it writes to standard output."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Inherited, so the child is never exposed.
+    try:
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", module, *map(str, fds)],
+            pass_fds=fds,
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
+            stdin=subprocess.DEVNULL,
+            stdout=2,
+        )
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def die_with_parent() -> None:
+    """This reaches a process even while it is paused."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def name_thread(name: str) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_NAME, name.encode())
+
+
+def start_helper(name: str, target: Callable[[], None]) -> threading.Thread:
+    def run() -> None:
+        name_thread(HELPER_PREFIX + name)
+        target()
+
+    thread = threading.Thread(target=run, name=name, daemon=True)
+    thread.start()
+    return thread
+
+
+def describe_exit(code: int) -> str:
+    return f"was killed by {signal.Signals(-code).name}" if code < 0 else f"exited with code {code}"
+
+
+def activity(pid: int) -> tuple[bool, float]:
+    """Whether any working thread is running or waiting for a core, and the processor seconds that they have used."""
+    ticks = 0
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            name, fields = _stat(f"/proc/{pid}/task/{thread}/stat")
+            if not name.startswith(HELPER_PREFIX):
+                if fields[0] == "R":
+                    return True, 0.0
+                ticks += int(fields[11]) + int(fields[12])
+    return False, ticks / os.sysconf("SC_CLK_TCK")
+
+
+def is_paused(pid: int) -> bool:
+    try:
+        return _stat(f"/proc/{pid}/stat")[1][0] in "Tt"
+    except OSError:
+        return False
+
+
+def process_age_s() -> float:
+    _, fields = _stat("/proc/self/stat")
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")
+
+
+def memory_bytes(field: str) -> int:
+    """A figure from the kernel's status of this process, such as VmHWM."""
+    lines = Path("/proc/self/status").read_text().splitlines()
+    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith(f"{field}:"))
+
+
+def limit_memory_growth(growth_bytes: int) -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_DATA)
+    limit = memory_bytes("VmData") + growth_bytes
+    resource.setrlimit(resource.RLIMIT_DATA, (limit if hard == resource.RLIM_INFINITY else min(limit, hard), hard))
+
+
+def allow_many_files() -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+class MemoryFile:
+    """A file that this user's processes can open by its path, and that cannot outlive them."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self.fd = os.memfd_create(name)
+        self.path = f"/proc/{os.getpid()}/fd/{self.fd}"
+
+    def replace(self, content: bytes) -> None:
+        """Those who have it open keep the old content."""
+        with open(os.memfd_create(self._name), "wb") as file:
+            file.write(content)
+            file.flush()
+            os.dup2(file.fileno(), self.fd, inheritable=False)
+
+    def close(self) -> None:
+        os.close(self.fd)
+
+
+def _stat(path: str) -> tuple[str, list[str]]:
+    with open(path, "rb", buffering=0) as file:
+        head, _, rest = file.read(1024).decode(errors="replace").rpartition(")")
+    return head.partition("(")[2], rest.split()

@@ -1,0 +1,277 @@
+"""The agent of one machine. It follows the coordinator with the highest epoch, and watches its own workers."""
+
+import msgspec
+
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.crew import Child, Crew, State
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.shift import Shift
+from meshcut.store import Save
+
+MAX_FRUITLESS_DEATHS = 10
+"""Rounds of deaths, with no child getting its job done in between, after which the machine gives up."""
+
+
+class Agent:
+    def __init__(self, name: str, machine: str, slots: int, timing: m.Timing) -> None:
+        self._effects: list[s.Effect] = []
+        self._crew = Crew(machine, slots, timing, self._effects)
+        self._timing = timing
+        self._status = m.Status(name, machine, slots)
+        self._coordinators: set[int] = set()
+        self._leader: int | None = None
+        self._orders: m.Orders | None = None
+        self._lease_until = float("-inf")
+        self._program: s.ProgramFetched | None = None
+        self._shift: Shift | None = None
+        self._permit: m.Permit | None = None
+        self._leaving = False
+        self._deaths = {role: 0 for role in s.Role}
+        self._now = 0.0
+        self._ticked_at: float | None = None
+        self._heartbeat_at = float("-inf")
+
+    def handle(self, now: float, event: s.Event) -> list[s.Effect]:
+        self._now = now
+        if self._apply(event):
+            self._settle()
+        effects, self._effects[:] = list(self._effects), []
+        return effects
+
+    @property
+    def _running(self) -> Shift | None:
+        return self._shift if self._shift and not self._shift.fault else None
+
+    @property
+    def _step_deadline_s(self) -> float:
+        return self._program.step_deadline_s if self._program else m.STEP_DEADLINE_S
+
+    def _apply(self, event: s.Event) -> bool:
+        """Whether anything changed that others may need to hear. Most messages from workers change nothing."""
+        children = self._crew.children
+        match event:
+            case s.ChildSaid(child, message) if child in children:
+                return self._hear_child(children[child], message)
+            case s.Probed(child) if child in children:
+                children[child].probed(self._now, event)
+                return False
+            case s.ChildStarted(child, pid) if child in children:
+                self._crew.started(self._now, children[child], pid)
+            case s.ChildExited(child, how) if child in children:
+                self._bury(children[child], how)
+            case s.CoordinatorSaid(coordinator, m.Orders() as orders):
+                self._obey(coordinator, orders)
+            case s.CoordinatorSaid(_, m.Finish() as finish):
+                self._effects += [s.ToCoordinator(other, finish) for other in sorted(self._coordinators)]
+                self._effects.append(s.Quit(finish))
+                return False
+            case s.CoordinatorReached(coordinator):
+                self._coordinators.add(coordinator)
+                self._heartbeat_at = float("-inf")
+            case s.CoordinatorLost(coordinator):
+                self._coordinators.discard(coordinator)
+                if coordinator == self._leader:
+                    self._lose_leader("lost the connection to the coordinator")
+            case s.ProgramFetched(program) if program != self._crew.program:
+                self._abort(Fault(Cause.COORDINATOR, "the coordinator has another program"))
+                self._program = event
+                self._crew.load(self._now, program)
+            case s.Replicated(save, error) if self._shift and save.epoch == self._shift.epoch:
+                report = self._shift.copying.pop(save.step)
+                self._shift.saves[save.step] = msgspec.structs.replace(report, error=error)
+            case s.Stop():
+                self._leaving = True
+            case s.Tick():
+                self._tick()
+        return True
+
+    # The coordinator.
+
+    def _obey(self, coordinator: int, orders: m.Orders) -> None:
+        previous = self._orders
+        if previous and (orders.epoch, orders.serial) <= (previous.epoch, previous.serial):
+            return
+        if coordinator != self._leader:
+            self._lease_until = float("-inf")
+        self._orders, self._leader = orders, coordinator
+        self._lease_until = max(self._lease_until, orders.lease_until)
+        shift = self._running
+        if shift and orders.epoch == shift.epoch and orders.pace:
+            shift.set_pace(self._now, orders.pace)
+        elif shift:
+            self._abort(orders.fault or Fault(Cause.COORDINATOR, "another coordinator has taken over"))
+        if orders.program != self._crew.program:
+            self._effects.append(s.FetchProgram(coordinator))
+        if orders.retained and orders.retained != (previous and previous.retained):
+            self._effects.append(s.Collect(orders.retained))
+        if orders.abandoned and orders.abandoned != (previous and previous.abandoned):
+            self._effects.append(s.Discard(orders.abandoned))
+        if orders.start and orders.pace and (self._shift is None or self._shift.epoch < orders.epoch):
+            self._join(Shift(self._now, orders.epoch, orders.ranks, orders.start, orders.pace))
+
+    def _lose_leader(self, reason: str) -> None:
+        self._leader, self._lease_until = None, float("-inf")
+        self._heartbeat_at = float("-inf")  # The standbys should hear of it at once.
+        self._abort(Fault(Cause.COORDINATOR, reason))
+
+    def _join(self, shift: Shift) -> None:
+        self._shift = shift
+        if self._crew.endpoints() != {rank: shift.start.endpoints[rank] for rank in shift.ranks}:
+            shift.fault = Fault(Cause.CRASH, f"a worker on {self._status.machine} was lost as the epoch began")
+            return
+        self._permit = shift.permit(self._lease_until)
+        for rank, child in self._crew.by_rank.items():
+            child.enter(self._now, State.RUNNING)
+            self._effects.append(s.ToChild(child.id, m.Join(rank, shift.start, self._permit, shift.ranks)))
+        if shift.start.checkpoint and shift.start.placement:
+            self._effects.append(s.Heal(shift.start.checkpoint))
+
+    def _abort(self, fault: Fault) -> None:
+        if self._shift is None:
+            return
+        self._shift.fault = m.more_telling(self._shift.fault, fault)
+        # A kernel that is running may finish. Past the deadline, only workers that were merely waiting come back.
+        due_at = max(self._shift.moved_at + self._step_deadline_s, self._now + self._timing.silence_s)
+        for child in self._crew.by_rank.values():
+            if child.state is State.RUNNING:
+                child.state, child.due_at = State.ABORTING, due_at
+                self._effects.append(s.ToChild(child.id, m.Abort(self._shift.epoch, fault)))
+
+    # The children.
+
+    def _hear_child(self, child: Child, message: m.FromChild) -> bool:
+        shift = self._running
+        match message:
+            case m.Beat(pulse):
+                child.beat(self._now, pulse)
+            case m.StepDone(epoch) if shift and epoch == shift.epoch:
+                child.alive_at = self._now
+                return shift.step_done(self._now, message)
+            case m.Saved(epoch, own) if shift and epoch == shift.epoch:
+                return self._saved(shift, shift.written(own))
+            case m.Fed(epoch) if shift and epoch == shift.epoch:
+                self._deaths[child.role] = 0
+                shift.fed(message)
+                return True
+            case m.Failed(epoch, fault) if self._shift and epoch == self._shift.epoch:
+                known = self._shift.fault
+                if m.more_telling(known, fault) is not known:
+                    self._abort(fault)
+                    return True
+            case m.Ready(endpoint):
+                self._deaths[child.role] = 0
+                child.endpoint = endpoint
+                child.enter(self._now, State.IDLE)
+                return all(child.state is State.IDLE for child in self._crew.by_rank.values())
+            case m.Unfit(reason, exit_code):
+                self._effects.append(s.Quit(error=reason, exit_code=exit_code))
+        return False
+
+    def _saved(self, shift: Shift, report: m.SaveReport | None) -> bool:
+        if report is None:
+            return False
+        if report.error or shift.start.placement is None:
+            shift.saves[report.step] = report
+            return True
+        shift.copying[report.step] = report
+        self._effects.append(s.Replicate(shift.start.placement, Save(shift.epoch, report.step), report.checksums))
+        return False
+
+    def _bury(self, child: Child, how: str) -> None:
+        reason = f"{child} on {self._status.machine} {how}"
+        self._crew.remove(child)
+        self._lost(child, Fault(Cause.CRASH, reason, child.rank))
+        self._deaths[child.role] += 1
+        per_round = self._status.slots if child.role is s.Role.WORKER else 1
+        if self._deaths[child.role] >= MAX_FRUITLESS_DEATHS * per_round:
+            error = f"Processes keep dying as they start. The last: {reason}. See its output above."
+            self._effects.append(s.Quit(error=error, exit_code=1))
+
+    def _lost(self, child: Child, fault: Fault) -> None:
+        if child.state in (State.RUNNING, State.ABORTING):
+            self._abort(fault)
+        elif child.role is s.Role.FEEDER and self._shift:
+            self._shift.feeder_replaced()  # Batches can be made again, so the workers only wait.
+
+    # Time.
+
+    def _tick(self) -> None:
+        if self._ticked_at is not None and (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
+            self._crew.forgive(gap - self._timing.heartbeat_s)
+        self._ticked_at = self._now
+        if self._leader is not None and self._now >= self._lease_until:
+            self._lose_leader(f"the lease ran out: no word from the coordinator on {self._status.machine}")
+        for child, fault in self._crew.inspect(self._now):
+            self._lost(child, fault)
+            self._crew.dismiss(self._now, child)
+        if (shift := self._running) and self._now - shift.moved_at > self._step_deadline_s:
+            reason = f"step {shift.finished + 1}, or the save before it, took over {self._step_deadline_s:g} s"
+            self._abort(Fault(Cause.DEADLINE, reason))
+
+    # Whatever happened, bring everyone up to date.
+
+    def _settle(self) -> None:
+        orders, shift = self._orders, self._running
+        if self._leaving and (self._leader is None or (orders and orders.may_leave)):
+            self._abort(Fault(Cause.MACHINE, f"the agent on {self._status.machine} was told to stop"))
+            self._effects.append(s.Quit())
+            return
+        # The standby waits for the first step, so that its start-up does not delay that step.
+        has_run = self._shift is not None and self._shift.finished > self._shift.start.step
+        self._crew.staff(self._now, with_standby=has_run)
+        if orders and not shift:
+            self._crew.assign(orders.ranks)
+        if shift:
+            self._drive(shift)
+        self._report()
+
+    def _drive(self, shift: Shift) -> None:
+        if error := shift.starved():
+            self._abort(Fault(Cause.ERROR, error))
+            return
+        feeder, program = self._crew.feeder, self._program
+        if feeder and feeder.state is State.IDLE and program:
+            feed = shift.order_batches(program.batches_ahead, program.last_step)
+            self._effects += [s.ToChild(feeder.id, feed)] if feed else []
+        permit, sent = shift.permit(self._lease_until), self._permit
+        assert sent is not None
+        renewed = permit.lease_until - sent.lease_until >= self._timing.heartbeat_s / 2
+        if renewed or permit.run_until > sent.run_until or not set(permit.saves) <= set(sent.saves):
+            self._permit = permit
+            self._effects += [s.ToChild(child.id, permit) for child in self._crew.by_rank.values()]
+
+    def _report(self) -> None:
+        """Standbys hear only heartbeats. The leader also hears of every change."""
+        status = self._describe()
+        if self._now - self._heartbeat_at >= self._timing.heartbeat_s:
+            self._heartbeat_at, listeners = self._now, sorted(self._coordinators)
+        elif status != self._status and self._leader is not None:
+            listeners = [self._leader]
+        else:
+            return
+        quiet_s = self._crew.quiet_s(self._now)
+        self._status = msgspec.structs.replace(status, serial=status.serial + 1, sent_at=self._now, quiet_s=quiet_s)
+        self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
+
+    def _describe(self) -> m.Status:
+        status = msgspec.structs.replace(
+            self._status,
+            program=self._crew.program,
+            copy_address=self._program.copy_address if self._program else None,
+            epoch=self._orders.epoch if self._orders else 0,
+            led=self._leader is not None,
+            leaving=self._leaving,
+            ranks=self._crew.ranks,
+            endpoints={} if self._running else self._crew.endpoints(),
+        )
+        if (shift := self._shift) is None:
+            return status
+        return msgspec.structs.replace(
+            status,
+            joined=shift.epoch,
+            finished=shift.finished,
+            metrics=tuple(metrics for metrics in shift.metrics if metrics.step <= shift.finished),
+            saves=tuple(shift.saves.values()),
+            fault=shift.fault,
+        )

@@ -1,0 +1,37 @@
+"""The coordinator's view of one epoch: which steps and saves every machine has finished."""
+
+from meshcut.runtime.protocol.messages import Fault, SaveReport, Start, Status, StepMetrics
+from meshcut.runtime.protocol.pacing import Pacer
+from meshcut.runtime.protocol.shift import merge_reports
+
+
+class Attempt:
+    def __init__(self, epoch: int, start: Start, pacer: Pacer, agents: list[str]) -> None:
+        self.epoch = epoch
+        self.start = start
+        self.pacer = pacer
+        self.fault: Fault | None = None
+        self._finished = dict.fromkeys(agents, start.step)
+        self._metrics: dict[int, StepMetrics] = {}
+        self._reports: dict[int, dict[str, SaveReport]] = {}
+
+    def hear(self, now: float, status: Status) -> list[StepMetrics]:
+        """The steps that every worker has finished as of this status, and had not before."""
+        self._finished[status.agent] = status.finished
+        self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
+        for report in status.saves:
+            if report.step > self.pacer.settled:
+                self._reports.setdefault(report.step, {})[status.agent] = report
+        steps = range(self.pacer.finished + 1, min(self._finished.values()) + 1)
+        if steps:
+            self.pacer.finish(now, steps[-1])
+        return [self._metrics.pop(step) for step in steps]
+
+    def complete_save(self) -> SaveReport | None:
+        """The oldest unsettled save, once every machine has reported on it."""
+        reports = self._reports.get(self.pacer.saves[0], {}) if self.pacer.saves else {}
+        return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
+
+    def settle(self, now: float, step: int) -> None:
+        del self._reports[step]
+        self.pacer.settle(now, step)

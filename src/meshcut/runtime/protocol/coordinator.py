@@ -1,0 +1,385 @@
+"""The coordinator of one job. It leads by having begun the log's latest epoch; until then it stands by.
+
+    STANDBY -> CLAIMING -> GATHERING -> PLACING -> RUNNING -> DONE
+                   ^                                  |
+                   +------------ any fault -----------+
+
+Safety rests on the log alone. If two coordinators believe that they lead, only one of them can commit.
+"""
+
+import enum
+
+import msgspec
+
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.attempt import Attempt
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.pacing import CommitInterval, Pacer
+from meshcut.runtime.protocol.roster import Member, Roster
+from meshcut.runtime.protocol.scribe import Scribe
+from meshcut.runtime.protocol.strikes import Strikes
+from meshcut.store import Checkpoint, Machine, Placement, Save
+
+TAKEOVER_STAGGER_S = 0.5
+LOG_PATIENCE_S = 60.0
+COMPLAIN_AFTER_S = 2.0
+
+
+class Mission(msgspec.Struct, frozen=True):
+    program: str
+    rank_order: tuple[int, ...]
+    last_step: int
+    commit_every: int | None = None
+    copies: int | None = None
+    """How many machines keep each shard. None on a shared file system."""
+    seat: int = 0
+    """This coordinator's place in the list. Earlier seats take over sooner."""
+    seats: int = 1
+    timing: m.Timing = m.Timing()
+
+
+class Phase(enum.Enum):
+    STANDBY = enum.auto()
+    CLAIMING = enum.auto()
+    GATHERING = enum.auto()
+    PLACING = enum.auto()
+    RUNNING = enum.auto()
+    DONE = enum.auto()
+
+
+class Coordinator:
+    def __init__(self, now: float, mission: Mission) -> None:
+        self.phase = Phase.STANDBY
+        self.epoch = 0
+        """The one that it began last, or 0 while it does not lead."""
+        self._mission = mission
+        self._timing = mission.timing
+        self._effects: list[s.Effect] = []
+        self._scribe = Scribe(self._effects)
+        self._roster = Roster(mission.rank_order)
+        self._strikes = Strikes()
+        self._interval = CommitInterval(now)
+        self._log: s.LogState | None = None
+        self._homes: dict[str, tuple[int, ...]] = {}
+        self._machines: tuple[Machine, ...] = ()
+        self._is_first_epoch = False
+        self._attempt: Attempt | None = None
+        """The epoch that runs, or the one that failed, until the next is ready."""
+        self._last_save: m.SaveReport | None = None
+        self._abandoned: Save | None = None
+        self._save_before: int | None = None
+        self._stopping = False
+        self._serial = 0
+        self._now = self._ticked_at = self._quiet_since = self._not_before = now
+        self._complaint: tuple[str, float] | None = None
+
+    def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
+        self._now = now
+        if self.phase is not Phase.DONE:
+            self._apply(event)
+            self._advance()
+        effects, self._effects[:] = list(self._effects), []
+        return effects
+
+    def _apply(self, event: s.Event | m.Status | m.Finish) -> None:
+        match event:
+            case m.Status():
+                self._hear(event)
+            case m.Finish(program, outcome) if program == self._mission.program:
+                self._conclude(outcome)
+            case s.AgentLost(agent) if agent in self._roster.members:
+                self._drop(self._roster.members[agent], "is gone")
+            case s.Stop():
+                self._stopping = True
+                if self._attempt and self.phase is Phase.RUNNING:
+                    self._attempt.pacer.stop_soon()
+                    self._order_all()
+            case s.Tick():
+                self._tick()
+            case s.LogFailed(reason, permanent=True):
+                self._finish(reason)
+            case s.LogFailed(reason):
+                self._log_failed(reason)
+            case s.Fenced():
+                self._scribe.answered()
+                self._step_down("another coordinator has begun a later epoch")
+            case s.EpochBegun() | s.Placed() | s.Committed():
+                self._scribe.answered()
+                self._log_answered(event)
+
+    # Agents.
+
+    def _hear(self, status: m.Status) -> None:
+        if (member := self._roster.hear(self._now, status)) is None:
+            return
+        if self.epoch and status.epoch > self.epoch:
+            self._step_down("the agents follow a later epoch")
+        if (attempt := self._attempt) and status.joined == attempt.epoch:
+            if self.phase is Phase.RUNNING:
+                self._follow(attempt, member)
+            if status.fault:
+                self._fail(status.fault)
+        if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
+            member.leaves_after = attempt.pacer.save_soon()
+            self._order_all()
+        if self._now - member.answered_at >= self._timing.heartbeat_s / 2:
+            self._order([member])
+
+    def _follow(self, attempt: Attempt, member: Member) -> None:
+        for done in attempt.hear(self._now, member.status):
+            self._record("step", step=done.step, metrics=done.metrics)
+            if done.evaluation is not None:
+                self._record("eval", step=done.step, metrics=done.evaluation)
+
+    def _drop(self, member: Member, symptom: str) -> None:
+        del self._roster.members[member.status.agent]
+        if member.ranks and self.phase is Phase.RUNNING:
+            self._fail(Fault(Cause.MACHINE, f"the agent on {member.status.machine} {symptom}", min(member.ranks)))
+
+    def _order(self, members: list[Member]) -> None:
+        # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
+        alive_at = min((one.heard_at - one.status.quiet_s for one in self._roster.working), default=self._now)
+        lease_s = self._timing.silence_s
+        if self.phase is Phase.RUNNING:
+            lease_s = min(lease_s, alive_at + self._timing.abort_by_s - self._now)
+        for member in members:
+            member.answered_at = self._now
+            answer = self._orders_for(member, lease_s) if self.epoch else m.StandingBy()
+            self._effects.append(s.ToAgent(member.status.agent, answer))
+
+    def _orders_for(self, member: Member, lease_s: float) -> m.Orders:
+        attempt = self._attempt
+        running = attempt if self.phase is Phase.RUNNING and member.ranks else None
+        saved = running and member.leaves_after is not None and running.pacer.settled >= member.leaves_after
+        self._serial += 1
+        return m.Orders(
+            epoch=self.epoch,
+            serial=self._serial,
+            lease_until=member.status.sent_at + lease_s,
+            program=self._mission.program,
+            ranks=member.ranks,
+            pace=running.pacer.pace if running else None,
+            start=running.start if running and member.status.joined < self.epoch else None,
+            fault=attempt.fault if attempt else None,
+            retained=self._log.retained if self._log else None,
+            abandoned=self._abandoned,
+            may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
+        )
+
+    def _order_all(self) -> None:
+        self._order(list(self._roster.members.values()))
+
+    # The log.
+
+    def _log_answered(self, answer: s.EpochBegun | s.Placed | s.Committed) -> None:
+        match answer:
+            case s.EpochBegun(epoch, log, homes) if self.phase is Phase.CLAIMING:
+                self.epoch, self._log, self._homes, self.phase = epoch, log, homes, Phase.GATHERING
+                self._is_first_epoch = answer.is_first
+                self._roster.assign(homes)
+                self._order_all()
+            case s.Placed(checkpoint) if self.phase is Phase.PLACING:
+                self.phase = Phase.GATHERING
+                self._start(checkpoint)
+            case s.Committed(log) if log.step is not None:
+                self._log = log
+                self._record("commit", step=log.step, digest=log.digest)
+                if self._attempt and self.phase is Phase.RUNNING:
+                    self._attempt.settle(self._now, log.step)
+                    self._order_all()
+
+    def _log_failed(self, reason: str) -> None:
+        failing_s = self._scribe.failed(self._now)
+        self._complain(f"cannot write to the commit log: {reason}")
+        if self._mission.seats > 1 and failing_s > 2 * self._timing.silence_s:
+            self._step_down("this coordinator cannot reach the log, and another might")
+        elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
+            self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
+
+    def _step_down(self, reason: str) -> None:
+        if self._mission.seats == 1:
+            self._finish(f"Another `meshcut train` has taken over this run: {reason}. Only one may run at a time.")
+            return
+        if self.epoch:
+            self._record("stepped_down", epoch=self.epoch, reason=reason)
+        self._scribe.give_up()
+        self.phase, self.epoch, self._attempt = Phase.STANDBY, 0, None
+        self._quiet_since = self._now + self._timing.silence_s  # Whoever leads now needs time to reach the agents.
+        for member in self._roster.members.values():
+            member.ranks = ()
+
+    # Moving from phase to phase.
+
+    def _advance(self) -> None:
+        if self.phase is Phase.STANDBY:
+            self._consider_takeover()
+        elif self.phase is Phase.GATHERING:
+            self._gather()
+        elif self.phase is Phase.RUNNING and self._attempt:
+            self._run(self._attempt)
+        if self.phase is not Phase.DONE:
+            self._scribe.send(self._now)
+
+    def _consider_takeover(self) -> None:
+        """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
+        statuses = [member.status for member in self._roster.members.values()]
+        leaderless = sum(status.slots for status in statuses if not status.led)
+        mesh_size = len(self._mission.rank_order)
+        if self._stopping and not any(status.led for status in statuses) and self._mission.seats > 1:
+            self._conclude(m.Outcome())
+        elif self._mission.seats > 1 and 2 * leaderless <= mesh_size:
+            self._quiet_since = max(self._quiet_since, self._now)
+        elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
+            self.phase = Phase.CLAIMING
+            self._scribe.ask(s.BeginEpoch("a coordinator took the lead", takeover=True))
+
+    def _gather(self) -> None:
+        committed = self._log.step if self._log else None
+        if self._stopping or (committed is not None and committed >= self._mission.last_step):
+            self._finish(None)
+            return
+        if gained := self._roster.assign(self._homes):
+            self._order(gained)
+        if self._now < self._not_before or not self._roster.endpoints(self.epoch, self._mission.program):
+            return
+        # Only now has every survivor said what it saw, so only now is the last failure judged.
+        if (failed := self._attempt) and failed.fault:
+            self._attempt = None
+            self._learn_from(failed.fault, failed.pacer.finished + 1)
+            self._advance()
+            return
+        self._machines = self._roster.machines()
+        if self._mission.copies and (problem := _cannot_keep_copies(self._machines, self._mission.copies)):
+            self._finish(problem)
+            return
+        self.phase = Phase.PLACING
+        self._scribe.ask(s.RecordPlacement(self._placement()))
+
+    def _placement(self) -> Placement | None:
+        return Placement(self._machines, self._mission.copies) if self._mission.copies else None
+
+    def _learn_from(self, fault: Fault, step: int) -> None:
+        self._interval.failures += 1
+        self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
+        if diagnosis := self._strikes.add(self._now, fault, step):
+            self._finish(diagnosis)
+            return
+        self._not_before = self._now + self._strikes.backoff_s(fault.cause)
+        if fault.cause is Cause.ERROR:
+            self._save_before = step - 1  # If it is the job's own bug, the work up to it should not be lost.
+        elif self._strikes.count(fault.cause) > 1 and (suspect := self._roster.holder_of(fault.suspect)):
+            suspect.shunned, suspect.ranks = True, ()
+            self._roster.assign(self._homes)
+            self._order_all()
+
+    def _start(self, checkpoint: Checkpoint | None) -> None:
+        endpoints = self._roster.endpoints(self.epoch, self._mission.program)
+        log = self._log
+        if not (endpoints and log) or self._stopping or self._machines != self._roster.machines():
+            return
+        pacer = Pacer(log.step, self._mission.last_step, self._mission.commit_every, self._interval)
+        if self._save_before is not None:
+            pacer.save_at(self._save_before)
+        pacer.extend(self._now)
+        start = m.Start(log.step or 0, checkpoint, self._placement(), endpoints)
+        self._attempt = Attempt(self.epoch, start, pacer, [member.status.agent for member in self._roster.working])
+        self.phase = Phase.RUNNING
+        if not self._is_first_epoch:
+            self._record("resume", step=start.step, epoch=self.epoch)
+        self._order_all()
+
+    def _run(self, attempt: Attempt) -> None:
+        pacer = attempt.pacer
+        self._strikes.progress(self._log.step or 0 if self._log else 0, pacer.finished)
+        if pacer.settled >= pacer.last_step:
+            self._finish(None)
+            return
+        if self._scribe.idle and (report := attempt.complete_save()):
+            self._settle_save(attempt, report)
+        if self.phase is Phase.RUNNING and pacer.extend(self._now):
+            self._order(self._roster.working)
+
+    def _settle_save(self, attempt: Attempt, report: m.SaveReport) -> None:
+        if not report.error:
+            self._last_save, self._interval.cost_s = report, report.cost_s
+            checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
+            self._scribe.ask(s.WriteCommit(report.step, checksums))
+            return
+        self._record("save_failed", step=report.step, reason=report.error)
+        self._abandoned = Save(attempt.epoch, report.step)
+        self._effects.append(s.Discard(self._abandoned))
+        if report.step < attempt.pacer.last_step:
+            attempt.settle(self._now, report.step)
+            self._order_all()
+        elif self._stopping:
+            self._finish(f"Could not save step {report.step} before stopping: {report.error}")
+        else:
+            self._fail(Fault(Cause.STORAGE, report.error))
+
+    def _fail(self, fault: Fault) -> None:
+        if self._attempt:
+            self._attempt.fault = m.more_telling(self._attempt.fault, fault)
+        if self.phase is Phase.RUNNING:
+            self.phase = Phase.CLAIMING
+            self._order_all()
+            self._scribe.ask(s.BeginEpoch(fault.reason, takeover=False))
+
+    def _finish(self, error: str | None) -> None:
+        log, save = self._log, self._last_save
+        outcome = m.Outcome(
+            committed_step=log.step if log else None,
+            state_digest=log.digest if log else None,
+            measured_sent_bytes=save.sent_bytes if save else None,
+            measured_process_bytes=save.process_bytes if save else None,
+            error=error,
+        )
+        finish = m.Finish(self._mission.program, outcome, log.retained if log else None)
+        self._effects += [s.ToAgent(agent, finish) for agent in self._roster.members]
+        self._conclude(outcome)
+
+    def _conclude(self, outcome: m.Outcome) -> None:
+        self.phase = Phase.DONE
+        self._effects.append(s.Conclude(outcome))
+
+    # Time.
+
+    def _tick(self) -> None:
+        members = list(self._roster.members.values())
+        if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
+            for member in members:  # It was the coordinator that paused, so it cannot say who was silent.
+                member.heard_at = min(member.heard_at + gap - self._timing.heartbeat_s, self._now)
+        self._ticked_at = self._now
+        for member in members:
+            if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
+                self._drop(member, f"has been silent for {silent_s:.1f} s")
+        led = any(member.status.led for member in members)
+        if (missing := self._roster.missing_slots) and (self.epoch or not led):
+            self._complain(self._describe_shortage(missing))
+        elif self._scribe.idle:
+            self._complaint = None
+
+    def _describe_shortage(self, missing: int) -> str:
+        present = {member.status.machine for member in self._roster.members.values()}
+        absent = ", ".join(sorted(self._homes.keys() - present))
+        text = f"{missing} of {len(self._mission.rank_order)} workers have no machine"
+        return f"{text}; start `meshcut agent` on {absent + ' or on ' if absent else ''}another machine"
+
+    def _complain(self, reason: str) -> None:
+        """Says what the run is waiting for, once it has lasted a while, and once only."""
+        if self._complaint is None or self._complaint[0] != reason:
+            self._complaint = (reason, self._now + COMPLAIN_AFTER_S)
+        elif self._now >= self._complaint[1]:
+            self._complaint = (reason, float("inf"))
+            self._record("waiting", reason=reason)
+
+    def _record(self, event: str, **fields: object) -> None:
+        self._effects.append(s.Record(event, fields))
+
+
+def _cannot_keep_copies(machines: tuple[Machine, ...], copies: int) -> str | None:
+    if len({machine.name for machine in machines}) < len(machines):
+        return "Two agents have the same name, so their disks cannot be told apart. Give each its own --machine."
+    if len(machines) < copies:
+        return f"The mesh is on {len(machines)} machines, too few for {copies} copies of each shard. Lower --copies."
+    return None

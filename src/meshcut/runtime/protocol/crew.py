@@ -1,0 +1,174 @@
+"""The processes of one machine: a worker for each slot, a warm standby, and the feeder.
+
+Workers are alike until an epoch starts, so replacing one is a matter of giving its rank to the standby.
+"""
+
+import enum
+import itertools
+from dataclasses import dataclass
+
+from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Cause, Endpoint, Fault, Load, Timing
+from meshcut.runtime.protocol.signals import Effect, HangUp, Kill, Probe, Probed, Record, Role, Spawn, ToChild
+
+STANDBY_WORKERS = 1
+PROBE_AFTER_S = 1.0
+
+
+class State(enum.Enum):
+    FORKING = enum.auto()
+    BLANK = enum.auto()
+    LOADING = enum.auto()
+    IDLE = enum.auto()
+    RUNNING = enum.auto()
+    ABORTING = enum.auto()
+
+
+@dataclass
+class Child:
+    id: int
+    role: Role
+    alive_at: float
+    due_at: float = float("inf")
+    """For loading, or for coming back from an abort."""
+    state: State = State.FORKING
+    pid: int = 0
+    rank: int | None = None
+    endpoint: Endpoint | None = None
+    pulse: int = -1
+    heard_at: float = 0.0
+    probed_at: float = float("-inf")
+    cpu_s: float = 0.0
+
+    def enter(self, now: float, state: State) -> None:
+        self.state, self.alive_at = state, now
+
+    def beat(self, now: float, pulse: int) -> None:
+        self.heard_at = now
+        if pulse != self.pulse:
+            self.pulse, self.alive_at = pulse, now
+
+    def probed(self, now: float, probe: Probed) -> None:
+        """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung."""
+        if probe.runnable:
+            self.alive_at = now
+        elif probe.cpu_s > self.cpu_s:
+            self.alive_at = max(self.alive_at, self.probed_at)
+        self.probed_at, self.cpu_s = now, probe.cpu_s
+
+    def __str__(self) -> str:
+        return f"a {self.role.value}" if self.rank is None else f"worker {self.rank}"
+
+
+class Crew:
+    def __init__(self, machine: str, slots: int, timing: Timing, effects: list[Effect]) -> None:
+        self.children: dict[int, Child] = {}
+        self.by_rank: dict[int, Child] = {}
+        self.ranks: tuple[int, ...] = ()
+        self.program: str | None = None
+        self.feeder: Child | None = None
+        self._machine = machine
+        self._slots = slots
+        self._timing = timing
+        self._effects = effects
+        self._ids = itertools.count()
+        self._zombies: dict[int, float] = {}
+
+    def endpoints(self) -> dict[int, Endpoint]:
+        """Empty unless every rank has an idle worker."""
+        workers = self.by_rank.items()
+        ready = {rank: child.endpoint for rank, child in workers if child.state is State.IDLE and child.endpoint}
+        return ready if len(ready) == len(self.ranks) else {}
+
+    def quiet_s(self, now: float) -> float:
+        running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
+        return max((now - child.alive_at for child in running), default=0.0)
+
+    def staff(self, now: float, with_standby: bool) -> None:
+        if self.feeder is None:
+            self.feeder = self._spawn(now, Role.FEEDER)
+        wanted = self._slots + (STANDBY_WORKERS if with_standby else 0)
+        for _ in range(wanted - (len(self.children) - 1)):
+            self._spawn(now, Role.WORKER)
+
+    def started(self, now: float, child: Child, pid: int) -> None:
+        child.pid = pid
+        child.enter(now, State.BLANK)
+        self._load(now, child)
+
+    def load(self, now: float, program: str) -> None:
+        """A process loads one program in its life."""
+        self.program = program
+        for child in list(self.children.values()):
+            if child.state is State.BLANK:
+                self._load(now, child)
+            elif child.state is not State.FORKING:
+                self.dismiss(now, child, at_once=True)
+
+    def assign(self, ranks: tuple[int, ...]) -> None:
+        """Gives each rank a worker: the one it had, or else the one nearest to being ready."""
+        self.ranks = ranks
+        for rank in self.by_rank.keys() - set(ranks):
+            self.by_rank.pop(rank).rank = None
+        if len(self.by_rank) == len(ranks):
+            return
+        workers = [child for child in self.children.values() if child.role is Role.WORKER and child.rank is None]
+        free = [child for child in workers if child.state in (State.IDLE, State.LOADING)]
+        free.sort(key=lambda child: child.state is not State.IDLE)
+        for rank, child in zip([rank for rank in ranks if rank not in self.by_rank], free, strict=False):
+            child.rank, self.by_rank[rank] = rank, child
+            self._effects.append(Record("worker_started", {"rank": rank, "host": self._machine, "pid": child.pid}))
+
+    def remove(self, child: Child) -> None:
+        del self.children[child.id]
+        if child.rank is not None:
+            del self.by_rank[child.rank]
+        if child is self.feeder:
+            self.feeder = None
+
+    def dismiss(self, now: float, child: Child, at_once: bool = False) -> None:
+        self.remove(child)
+        if at_once or child.state is not State.ABORTING:
+            self._effects.append(Kill(child.id))
+        else:
+            self._effects.append(HangUp(child.id))
+            self._zombies[child.id] = now + self._timing.zombie_s
+
+    def forgive(self, seconds: float) -> None:
+        """The agent itself was not running for this long, so it cannot say that others were silent."""
+        for child in self.children.values():
+            child.alive_at += seconds
+
+    def inspect(self, now: float) -> list[tuple[Child, Fault]]:
+        """The children that have to go, and why."""
+        for zombie in [zombie for zombie, deadline in self._zombies.items() if now >= deadline]:
+            del self._zombies[zombie]
+            self._effects.append(Kill(zombie))
+        judged = [(child, self._judge(now, child)) for child in self.children.values()]
+        return [(child, fault) for child, fault in judged if fault]
+
+    def _judge(self, now: float, child: Child) -> Fault | None:
+        if child.state is State.FORKING:
+            return None
+        if now - child.alive_at >= self._timing.silence_s:
+            hung = now - child.heard_at < 2 * self._timing.heartbeat_s
+            symptom = "is hung: it has used no processor time" if hung else "has been silent"
+            return Fault(
+                Cause.HANG, f"{child} on {self._machine} {symptom} for {now - child.alive_at:.1f} s", child.rank
+            )
+        if child.state in (State.LOADING, State.ABORTING) and now >= child.due_at:
+            return Fault(Cause.DEADLINE, f"{child} on {self._machine} is busy, and past its deadline", child.rank)
+        if now - max(child.alive_at, child.probed_at) >= PROBE_AFTER_S:
+            self._effects.append(Probe(child.id))
+        return None
+
+    def _spawn(self, now: float, role: Role) -> Child:
+        child = Child(next(self._ids), role, alive_at=now)
+        self.children[child.id] = child
+        self._effects.append(Spawn(child.id, role))
+        return child
+
+    def _load(self, now: float, child: Child) -> None:
+        if self.program is not None:
+            child.due_at = now + STEP_DEADLINE_S
+            child.enter(now, State.LOADING if child.role is Role.WORKER else State.IDLE)
+            self._effects.append(ToChild(child.id, Load(self.program)))

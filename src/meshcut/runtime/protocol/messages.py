@@ -1,0 +1,251 @@
+"""What the coordinator, agents, workers and feeders say to each other."""
+
+import enum
+from typing import Any
+
+import msgspec
+
+from meshcut.store import Checkpoint, Placement, Retained, Save
+from meshcut.wire import Address
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Timing(msgspec.Struct, frozen=True):
+    heartbeat_s: float = 0.5
+    silence_s: float = 5.0
+    """Whoever shows no sign of life for this long is given up. It is also the longest lease."""
+    abort_by_s: float = 9.0
+    """No lease reaches further than this past the last sign of life of any worker in the mesh, so timeouts
+    cannot add up when a second fault hides the news of the first."""
+    zombie_s: float = 60.0
+    """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
+
+
+STEP_DEADLINE_S = 3600.0
+"""The default for a worker that is busy, but never finishes loading, restoring, a step or a save."""
+
+
+class Cause(enum.IntEnum):
+    """One fault sets off others. The later a cause is in this list, the better it explains an abort."""
+
+    LINK = enum.auto()
+    COORDINATOR = enum.auto()
+    MACHINE = enum.auto()
+    HANG = enum.auto()
+    CRASH = enum.auto()
+    DEADLINE = enum.auto()
+    STORAGE = enum.auto()
+    DIVERGENCE = enum.auto()
+    ERROR = enum.auto()
+    DAMAGE = enum.auto()
+
+
+class Fault(msgspec.Struct, frozen=True):
+    cause: Cause
+    reason: str
+    suspect: int | None = None
+    """A rank."""
+
+
+def more_telling(known: Fault | None, new: Fault) -> Fault:
+    return new if known is None or new.cause > known.cause else known
+
+
+Metrics = dict[str, Any]
+Endpoint = bytes
+"""How to reach a worker, in its engine's own terms."""
+
+
+class StepMetrics(msgspec.Struct, frozen=True):
+    step: int
+    metrics: Metrics
+    evaluation: Metrics | None = None
+
+
+class SaveReport(msgspec.Struct, frozen=True):
+    """The shards of one worker or one machine are durable, unless there is an error. Figures are the worst."""
+
+    step: int
+    checksums: dict[int, int]
+    error: str | None = None
+    cost_s: float = 0.0
+    """Time taken from training: the pause for the snapshot, and the processor time of writing it."""
+    sent_bytes: int = 0
+    process_bytes: int = 0
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    committed_step: int | None = None
+    state_digest: str | None = None
+    measured_sent_bytes: int | None = None
+    measured_process_bytes: int | None = None
+    error: str | None = None
+
+
+# Between an agent and the coordinators.
+
+
+class Status(Message, frozen=True):
+    agent: str
+    """Unique to one agent process."""
+    machine: str
+    slots: int
+    serial: int = 0
+    sent_at: float = 0.0
+    copy_address: Address | None = None
+    program: str | None = None
+    epoch: int = 0
+    """The highest that the agent has heard of."""
+    led: bool = False
+    """Whether it holds a lease from that epoch's coordinator."""
+    leaving: bool = False
+    ranks: tuple[int, ...] = ()
+    endpoints: dict[int, Endpoint] = {}
+    """Of each rank's worker, once all of them are idle."""
+    quiet_s: float = 0.0
+    """The age of the oldest sign of life among its running workers."""
+    joined: int = 0
+    """The latest epoch that it was started in. The remaining fields are about that epoch."""
+    finished: int = 0
+    metrics: tuple[StepMetrics, ...] = ()
+    saves: tuple[SaveReport, ...] = ()
+    fault: Fault | None = None
+
+
+class Start(msgspec.Struct, frozen=True):
+    step: int
+    checkpoint: Checkpoint | None
+    placement: Placement | None
+    """None on a shared file system."""
+    endpoints: tuple[Endpoint, ...]
+    """By rank."""
+
+
+class Pace(msgspec.Struct, frozen=True):
+    """How far workers may run without asking. No save point is added to a step that a worker may be past."""
+
+    run_until: int
+    saves: tuple[int, ...]
+    finished: int
+    """Every worker has finished this step."""
+    settled: int
+    """Saves up to this step have been committed or abandoned."""
+
+
+class Orders(Message, frozen=True):
+    epoch: int
+    serial: int
+    lease_until: float
+    """On the agent's own clock, counted from when it sent the status that this answers."""
+    program: str
+    ranks: tuple[int, ...]
+    pace: Pace | None = None
+    """Set while the epoch runs."""
+    start: Start | None = None
+    fault: Fault | None = None
+    """What ended the last epoch that ran."""
+    retained: Retained | None = None
+    abandoned: Save | None = None
+    may_leave: bool = False
+
+
+class StandingBy(Message, frozen=True):
+    """The answer of a coordinator that does not lead."""
+
+
+class Finish(Message, frozen=True):
+    """Agents pass this on to the standbys."""
+
+    program: str
+    outcome: Outcome
+    retained: Retained | None = None
+
+
+# From an agent to its workers and its feeder.
+
+
+class Load(Message, frozen=True):
+    program: str
+
+
+class Permit(Message, frozen=True):
+    epoch: int
+    lease_until: float
+    run_until: int
+    saves: tuple[int, ...]
+
+
+class Join(Message, frozen=True):
+    rank: int
+    start: Start
+    permit: Permit
+    machine_ranks: tuple[int, ...]
+
+
+class Abort(Message, frozen=True):
+    epoch: int
+    fault: Fault
+
+
+class Feed(Message, frozen=True):
+    """Make the batches of steps `first` to `last`."""
+
+    epoch: int
+    ranks: tuple[int, ...]
+    first: int
+    last: int
+
+
+# From workers and the feeder to their agent.
+
+
+class Beat(Message, frozen=True):
+    pulse: int
+    """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
+
+
+class Ready(Message, frozen=True):
+    """The program is loaded, and the worker takes part in no epoch."""
+
+    endpoint: Endpoint
+
+
+class Unfit(Message, frozen=True):
+    """The program cannot be loaded on this machine."""
+
+    reason: str
+    exit_code: int = 1
+
+
+class StepDone(Message, frozen=True):
+    epoch: int
+    step: int
+    metrics: StepMetrics | None = None
+    """From rank 0 alone."""
+
+
+class Saved(Message, frozen=True):
+    epoch: int
+    report: SaveReport
+
+
+class Failed(Message, frozen=True):
+    epoch: int
+    fault: Fault
+
+
+class Fed(Message, frozen=True):
+    """Batches are ready up to `step`. With an error, the next one cannot be made."""
+
+    epoch: int
+    step: int
+    error: str | None = None
+
+
+FromCoordinator = Orders | StandingBy | Finish
+ToWorker = Load | Join | Permit | Abort
+ToFeeder = Load | Feed
+FromChild = Beat | Ready | Unfit | StepDone | Saved | Failed | Fed

@@ -1,0 +1,101 @@
+"""How far ahead workers may run, and where they save.
+
+Workers never wait for the coordinator between steps. They are granted a few steps at a time, together with the
+save points among them. Saving only copies the state, so no choice made here can change a bit of it.
+"""
+
+import math
+
+from meshcut.runtime.protocol.messages import Pace
+
+MIN_STEPS_AHEAD = 2
+MAX_STEPS_AHEAD = 256
+TIME_AHEAD_S = 0.25
+MAX_OPEN_SAVES = 8
+"""Training waits, rather than fill the disk, when the log falls this far behind."""
+
+
+class CommitInterval:
+    """Young's rule: the interval that balances the cost of saving against the work that a failure loses."""
+
+    ASSUMED_UPTIME_S = 600.0
+    SHORTEST_S = 1.0
+
+    def __init__(self, now: float) -> None:
+        self.cost_s = 0.005
+        self.duration_s = 0.0
+        """From the end of a step to its commit."""
+        self.failures = 0
+        self._began_at = now
+
+    def seconds(self, now: float) -> float:
+        between_failures_s = (now - self._began_at + self.ASSUMED_UPTIME_S / (1 + self.failures)) / (1 + self.failures)
+        return max(math.sqrt(2 * self.cost_s * between_failures_s), 1.5 * self.duration_s, self.SHORTEST_S)
+
+
+class Pacer:
+    """Lives for one epoch."""
+
+    def __init__(self, committed: int | None, last_step: int, every: int | None, interval: CommitInterval) -> None:
+        self.finished = self.run_until = committed or 0
+        self.settled = -1 if committed is None else committed
+        self.last_step = last_step
+        self.saves: list[int] = [0] if last_step == 0 else []
+        """Granted, and not settled yet."""
+        self._every = every
+        self._interval = interval
+        self._wanted: set[int] = set()
+        self._last_save = self.finished
+        self._step_s: float | None = None
+        self._finished_at: float | None = None
+        self._save_began_at: dict[int, float] = {}
+
+    @property
+    def pace(self) -> Pace:
+        return Pace(self.run_until, tuple(self.saves), self.finished, self.settled)
+
+    def save_at(self, step: int) -> None:
+        self._wanted.add(step)
+
+    def save_soon(self) -> int:
+        """Saves the last step that was granted, which no worker can be past, and returns it."""
+        if self.run_until > self.settled and self.run_until not in self.saves:
+            self.saves.append(self.run_until)
+            self._last_save = self.run_until
+        return self.run_until
+
+    def stop_soon(self) -> None:
+        self.last_step = self.save_soon()
+
+    def finish(self, now: float, step: int) -> None:
+        if self._finished_at is not None:
+            step_s = (now - self._finished_at) / (step - self.finished)
+            self._step_s = step_s if self._step_s is None else 0.8 * self._step_s + 0.2 * step_s
+        self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
+        self.finished, self._finished_at = step, now
+
+    def settle(self, now: float, step: int) -> None:
+        self._interval.duration_s = now - self._save_began_at.pop(step, now)
+        self.saves.remove(step)
+        self.settled = step
+
+    def extend(self, now: float) -> bool:
+        """Grants more steps once half of the last grant is used. Returns whether it did."""
+        ahead = math.ceil(TIME_AHEAD_S / max(self._step_s, 1e-6)) if self._step_s is not None else 0
+        ahead = min(max(ahead, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
+        if self.run_until - self.finished > ahead // 2:
+            return False
+        before = self.run_until
+        while self.run_until < min(self.finished + ahead, self.last_step) and len(self.saves) < MAX_OPEN_SAVES:
+            self.run_until += 1
+            if self._is_save_point(now, self.run_until):
+                self.saves.append(self.run_until)
+                self._last_save = self.run_until
+        return self.run_until > before
+
+    def _is_save_point(self, now: float, step: int) -> bool:
+        if step == self.last_step or step in self._wanted:
+            return True
+        if self._every is not None:
+            return step % self._every == 0
+        return self._step_s is not None and (step - self._last_save) * self._step_s >= self._interval.seconds(now)

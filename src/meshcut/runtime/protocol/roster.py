@@ -1,0 +1,93 @@
+"""The agents that a coordinator can hear, and which of them has which ranks."""
+
+import re
+from dataclasses import dataclass
+
+from meshcut.runtime.protocol.messages import Endpoint, Status
+from meshcut.store import Machine
+from meshcut.wire import Address
+
+
+@dataclass
+class Member:
+    status: Status
+    heard_at: float
+    answered_at: float = float("-inf")
+    ranks: tuple[int, ...] = ()
+    shunned: bool = False
+    """It is given ranks only if no other machine can take them."""
+    leaves_after: int | None = None
+    """The save that an agent which was told to stop is waiting for."""
+
+    @property
+    def free_slots(self) -> int:
+        return 0 if self.status.leaving else self.status.slots - len(self.ranks)
+
+
+class Roster:
+    def __init__(self, rank_order: tuple[int, ...]) -> None:
+        """Ranks that should share a machine are adjacent in `rank_order`."""
+        self.members: dict[str, Member] = {}
+        self._rank_order = rank_order
+
+    @property
+    def working(self) -> list[Member]:
+        return [member for member in self.members.values() if member.ranks]
+
+    @property
+    def missing_slots(self) -> int:
+        slots = sum(len(member.ranks) + member.free_slots for member in self.members.values())
+        return max(len(self._rank_order) - slots, 0)
+
+    def hear(self, now: float, status: Status) -> Member | None:
+        """None for a status that has been overtaken."""
+        member = self.members.setdefault(status.agent, Member(status, now))
+        if status.serial < member.status.serial:
+            return None
+        member.status, member.heard_at = status, now
+        return member
+
+    def holder_of(self, rank: int | None) -> Member | None:
+        return next((member for member in self.working if rank in member.ranks), None)
+
+    def assign(self, homes: dict[str, tuple[int, ...]]) -> list[Member]:
+        """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
+        taken = {rank for member in self.working for rank in member.ranks}
+        if len(taken) == len(self._rank_order) or self.missing_slots:
+            return []
+        free = dict.fromkeys(rank for rank in self._rank_order if rank not in taken)
+        members = sorted(self.members.values(), key=_preference)
+        trusted = [member for member in members if not member.shunned]
+        wishes = [(member, member.status.ranks) for member in trusted]
+        wishes += [(member, homes.get(member.status.machine, ())) for member in trusted]
+        wishes += [(member, self._rank_order) for member in members]
+        gained = {}
+        for member, wished in wishes:
+            granted = [rank for rank in wished if rank in free][: member.free_slots] if member.free_slots else []
+            for rank in granted:
+                del free[rank]
+                member.ranks += (rank,)
+                gained[member.status.agent] = member
+        return list(gained.values())
+
+    def endpoints(self, epoch: int, program: str) -> tuple[Endpoint, ...] | None:
+        """By rank, if every rank has an idle worker whose agent has heard of `epoch`."""
+        endpoints: dict[int, Endpoint] = {}
+        for member in self.working:
+            status = member.status
+            if (status.epoch, status.program) != (epoch, program) or status.endpoints.keys() != set(member.ranks):
+                return None
+            endpoints |= status.endpoints
+        if len(endpoints) < len(self._rank_order):
+            return None
+        return tuple(endpoints[rank] for rank in range(len(endpoints)))
+
+    def machines(self) -> tuple[Machine, ...]:
+        working = sorted(self.working, key=lambda member: min(member.ranks))
+        return tuple(Machine(one.status.machine, one.status.copy_address or Address(), one.ranks) for one in working)
+
+
+def _preference(member: Member) -> tuple:
+    # Numbers in names count as numbers, so that node2 comes before node10.
+    name = re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.status.machine)
+    return member.shunned, member.status.program is None, name, member.status.agent

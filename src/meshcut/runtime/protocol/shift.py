@@ -1,0 +1,80 @@
+"""One machine's part in one epoch. It adds up what the workers report, so that the coordinator hears it once."""
+
+from collections import Counter
+
+from meshcut.runtime.protocol.messages import Fault, Fed, Feed, Pace, Permit, SaveReport, Start, StepDone, StepMetrics
+
+
+def merge_reports(reports: list[SaveReport]) -> SaveReport:
+    return SaveReport(
+        step=reports[0].step,
+        checksums={rank: checksum for report in reports for rank, checksum in report.checksums.items()},
+        error=next((report.error for report in reports if report.error), None),
+        cost_s=max(report.cost_s for report in reports),
+        sent_bytes=max(report.sent_bytes for report in reports),
+        process_bytes=max(report.process_bytes for report in reports),
+    )
+
+
+class Shift:
+    def __init__(self, now: float, epoch: int, ranks: tuple[int, ...], start: Start, pace: Pace) -> None:
+        self.epoch = epoch
+        self.ranks = ranks
+        self.start = start
+        self.pace = pace
+        self.finished = start.step
+        self.fault: Fault | None = None
+        self.metrics: list[StepMetrics] = []
+        self.copying: dict[int, SaveReport] = {}
+        self.saves: dict[int, SaveReport] = {}
+        self.moved_at = now
+        self._done: Counter[int] = Counter()
+        self._written: dict[int, list[SaveReport]] = {}
+        self._ordered = start.step
+        self._fed = Fed(epoch, start.step)
+
+    def permit(self, lease_until: float) -> Permit:
+        return Permit(self.epoch, lease_until, min(self.pace.run_until, self._fed.step), self.pace.saves)
+
+    def set_pace(self, now: float, pace: Pace) -> None:
+        if pace != self.pace:
+            self.pace, self.moved_at = pace, now
+            self.metrics = [metrics for metrics in self.metrics if metrics.step > pace.finished]
+            self.saves = {step: report for step, report in self.saves.items() if step > pace.settled}
+
+    def step_done(self, now: float, done: StepDone) -> bool:
+        """Whether that was the last worker of this machine to finish the step."""
+        if done.metrics:
+            self.metrics.append(done.metrics)
+        self._done[done.step] += 1
+        if self._done[done.step] < len(self.ranks):
+            return False
+        del self._done[done.step]
+        self.finished, self.moved_at = done.step, now
+        return True
+
+    def written(self, report: SaveReport) -> SaveReport | None:
+        """The machine's report, once every worker has made its own."""
+        reports = self._written.setdefault(report.step, [])
+        reports.append(report)
+        return merge_reports(self._written.pop(report.step)) if len(reports) == len(self.ranks) else None
+
+    def order_batches(self, batches_ahead: int, last_step: int) -> Feed | None:
+        """A batch's slot is free when every worker here has finished its step. Slots are refilled in bulk."""
+        last = min(self.finished + batches_ahead, last_step)
+        if last <= self._ordered or self._ordered - self.finished > max(batches_ahead // 2, 2):
+            return None
+        first, self._ordered = self._ordered + 1, last
+        return Feed(self.epoch, self.ranks, first, last)
+
+    def fed(self, fed: Fed) -> None:
+        self._fed = fed
+
+    def feeder_replaced(self) -> None:
+        self._ordered = self._fed.step
+
+    def starved(self) -> str | None:
+        """Why the next step has no batch, once there is nothing else left to do."""
+        saves_pending = any(self.pace.settled < step <= self.finished for step in self.pace.saves)
+        due = self.finished == self._fed.step == self.pace.finished < self.pace.run_until
+        return self._fed.error if due and not saves_pending else None

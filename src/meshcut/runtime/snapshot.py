@@ -1,0 +1,60 @@
+"""A worker's one copy of its state. It is written to disk while training goes on, and serves for restoring too."""
+
+import queue
+import time
+from collections.abc import Callable, Iterable
+
+import numpy as np
+
+from meshcut.runtime import processes
+from meshcut.runtime.protocol.messages import Saved, SaveReport
+from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards
+from meshcut.wire import Secret
+
+
+class Snapshot:
+    def __init__(self, schema: Schema, shards: Shards, on_saved: Callable[[Saved], None]) -> None:
+        self.blocks = [np.zeros(leaf.block_shape, leaf.dtype) for leaf in schema.leaves]
+        self.in_use = False
+        """While this is set, the blocks are being written and must not change."""
+        self._schema = schema
+        self._shards = shards
+        self._on_saved = on_saved
+        self._holds: tuple[int, Save] | None = None
+        self._jobs: queue.SimpleQueue[tuple[int, Save, float, int]] = queue.SimpleQueue()
+        processes.start_helper("save", self._write_forever)
+
+    def holds(self, rank: int, save: Save) -> bool:
+        return self._holds == (rank, save)
+
+    def forget(self) -> None:
+        """Before the blocks are put to another use."""
+        self._holds = None
+
+    def save(self, rank: int, save: Save, state: Iterable[np.ndarray], sent_bytes: int) -> None:
+        """Returns as soon as the state is copied."""
+        began_at = time.monotonic()
+        self.forget()
+        for block, source in zip(self.blocks, state, strict=True):
+            np.copyto(block, source)
+        self._holds, self.in_use = (rank, save), True
+        self._jobs.put((rank, save, time.monotonic() - began_at, sent_bytes))
+
+    def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
+        self.forget()
+        self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
+        self._holds = rank, checkpoint.commit.save
+
+    def _write_forever(self) -> None:
+        while True:
+            rank, save, pause_s, sent_bytes = self._jobs.get()
+            cpu_began_s = time.thread_time()
+            checksums, error = {}, None
+            try:
+                checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
+            except (SaveFailed, MemoryError) as failure:
+                error = str(failure) or "out of memory while saving"
+            cost_s = pause_s + time.thread_time() - cpu_began_s
+            report = SaveReport(save.step, checksums, error, cost_s, sent_bytes, processes.memory_bytes("VmHWM"))
+            self.in_use = False
+            self._on_saved(Saved(save.epoch, report))

@@ -1,0 +1,137 @@
+"""A worker's line to its agent: a thread that keeps the lease, and aborts whatever the working thread is doing."""
+
+import contextlib
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from meshcut.runtime import processes
+from meshcut.runtime.engine import Engine
+from meshcut.runtime.events import append_lines, encode_event
+from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.protocol.lease import LeaseEvent, WorkerLease
+from meshcut.runtime.protocol.messages import Beat, Failed, FromChild, Join, Load, ToWorker
+from meshcut.runtime.protocol.signals import AgentGone, Halt, Record, Tell, Tick
+from meshcut.wire import BlockingChannel, ChannelClosed, frames
+
+T = TypeVar("T")
+
+
+class EpochOver(Exception):
+    pass
+
+
+class Tether:
+    def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
+        self.lease = WorkerLease()
+        self.engine: Engine | None = None
+        self._blocked = False
+        self._socket = sock
+        self._channel = BlockingChannel(sock, ToWorker)
+        self._setup = setup
+        self._changed = threading.Condition()
+        self._requests: list[Load | Join] = []
+        self._unsent = bytearray()
+        self._pulse = 0
+        processes.start_helper("control", self._keep_in_touch)
+
+    # For the working thread.
+
+    def next_request(self) -> Load | Join:
+        return self.wait(lambda: self._requests.pop(0) if self._requests else None)
+
+    def wait(self, ready: Callable[[], T | None], epoch: int | None = None) -> T:
+        """Until `ready` returns something. Waking now and then is what tells a waiting thread from a frozen one."""
+        with self._changed:
+            while True:
+                self._pulse += 1
+                if epoch is not None and not self.lease.holds(epoch):
+                    raise EpochOver
+                if (result := ready()) is not None:
+                    return result
+                self._changed.wait(self._setup.timing.heartbeat_s)
+
+    @contextlib.contextmanager
+    def patience(self) -> Iterator[None]:
+        """Around a read or a connection, which may rightly use no processor time for a long while."""
+        self._blocked = True
+        try:
+            yield
+        finally:
+            self._blocked = False
+
+    # For any thread.
+
+    def wake(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+    def tell(self, message: FromChild | None) -> None:
+        """Never blocks: an agent that is paused must not keep its workers from aborting."""
+        with self._changed:
+            if message is not None:
+                self._unsent += frames.encode(message)
+            with contextlib.suppress(OSError):
+                del self._unsent[: self._socket.send(self._unsent, socket.MSG_DONTWAIT)]
+
+    def apply(self, event: LeaseEvent) -> None:
+        with self._changed:
+            before = self.lease.permit
+            for effect in self.lease.handle(time.monotonic(), event):
+                match effect:
+                    case Tell(message):
+                        self.tell(message)
+                    case Halt(epoch, reason) if self.engine:
+                        self.engine.halt(epoch, reason)
+                    case Record(name, fields):
+                        append_lines(self._setup.run_dir, encode_event(name, fields))
+            if (permit := self.lease.permit) is not before:
+                if permit and self.engine:
+                    self.engine.extend_lease(permit.lease_until)
+                self._changed.notify_all()
+
+    # The thread itself.
+
+    def _keep_in_touch(self) -> None:
+        try:
+            self._listen()
+        finally:
+            self.apply(AgentGone())
+            os._exit(0)
+
+    def _listen(self) -> None:
+        poller = select.poll()
+        beat_at = time.monotonic()
+        with contextlib.suppress(ChannelClosed):
+            while True:
+                poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._unsent else 0))
+                wake_at = min(beat_at, permit.lease_until) if (permit := self.lease.permit) else beat_at
+                happened = poller.poll(max(wake_at - time.monotonic(), 0) * 1000)
+                if happened and happened[0][1] & ~select.POLLOUT:
+                    self._receive()  # Whatever has arrived is read before the lease is judged.
+                elif time.monotonic() >= wake_at:
+                    beat_at = time.monotonic() + self._setup.timing.heartbeat_s
+                    self._beat()
+                else:
+                    self.tell(None)
+
+    def _receive(self) -> None:
+        message = self._channel.receive()
+        if not isinstance(message, Load):
+            self.apply(message)
+        if isinstance(message, Load | Join):
+            with self._changed:
+                self._requests.append(message)
+                self._changed.notify_all()
+
+    def _beat(self) -> None:
+        self.apply(Tick())
+        permit = self.lease.permit
+        if permit and self.engine and (fault := self.engine.fault(permit.epoch)):
+            self.apply(Failed(permit.epoch, fault))
+        self._pulse += self._blocked
+        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0)))

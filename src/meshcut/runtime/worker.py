@@ -1,0 +1,171 @@
+"""One device. It loads the program once, and then runs one epoch after another until its agent hangs up."""
+
+import contextlib
+import math
+import os
+import socket
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+
+from meshcut import store
+from meshcut.engines.bundle import Leaf
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime import processes
+from meshcut.runtime.batches import BatchReader, BatchRing
+from meshcut.runtime.engine import Block, Engine, start_engine
+from meshcut.runtime.program import ChildSetup, Program
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.snapshot import Snapshot
+from meshcut.runtime.tether import EpochOver, Tether
+
+CROWDED_NICENESS = 10
+BACKSTOP_SLACK_BYTES = 256 << 20
+"""The limit counts address space that is never touched, such as thread stacks and kernels' reserves."""
+
+
+class Worker:
+    def __init__(self, tether: Tether, setup: ChildSetup, engine: Engine, program: Program) -> None:
+        self._tether = tether
+        self._setup = setup
+        self._engine = engine
+        self._program = program
+        self._bundle = bundle = program.bundle
+        self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
+        self._state: list[Block] = []
+        self._sent_bytes = 0
+        engine.load(bundle)
+        processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+        self._snapshot = Snapshot(store.Schema.of(bundle.mesh, bundle.state), store.Shards(setup.run_dir), self._saved)
+
+    def serve(self) -> None:
+        while True:
+            self._tether.tell(m.Ready(self._engine.endpoint))
+            join = self._tether.next_request()
+            assert isinstance(join, m.Join)
+            epoch = join.permit.epoch
+            try:
+                self._run_epoch(epoch, join)
+            except EpochOver:
+                pass
+            except Exception as error:
+                self._tether.apply(m.Failed(epoch, self._diagnose(epoch, join.rank, error)))
+            self._state = []
+            if not self._engine.survives_abort:
+                return
+
+    def _run_epoch(self, epoch: int, join: m.Join) -> None:
+        rank, start = join.rank, join.start
+        batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
+        with self._tether.patience():
+            self._engine.connect(self._program.id, epoch, rank, start.endpoints)
+        if start.checkpoint:
+            self._restore(epoch, rank, start.checkpoint)
+        else:
+            self._initialise(epoch, rank)
+        step, saved = start.step, False
+        while True:
+            if self._await_turn(epoch, step, saved) == "save":
+                views = map(self._engine.view, self._state)
+                self._snapshot.save(rank, store.Save(epoch, step), views, self._sent_bytes)
+                saved = True
+            else:
+                step, saved = step + 1, False
+                self._tether.apply(m.StepDone(epoch, step, self._step(rank, step, batches)))
+
+    def _await_turn(self, epoch: int, step: int, saved: bool) -> Literal["save", "step"]:
+        lease = self._tether.lease
+
+        def turn() -> Literal["save", "step"] | None:
+            now = time.monotonic()
+            if lease.permit and step in lease.permit.saves and not saved:
+                return "save" if lease.allows(now, epoch, 0) and not self._snapshot.in_use else None
+            return "step" if lease.allows(now, epoch, step + 1) else None
+
+        return self._tether.wait(turn, epoch)
+
+    def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
+        engine, count = self._engine, len(self._state)
+        sent_before = engine.sent_bytes()
+        results = engine.call("step", [*self._state, *map(engine.put, batches.read(step, "step"))])
+        self._state = results[:count]
+        self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
+        evaluation = None
+        if self._program.evaluates_after(step):
+            values = engine.call("evaluate", [*self._state, *map(engine.put, batches.read(step, "evaluate"))])
+            evaluation = self._plain(self._bundle.functions["evaluate"].outputs, values)
+        return (
+            m.StepMetrics(step, self._plain(self._bundle.metrics, results[count:]), evaluation) if rank == 0 else None
+        )
+
+    def _plain(self, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> m.Metrics:
+        values = (_jsonable(self._engine.view(block).tolist()) for block in blocks)
+        return {leaf.name or "value": value for leaf, value in zip(leaves, values, strict=True)}
+
+    def _initialise(self, epoch: int, rank: int) -> None:
+        (key,) = self._bundle.functions["init"].inputs
+        key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
+        self._state = self._engine.call("init", [self._engine.put(key_data)])
+        if self._program.init_from is None:
+            return
+        with self._reading(epoch), store.open_weights(self._program.init_from) as weights:
+            self._snapshot.forget()
+            for index, (leaf, block) in enumerate(zip(self._bundle.state, self._snapshot.blocks, strict=True)):
+                if leaf.name in weights.names:
+                    weights.read_block(leaf, rank, block)
+                    self._state[index] = None  # Freed first, so that the bound holds.
+                    self._state[index] = self._engine.put(block)
+
+    def _restore(self, epoch: int, rank: int, checkpoint: store.Checkpoint) -> None:
+        if not self._snapshot.holds(rank, checkpoint.commit.save):
+            with self._reading(epoch):
+                self._snapshot.read(rank, checkpoint, self._setup.secret)
+        self._state = [self._engine.put(block) for block in self._snapshot.blocks]
+
+    @contextlib.contextmanager
+    def _reading(self, epoch: int) -> Iterator[None]:
+        """For reading from a disk into the snapshot."""
+        self._tether.wait(lambda: None if self._snapshot.in_use else True, epoch)
+        with self._tether.patience():
+            yield
+
+    def _saved(self, saved: m.Saved) -> None:
+        self._tether.tell(saved)
+        self._tether.wake()
+
+    def _diagnose(self, epoch: int, rank: int, error: Exception) -> Fault:
+        if isinstance(error, store.Unreachable):
+            return Fault(Cause.MACHINE, str(error))
+        if isinstance(error, store.Damaged | BadInput):
+            return Fault(Cause.DAMAGE, str(error), rank)
+        return self._engine.fault(epoch) or Fault(Cause.ERROR, f"worker {rank}: {type(error).__name__}: {error}", rank)
+
+
+def _jsonable(value: Any) -> Any:
+    """JSON has no infinities and no complex numbers, so those are spelled as Python spells them."""
+    if isinstance(value, list):
+        return [_jsonable(item) for item in value]
+    if isinstance(value, complex) or not math.isfinite(value):
+        return str(value)
+    return value
+
+
+def main(sock: socket.socket, setup: ChildSetup) -> None:
+    tether = Tether(sock, setup)
+    if setup.crowded:
+        os.nice(CROWDED_NICENESS)  # For this thread and those that it starts: heartbeats and the agent come first.
+    try:
+        tether.engine = engine = start_engine(setup)
+        tether.next_request()
+        program = msgspec.msgpack.decode(Path(setup.program_path).read_bytes(), type=Program)
+        worker = Worker(tether, setup, engine, program)
+    except MeshcutError as error:
+        tether.tell(m.Unfit(str(error), error.exit_code))
+        tether.wait(lambda: None)
+    else:
+        worker.serve()
