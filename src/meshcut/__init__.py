@@ -12,12 +12,15 @@ _HOMES = {
     "meshcut.ir": ["constrain"],
     "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
     "meshcut.job": ["Job"],
+    "meshcut.api.partitioned": ["partition"],
 }
 
 __all__ = sorted(name for names in _HOMES.values() for name in names)
 
 
 def __getattr__(name: str) -> Any:
+    if name == "data":
+        return importlib.import_module("meshcut.data")
     for home, names in _HOMES.items():
         if name in names:
             return getattr(importlib.import_module(home), name)

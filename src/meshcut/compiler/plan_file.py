@@ -18,6 +18,10 @@ class PlanDoesNotApply(BadInput):
     """The plan is intact, but was made for another program."""
 
 
+class PlanDoesNotApply(BadInput):
+    """The plan was made for another program, mesh or set of annotations."""
+
+
 class FunctionPlan(msgspec.Struct, frozen=True):
     fingerprint: str
     strategies: list[list[list[int]]]
@@ -56,7 +60,7 @@ class PlanFile(msgspec.Struct, frozen=True):
     def strategies(self, name: str, fingerprint: str, problem: Problem) -> list[Strategy]:
         """Checked against the problem, because any valid choice is correct and an invalid one would not be."""
         if self.mesh != problem.mesh:
-            raise BadInput(f"The stored plan is for the mesh {self.mesh}, not {problem.mesh}. {_REMEDY}")
+            raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {problem.mesh}. {_REMEDY}")
         stored = self.functions.get(name)
         if stored is None or stored.fingerprint != fingerprint or len(stored.sites) != len(problem.sites):
             raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`. {_REMEDY}")

@@ -78,6 +78,13 @@ class Bundle(msgspec.Struct, frozen=True):
     process_bytes: int
     sent_bytes: int
     collectives: int
+    predicted_step_s: float = 0.0
+
+    @property
+    def figures(self) -> dict[str, object]:
+        """What `--json` says about a plan."""
+        names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
+        return {"fits": True, "mesh": self.mesh.sizes} | {name: getattr(self, name) for name in names}
 
     @property
     def state(self) -> tuple[Leaf, ...]:

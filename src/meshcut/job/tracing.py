@@ -20,6 +20,8 @@ from meshcut.layout import Mesh
 from meshcut.planner import Boundary, Pin, add_shares
 from meshcut.rules import expand
 
+_HIGHEST_RANK = 64
+
 
 class Annotated(NamedTuple):
     """An argument or result, with what the user said about it."""
@@ -108,6 +110,8 @@ def _trace(
 
 
 def _shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
+    if hasattr(leaf, "shape") and isinstance(getattr(leaf, "dtype", None), np.dtype) and leaf.shape:
+        return jax.ShapeDtypeStruct(leaf.shape, jax.dtypes.canonicalize_dtype(leaf.dtype))  # It may be loaded lazily.
     with user_code(f"reading an argument of type {type(leaf).__name__}"):
         aval = jax.typeof(leaf)
     return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
@@ -189,3 +193,10 @@ def _check_state_is_kept(state: Any, result: Any) -> None:
             )
     if list(before) != list(after):
         raise BadInput("step returns the state's leaves in another order. Use the same containers as init does.")
+
+
+def axes_named_by(job: Job) -> list[str]:
+    """The mesh axes in the job's rules, those of the batch first."""
+    layouts = [layout for layout in (*job.batch_rules.values(), *job.state_rules.values()) if layout is not None]
+    specs = [Spec.parse(layout, _HIGHEST_RANK, "a rule") for layout in layouts]
+    return list(dict.fromkeys(axis for spec in specs for axis in spec.axes))

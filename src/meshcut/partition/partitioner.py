@@ -10,7 +10,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op, Region, Source, Value
-from meshcut.layout import Combiner, Layout, Transfer
+from meshcut.layout import Layout, Transfer
 from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
 from meshcut.planner import Plan, route
 from meshcut.rules import Local
@@ -63,11 +63,9 @@ class _BodyWriter:
         array = self.arrays[value]
         if array.layout == layout:
             return array
-        still_owed = array.layout.partial if array.layout.combiner is Combiner.SUM else ()
-        moved = replace(layout, partial=tuple(part for part in layout.partial if part in still_owed))
-        for step in route(value.shape, value.dtype.itemsize, array.layout, moved, self.plan.mesh, self.plan.links):
+        for step in route(value.shape, value.dtype.itemsize, array.layout, layout, self.plan.mesh, self.plan.links):
             array = self.convert(Reshard, array, step.target, source)
-        return array if moved == layout else self.convert(Unreduce, array, layout, source)
+        return array if array.layout == layout else self.convert(Unreduce, array, layout, source)
 
     def convert(self, how: type[Reshard | Unreduce], array: Array, layout: Layout, source: Source) -> Array:
         converted = Array(array.value, layout)

@@ -5,11 +5,12 @@ as far as it can be. Rent alone treats equal bargains alike (keep every gathered
 room is left is filled with independent pieces of the faster solutions that did not fit.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from meshcut.planner.search import Search, Solution
+from meshcut.planner.search import Choice, Search, Solution
 
 
 @dataclass(frozen=True)
@@ -32,26 +33,22 @@ MOST_RAISES = 14
 class Fitter:
     """Remembers what it has found, because the compiler asks again when the engine needs more than was estimated."""
 
-    def __init__(self, search: Search, effort: Effort = Effort()):
+    def __init__(self, search: Search, effort: Effort = Effort(), starts: Sequence[Choice] = ()):
         self.search, self.effort = search, effort
-        self.fastest = search.solve(search.seeds(), None, effort.fresh_starts, effort.sweeps)
+        self.fastest = search.solve(starts or search.seeds(), None, effort.fresh_starts, effort.sweeps)
         self.found = [self.fastest]
-        self.rent: np.ndarray | None = None
-        """What memory cost when the latest answer was found."""
 
     def within(self, budget_bytes: float | None) -> Solution:
         """If nothing fits, the smallest solution found."""
-        self.rent = None
         if budget_bytes is None or self.fastest.peak_bytes <= budget_bytes:
             return self.fastest
         too_low, enough = self._raise_rent(budget_bytes)
-        self.rent = enough
         if self._best(budget_bytes).peak_bytes > budget_bytes:
             return self._best(budget_bytes)
         for _ in range(self.effort.bisections):
             rent = (too_low + enough) / 2
             if self._solve(rent, budget_bytes).peak_bytes <= budget_bytes:
-                self.rent = enough = rent
+                enough = rent
             else:
                 too_low = rent
         for rent in (enough, too_low, too_low / 2, None)[: self.effort.bisections + 1]:

@@ -19,7 +19,9 @@ from meshcut.planner.cost import transfer_seconds
 def route(
     shape: tuple[int, ...], item_bytes: int, source: Layout, target: Layout, mesh: Mesh, links: Links
 ) -> tuple[Transfer, ...]:
-    """The target may be partial only over parts that the source is."""
+    """It ends short of `target` if that is partial over more parts, since becoming partial takes no transfer."""
+    still_owed = source.partial if source.combiner is target.combiner else ()
+    target = replace(target, partial=tuple(part for part in target.partial if part in still_owed))
     limit = max(math.prod(layout.block_shape(shape)) for layout in (source, target))
     tiebreak = itertools.count()
     queue: list[tuple[float, int, int, Layout, tuple[Transfer, ...]]] = [(0.0, 0, next(tiebreak), source, ())]

@@ -63,9 +63,8 @@ class Search:
         prices = self._time_only if rent is None else self._prices(rent)
         return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps))
 
-    def avoiding(self, solution: Solution, edge: int, rent: np.ndarray | None) -> Solution:
-        prices = self._time_only if rent is None else self._prices(rent)
-        return self.evaluate(self._native.avoiding(prices, solution.choice, edge))
+    def avoiding(self, solution: Solution, edge: int) -> Solution:
+        return self.evaluate(self._native.avoiding(self._time_only, solution.choice, edge))
 
     def evaluate(self, choice: Choice) -> Solution:
         measured = self._native.measure(self._time_only, choice)
@@ -74,8 +73,9 @@ class Search:
         changes -= np.bincount(self._lasts + 1, held, self.lifetimes.ticks + 1)
         return Solution(choice, math.fsum([*measured.site_seconds, *measured.edge_seconds]), np.cumsum(changes)[:-1])
 
-    def edge_seconds(self, solution: Solution) -> list[float]:
-        return self._native.measure(self._time_only, solution.choice).edge_seconds
+    def choice_of(self, strategies: Sequence[Strategy]) -> Choice:
+        """From one strategy for each of the problem's sites."""
+        return self.encode([strategies[first] for first in self._firsts_of_kind])
 
     def encode(self, distinct: Sequence[Strategy]) -> Choice:
         numbers = {part: number for number, part in enumerate(self.problem.mesh.parts)}
@@ -89,6 +89,7 @@ class Search:
 
     def _merge_repeats(self) -> None:
         firsts, numbers = np.unique(np.array(representatives(self.problem), int), return_inverse=True)
+        self._firsts_of_kind = firsts.tolist()
         self.sites = [self.problem.sites[first] for first in firsts]
         self.site_numbers: list[int] = numbers.tolist()
         self._counts = np.bincount(numbers)

@@ -1,0 +1,1 @@
+"""What researchers call from Python."""

@@ -1,0 +1,40 @@
+"""The `meshcut` command. Each subcommand imports what it needs when it runs, so that all of them start quickly."""
+
+import importlib
+import json
+import os
+import sys
+
+import typer
+
+from meshcut.errors import DoesNotFit, MeshcutError
+
+COMMANDS = {
+    "plan": "plan",
+    "check": "check",
+    "train": "train",
+    "export": "export",
+    "agent": "agent",
+    "serve": "export",
+    "etcd": "etcd",
+    "submit": "submit",
+    "status": "status",
+}
+"""Each is a function of that name, in this module of the package."""
+
+
+def main() -> None:
+    # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
+    os.environ.setdefault("JAX_PLATFORMS", "cpu")
+    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app.callback(help="Run a single-device JAX training step across many machines.")(lambda: None)
+    asked_for = [name for name in sys.argv[1:2] if name in COMMANDS]
+    for name in asked_for or COMMANDS:
+        app.command(name)(getattr(importlib.import_module(f"meshcut.cli.{COMMANDS[name]}"), name))
+    try:
+        app()
+    except MeshcutError as error:
+        print(error, file=sys.stderr)
+        if isinstance(error, DoesNotFit) and "--json" in sys.argv:
+            print(json.dumps({"fits": False}))
+        sys.exit(error.exit_code)

@@ -1,0 +1,3 @@
+from meshcut.cli import main
+
+main()

@@ -1,0 +1,68 @@
+"""Compiled bundles on disk. Losing one only costs time, so every failure here is treated as a miss."""
+
+import contextlib
+import hashlib
+import inspect
+import os
+import tempfile
+from functools import cache
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+import meshcut
+from meshcut.engines.bundle import Bundle
+from meshcut.rules.registry import EXPANSIONS, RULES
+
+MOST_ENTRIES = 200
+_CHECKSUM_BYTES = 16
+
+
+class Entry(msgspec.Struct, frozen=True):
+    key: str
+    bundle: Bundle
+    plan_file: bytes
+
+
+def key_for(*inputs: object) -> str:
+    """`inputs` must have a repr that says everything about them."""
+    package = Path(meshcut.__file__).parent
+    rules = {Path(inspect.getfile(inspect.unwrap(make))) for make in (*RULES.values(), *EXPANSIONS.values())}
+    users_rules = [
+        path.read_bytes() if path.is_file() else os.urandom(8) for path in sorted(rules) if package not in path.parents
+    ]
+    return hashlib.sha256(repr((_own_code(package), users_rules, inputs)).encode()).hexdigest()[:32]
+
+
+def load(key: str) -> Entry | None:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        data = (_folder() / key).read_bytes()
+        if data[:_CHECKSUM_BYTES] == xxhash.xxh3_128_digest(data[_CHECKSUM_BYTES:]):
+            entry = msgspec.msgpack.decode(data[_CHECKSUM_BYTES:], type=Entry)
+            (_folder() / key).touch()
+            return entry if entry.key == key else None
+    return None
+
+
+def store(entry: Entry) -> None:
+    data = msgspec.msgpack.encode(entry)
+    with contextlib.suppress(OSError):
+        _folder().mkdir(mode=0o700, parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=_folder(), delete=False) as file:
+            file.write(xxhash.xxh3_128_digest(data) + data)
+        os.replace(file.name, _folder() / entry.key)
+        for stale in sorted(_folder().iterdir(), key=lambda path: path.stat().st_mtime)[:-MOST_ENTRIES]:
+            stale.unlink()
+
+
+def _folder() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshcut" / "bundles"
+
+
+@cache
+def _own_code(package: Path) -> str:
+    from meshcut import _search
+
+    files = sorted({*package.rglob("*.py"), *Path(_search.__file__).parent.glob("*.so")})
+    return xxhash.xxh3_128_hexdigest(b"".join(path.read_bytes() for path in files))

@@ -1,0 +1,57 @@
+"""The compiler's result: the bundle for workers, and the plan behind it for people."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+
+from meshcut.compiler.lowered import Lowered
+from meshcut.engines.bundle import Bundle
+from meshcut.partition import Program
+from meshcut.partition.printer import print_program
+from meshcut.planner.explanation import Explanation
+
+
+@dataclass(frozen=True)
+class Compiled:
+    bundle: Bundle
+    plan_file: bytes
+    cap_bytes: int | None
+    _lowered: Callable[[], Mapping[str, Lowered]]
+    """A bundle from the cache needs no program until somebody asks to see it."""
+
+    @cached_property
+    def functions(self) -> Mapping[str, Lowered]:
+        return self._lowered()
+
+    @property
+    def main(self) -> Lowered:
+        """The step, or the plain function."""
+        return self.functions.get("step") or self.functions["call"]
+
+    @property
+    def program(self) -> Program:
+        return self.main.program
+
+    @cached_property
+    def explanation(self) -> Explanation:
+        return Explanation(self.main.problem, self.main.links, self.main.strategies, self.cap_bytes)
+
+    @property
+    def peak_bytes(self) -> int:
+        return self.bundle.peak_bytes
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.bundle.sent_bytes
+
+    @property
+    def collectives(self) -> int:
+        return self.bundle.collectives
+
+    @property
+    def warnings(self) -> list[str]:
+        return self.explanation.warnings
+
+    def text(self) -> str:
+        """The per-device program."""
+        return print_program(self.program, self.bundle.links)

@@ -1,0 +1,55 @@
+"""One function with its strategies chosen, on its way to an executable."""
+
+from collections.abc import Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from functools import cached_property, partial
+
+from meshcut.engines.bundle import Executable, Leaf
+from meshcut.engines.emit import emit
+from meshcut.engines.engine import Engine, Numerics
+from meshcut.ir.keys import stored_layout, stored_type
+from meshcut.job.tracing import Annotated, Function
+from meshcut.layout import Layout, Links
+from meshcut.partition import Array, Program, partition
+from meshcut.partition.schedule import schedule
+from meshcut.partition.verifier import verify
+from meshcut.planner import Problem
+from meshcut.rules import Strategy
+
+
+@dataclass(frozen=True)
+class Lowered:
+    function: Function
+    problem: Problem
+    strategies: list[Strategy]
+    links: Links
+
+    @cached_property
+    def program(self) -> Program:
+        program = partition(self.problem.plan(self.strategies, self.links))
+        schedule(program, self.links)
+        verify(program)
+        return program
+
+    @property
+    def state_layouts(self) -> list[Layout]:
+        return [param.layout for param in self.program.main.params[: self.function.carried]]
+
+    def start_build(self, engine: Engine, numerics: Numerics) -> Future[Executable]:
+        function, main = self.function, self.program.main
+        inputs, outputs = _leaves(function.inputs, main.params), _leaves(function.outputs, main.results)
+        trace = partial(emit, self.program)
+        return engine.start_build(trace, inputs, outputs, function.carried, self.problem.mesh, self.links, numerics)
+
+
+def _leaves(annotated: Sequence[Annotated], arrays: Sequence[Array]) -> list[Leaf]:
+    return [
+        Leaf(
+            each.name,
+            stored_type(each.type).shape,
+            stored_type(each.type).dtype.name,
+            stored_layout(array.layout, each.type),
+        )
+        for each, array in zip(annotated, arrays, strict=True)
+    ]

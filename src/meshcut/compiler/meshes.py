@@ -1,0 +1,59 @@
+"""Choices about the mesh itself: its shape for a given number of devices, and which axis lies inside machines."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+from meshcut.compiler.options import Options
+from meshcut.job import JobSpec, load_job
+from meshcut.job.tracing import Function, axes_named_by, trace_job
+from meshcut.layout import Links, Mesh
+from meshcut.layout.mesh import prime_factors
+from meshcut.planner import Problem
+from meshcut.planner.fitting import QUICK, Fitter
+from meshcut.planner.search import Search
+
+OWN_AXIS = "devices"
+
+
+def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
+    """The planner uses parts of axes freely, so the shape only decides what the annotations mean."""
+    job = load_job(spec, Mesh.of({OWN_AXIS: devices}).sizes)
+    axes = axes_named_by(job) or [OWN_AXIS]
+    step = trace_job(replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices}))["step"]
+    constrained = [axis for op in step.graph.walk() if op.name == "constrain" for axis in op.params["spec"].axes]
+    axes = list(dict.fromkeys([*axes_named_by(job), *constrained])) or [OWN_AXIS]
+    cap_bytes = options.cap_bytes(job.memory_per_device)
+
+    # The leading axis of the batch starts with every device. Primes then move between axes while that helps.
+    best = Mesh.of(dict.fromkeys(axes, 1) | {axes[0]: devices})
+    scores: dict[Mesh, tuple[float, float]] = {}
+    while len(axes) > 1 and (untried := [mesh for mesh in _near(best) if mesh not in scores]):
+        with ThreadPoolExecutor(4) as pool:
+            found = pool.map(lambda mesh: _score(step, mesh, options.links, cap_bytes), untried)
+            scores.update(zip(untried, found, strict=True))
+        best = min(scores, key=scores.__getitem__)
+    return best.sizes
+
+
+def placed(problem: Problem, links: Links) -> Links:
+    """Decides which axis is packed into machines, unless the user has."""
+    choices = [replace(links, inner_axis=name) for name, size in problem.mesh.axes if size > 1]
+    distinct = {each.inside_parts(problem.mesh): each for each in (*choices, links)}
+    if links.inner_axis or len(distinct) == 1:
+        return links
+    return min(reversed(distinct.values()), key=lambda each: Fitter(Search(problem, each), QUICK).fastest.seconds)
+
+
+def _near(mesh: Mesh) -> Iterator[Mesh]:
+    yield mesh
+    for giver, size in mesh.axes:
+        primes = prime_factors(size)
+        for taker in (name for name in mesh.sizes if name != giver):
+            for amount in dict.fromkeys([*primes, *(a * b for a, b in zip(primes, primes[1:], strict=False))]):
+                yield Mesh.of(mesh.sizes | {giver: size // amount, taker: mesh.sizes[taker] * amount})
+
+
+def _score(step: Function, mesh: Mesh, links: Links, cap_bytes: int | None) -> tuple[float, float]:
+    solution = Fitter(Search(Problem(step.graph, step.boundary(mesh), mesh), links), QUICK).within(cap_bytes)
+    return max(solution.peak_bytes, cap_bytes) if cap_bytes else 0, solution.seconds

@@ -1,0 +1,52 @@
+"""The message for a program that does not fit: what takes the room, and what would make it fit."""
+
+from collections.abc import Iterator, Mapping
+
+from meshcut.compiler.lowered import Lowered
+from meshcut.engines.bundle import Bundle
+from meshcut.errors import DoesNotFit
+from meshcut.layout import describe_parts, ways
+from meshcut.layout.units import describe_bytes
+from meshcut.planner.explanation import Explanation, Held
+
+ARRAYS_LISTED = 5
+
+
+def refusal(lowered: Mapping[str, Lowered], bundle: Bundle, cap_bytes: int | None) -> DoesNotFit:
+    assert cap_bytes is not None
+    name = max(lowered, key=lambda name: bundle.functions[name].peak_bytes)
+    explanation = Explanation(lowered[name].problem, bundle.links, lowered[name].strategies, cap_bytes)
+    held = explanation.held_at()
+    subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
+    lines = [
+        f"{subject} does not fit: the smallest plan found needs {describe_bytes(bundle.peak_bytes)} a device, "
+        f"and the cap is {describe_bytes(cap_bytes)}.",
+        "Largest at the peak:",
+        *(f"  {describe_bytes(each.bytes):>9}  {each}" for each in held[:ARRAYS_LISTED]),
+    ]
+    if held and (copies := explanation.replicated_over(held[0].layout)):
+        lines.append(f'The first is copied {ways(copies)} times over "{describe_parts(copies)}".')
+    lines += _suggestions(explanation, held, bundle, cap_bytes)
+    return DoesNotFit("\n".join(lines))
+
+
+def _suggestions(explanation: Explanation, held: list[Held], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
+    # The planner's estimates are scaled by how far it was out for the plan that was built.
+    scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
+    for annotation in explanation.suspects():
+        needed_bytes = explanation.without(annotation, cap_bytes / scale).peak_bytes * scale
+        if needed_bytes <= cap_bytes:
+            yield f"Without {annotation} it should fit, in about {describe_bytes(needed_bytes)}."
+    saved = [each for each in held if each.kind == "saved for the backward pass"]
+    if (saved_bytes := sum(each.bytes for each in saved)) > explanation.estimated_peak_bytes / 3:
+        yield (
+            f"{describe_bytes(saved_bytes)} is saved for the backward pass. jax.checkpoint around the code at "
+            f"{saved[0].source} would recompute it instead."
+        )
+    devices = bundle.mesh.size
+    while devices * cap_bytes < bundle.mesh.size * bundle.peak_bytes and devices < 1 << 20:
+        devices *= 2
+    yield (
+        f"If its arrays split further, it needs about {devices:,} devices or a smaller batch; "
+        f"otherwise raise the cap to {describe_bytes(bundle.peak_bytes * 1.01)} with --memory."
+    )
