@@ -27,9 +27,11 @@ def classic_cases(mesh: Mesh, axis: str, sizes_bytes: list[int]) -> dict[str, Bu
     whole, terms = Layout.replicated(2), Layout(((), ()), parts)
     rows, columns = Layout((parts, ())), Layout(((), parts))
     kinds = {"gather": (rows, whole), "scatter": (terms, rows), "reduce": (terms, whole), "to-all": (rows, columns)}
+    group = ways(parts)
+    shapes = [(group, group * max(size // 4 // group**2, 1)) for size in sizes_bytes]  # No block has padding.
     return {
-        f"{kind} {size // 1000} kB": [[Transfer((ways(parts), size // 4 // ways(parts)), *layouts)]]
-        for size in sizes_bytes
+        f"{kind} {4 * shape[0] * shape[1] // 1000} kB": [[Transfer(shape, *layouts)]]
+        for shape in shapes
         for kind, layouts in kinds.items()
     }
 

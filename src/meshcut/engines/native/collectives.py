@@ -76,11 +76,11 @@ class Collectives:
         for transfer, block in moves:
             _check_move(transfer, block)
         bucket = Bucket(tuple(Move(transfer, block.dtype.name) for transfer, block in moves), background)
-        attributes = {"key": np.uint64(bucket_key(bucket)), "site": np.uint32(len(self._buckets))}
+        key, site = np.uint64(bucket_key(bucket)), np.uint32(len(self._buckets))
         self._buckets.append(bucket)
         targets = [jax.ShapeDtypeStruct(transfer.target_shape, block.dtype) for transfer, block in moves]
         scratch = jax.ShapeDtypeStruct((scratch_bytes(bucket, self._mesh, self._links),), np.uint8)
-        return [*targets, scratch], attributes
+        return [*targets, scratch], {"key": key, "site": site}
 
 
 def _check_move(transfer: Transfer, block: jax.Array) -> None:

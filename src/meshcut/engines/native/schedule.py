@@ -89,10 +89,9 @@ def schedule(bucket: Bucket, mesh: Mesh, links: Links, rank: int) -> Schedule:
         for merged, step in zip(rounds, steps, strict=False):
             merged.sends += step.sends
             merged.receives += step.receives
-    sizes = [math.prod(move.transfer.source_shape) * _itemsize(move) for move in bucket.moves]
-    sizes += [math.prod(move.transfer.target_shape) * _itemsize(move) for move in bucket.moves]
+    sizes = [*map(_source_bytes, bucket.moves), *map(_target_bytes, bucket.moves), scratch_total]
     padded = [count + index for index, move in enumerate(bucket.moves) if _has_padding(move.transfer, rank)]
-    return Schedule([*sizes, scratch_total], padded, rounds)
+    return Schedule(sizes, padded, rounds)
 
 
 def scratch_bytes(bucket: Bucket, mesh: Mesh, links: Links) -> int:
@@ -119,7 +118,7 @@ def channel_bytes(buckets: Iterable[Bucket], channels: int) -> int:
 
 
 def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:
-    sizes = (sum(math.prod(move.transfer.source_shape) * _itemsize(move) for move in each.moves) for each in buckets)
+    sizes = (sum(max(_source_bytes(move), _target_bytes(move)) for move in bucket.moves) for bucket in buckets)
     return min(_round_up(max(sizes, default=0), PAGE_BYTES) + MIN_CHANNEL_BYTES, MAX_CHANNEL_BYTES)
 
 
@@ -149,6 +148,14 @@ def _has_padding(transfer: Transfer, rank: int) -> bool:
 
 def _itemsize(move: Move) -> int:
     return np.dtype(move.dtype).itemsize
+
+
+def _source_bytes(move: Move) -> int:
+    return math.prod(move.transfer.source_shape) * _itemsize(move)
+
+
+def _target_bytes(move: Move) -> int:
+    return math.prod(move.transfer.target_shape) * _itemsize(move)
 
 
 def _round_up(size: int, multiple: int) -> int:

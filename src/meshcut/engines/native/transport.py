@@ -8,7 +8,6 @@ device.call("step", ...)                     # its collectives run here, and rai
 
 import asyncio
 import itertools
-import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -73,8 +72,8 @@ class Span(NamedTuple):
 class Tuning(NamedTuple):
     """For tests and benchmarks. None of these changes the value of an element."""
 
-    spin_s: float | None = None
-    """How long to retry shared memory before sleeping. By default it depends on the workers to a core."""
+    spin_s: float = 2e-3
+    """How long to retry shared memory before sleeping. It yields the core, so it pays even on a crowded one."""
     lend: bool = True
     """Whether a peer on this machine may read long runs straight from our memory."""
     padding: int = 0
@@ -144,7 +143,7 @@ class Transport:
             connections = asyncio.run(self._dial(dialer, epoch, peers, timeout_s))
             with self._lock:
                 if epoch > self._aborted_through:
-                    self._epoch = self._start_epoch(plan, identity, connections, peers)
+                    self._epoch = self._start_epoch(plan, identity, connections)
         finally:
             dialer.close()
         self.raise_if_failed()
@@ -247,29 +246,19 @@ class Transport:
         self.raise_if_failed()
         return await dialing
 
-    def _start_epoch(
-        self, plan: _Plan, identity: Identity, connections: list[Connection], peers: Sequence[Address]
-    ) -> _transport.Epoch:
-        spin_s = self._tuning.spin_s
-        if spin_s is None:
-            spin_s = _spin_s(workers=sum(peer.machine == self.address.machine for peer in peers))
+    def _start_epoch(self, plan: _Plan, identity: Identity, connections: list[Connection]) -> _transport.Epoch:
         epoch = _transport.Epoch(
             plan.program,
             self._status,
             connections,
             **identity._asdict(),
             rank=plan.rank,
-            spin_ns=int(spin_s * 1e9),
+            spin_ns=int(self._tuning.spin_s * 1e9),
             silence_ns=int(self._silence_s * 1e9),
             lend=self._tuning.lend,
         )
         epoch.bind(int(self.token[0]))
         return epoch
-
-
-def _spin_s(workers: int) -> float:
-    """A worker with a core to itself has nothing better to do than to spin."""
-    return 2e-3 if workers <= (os.cpu_count() or 1) else 50e-6
 
 
 def _hash(text: str) -> int:
