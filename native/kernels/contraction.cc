@@ -51,7 +51,8 @@ void run(const Product& product) {
 std::optional<Element> element_of(ffi::DataType type) {
   switch (type) {
     case ffi::F16: return Element::kF16;
-    case ffi::BF16: return Element::kBF16;
+    case ffi::U16:  // How bf16 is hidden from XLA, which would widen it.
+      return Element::kBF16;
     case ffi::F32: return Element::kF32;
     case ffi::F64: return Element::kF64;
     case ffi::S32: return Element::kInt32;

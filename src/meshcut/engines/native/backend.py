@@ -6,14 +6,14 @@ import jax
 
 from meshcut.engines.native.collectives import Collectives, Moves, Pending
 from meshcut.engines.native.kernels import KERNELS
+from meshcut.engines.native.rewrite.order import placeholder
 from meshcut.layout import Links, Mesh
 
 
 class Backend(Collectives):
     """The rank and the transport's token are arguments of the executable, so one executable serves every device.
 
-    Collectives already wait for every product before them (rewrite/order.py), so `after` is not needed. The token
-    holds the place of the stamp that they will wait for.
+    Collectives already wait for every product before them (rewrite/order.py), so `after` is not needed.
     """
 
     def __init__(self, mesh: Mesh, links: Links, token: jax.Array, rank: jax.Array) -> None:
@@ -30,15 +30,15 @@ class Backend(Collectives):
     def transfer(
         self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()
     ) -> tuple[jax.Array, list[jax.Array]]:
-        return super().transfer(token, moves, [token])
+        return super().transfer(token, moves, [placeholder()])
 
     def begin(self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()) -> tuple[jax.Array, Pending]:
-        return super().begin(token, moves, [token])
+        return super().begin(token, moves, [placeholder()])
 
     def finish(
         self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()
     ) -> tuple[jax.Array, list[jax.Array]]:
-        return super().finish(token, pending, [token])
+        return super().finish(token, pending, [placeholder()])
 
     def kernel(self, primitive_name: str) -> Callable[..., jax.Array] | None:
         return KERNELS.get(primitive_name)

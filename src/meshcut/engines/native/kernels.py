@@ -8,6 +8,7 @@ import numpy as np
 
 from meshcut import _kernels  # type: ignore[attr-defined]
 from meshcut.engines.native.product import Axis, Strided, count, dense_strides, dot_product
+from meshcut.engines.native.rewrite.order import placeholder
 
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
@@ -41,7 +42,7 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
     product = dot_product(lhs_view, rhs_view, out_strides, contracted, batch)
     if count(product.depth if ragged_depth else product.rows) != lhs.shape[ragged]:
         return dense(lhs, rhs, sizes)
-    stamp = jnp.zeros(1, jnp.int32)  # See rewrite/order.py.
+    stamp = placeholder()
     _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [stamp, out])(
         lhs,
         rhs,

@@ -28,7 +28,9 @@ _MOVES = tuple(
 
 
 def move_as_integers(module: ir.Module) -> None:
-    ops = hlo.operations(module, *_CONTROL, *_MOVES)
+    """Our own calls take the integers too, since XLA would copy an array to change its type."""
+    calls = [op for op in hlo.operations(module, "stablehlo.custom_call") if hlo.call_target(op).startswith("meshcut_")]
+    ops = hlo.operations(module, *_CONTROL, *_MOVES) + calls
     blocks = [block for op in ops for region in op.regions for block in region.blocks]
     for op in ops:
         for result in op.results:

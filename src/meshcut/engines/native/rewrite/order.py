@@ -8,11 +8,17 @@ Each of our calls has a stamp as its first result, and waits for its last operan
 
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from jax.extend.mlir import ir
 
 from meshcut.engines.native.rewrite import hlo
 
 ORDERED = {f"meshcut_{name}" for name in ("contract", "ragged_contract", "fence", "transfer", "begin", "finish")}
+
+
+def placeholder() -> np.ndarray:
+    """The last operand of a call that is made while tracing, until `chain_calls` knows what it must wait for."""
+    return np.zeros(1, np.int32)
 
 
 def ordered_call(
@@ -32,7 +38,7 @@ def chain_calls(module: ir.Module) -> None:
     latest: dict[ir.Block, ir.Value] = {}
     for call in hlo.operations(module, "stablehlo.custom_call"):
         if hlo.call_target(call) in ORDERED:
-            if call.block in latest:
+            if call.block in latest and latest[call.block] != call.operands[0]:  # A token is also a stamp.
                 call.operands[len(call.operands) - 1] = latest[call.block]
             latest[call.block] = call.results[0]
 
