@@ -87,7 +87,7 @@ class _Importer:
         if op.name in IDENTITIES:
             return op.operands
         if op.name in CONSTRAINTS:
-            return [self.constrain(op.operands[0], op.params.get("layout") or _sharding_of(op), op.source)]
+            return [self.constrain(op.operands[0], _sharding_of(op), op.source)]
         if op.name in STRUCTURED:
             return getattr(self, f"add_{op.name}")(op)
         if op.name in HOST_CALLBACKS:
@@ -179,7 +179,7 @@ def _local_params(equation: Any) -> dict[str, Any]:
 
 
 def _sharding_of(op: Op) -> Any:
-    return op.params["sharding"] if "sharding" in op.params else op.params["dst_sharding"]
+    return next(op.params[name] for name in ("layout", "sharding", "dst_sharding") if name in op.params)
 
 
 def _portable_branch(platforms: Sequence[Sequence[str] | None]) -> int:

@@ -46,7 +46,7 @@ def shorter_transforms(op: Op) -> Callable[..., Any] | None:
 
 
 def _along(x: jax.Array, kind: FftType, axis: int) -> jax.Array:
-    return lax.fft(x.swapaxes(axis, -1), kind, [x.shape[axis]]).swapaxes(axis, -1)
+    return lax.fft(x.swapaxes(axis, -1), kind, (x.shape[axis],)).swapaxes(axis, -1)
 
 
 def _axis_by_axis(kind: FftType, lengths: tuple[int, ...], x: jax.Array) -> jax.Array:

@@ -148,7 +148,9 @@ class Sweep:
         span = (steps - 1) * self.stride + self.extent - before
         count = max(ceil_div(span, self.dilation), 1)
         after = max(span - (count - 1) * self.dilation - 1, 0)
-        starts = tuple(ceil_div(origin, self.dilation) for origin in origins)
+        # A device with no steps of its own reads beyond the end, which costs nothing.
+        busy = origins[: ceil_div(self.steps, own)]
+        starts = tuple(ceil_div(origin, self.dilation) for origin in busy) + (self.size,) * (ways - len(busy))
         return Reach(Window(starts, count), (before, after), steps, skips)
 
     def moved(self, ways: int) -> float:
