@@ -20,12 +20,14 @@ _MOST_CANDIDATES = 1 << 12
 _FLOPS_PER_CANDIDATE = 100
 
 
-def _factors(op: Op, axes: Sequence[int], candidate_bytes: int) -> list[Dim]:
+def _factors(
+    op: Op, axes: Sequence[int], candidate_bytes: int, sets_sent: Callable[[int], float] = blocks_sent_in_stages
+) -> list[Dim]:
     """`candidate_bytes` is the size of one set of candidates for the whole result."""
     operand_bytes = max(sum(operand.type.bytes for operand in op.operands), 1)
 
     def moved(ways: int) -> float:
-        return blocks_sent_in_stages(ways) * candidate_bytes * ways / operand_bytes
+        return sets_sent(ways) * candidate_bytes * ways / operand_bytes
 
     return [Factor(size, moved if dim in axes else None) for dim, size in enumerate(op.operands[0].shape)]
 
@@ -54,10 +56,12 @@ def reduce_by_function(op: Op) -> Rule:
 
 @rule("argmax", "argmin")
 def arg_extreme(op: Op) -> Rule:
-    """Candidates stay in the order of their positions, so the first of equals, or the first NaN, still wins."""
+    """Finds the best value, and then the first position that has it. A NaN spreads, so then only NaNs can win."""
     (axis,), operand, result = op.params["axes"], op.operands[0], op.results[0]
-    dims = _factors(op, [axis], result.type.size * (operand.dtype.itemsize + result.dtype.itemsize))
-    worst = identity(Combiner.MAX if op.name == "argmax" else Combiner.MIN, operand.dtype)
+    candidate_bytes = result.type.size * (operand.dtype.itemsize + result.dtype.itemsize)
+    dims = _factors(op, [axis], candidate_bytes, sets_sent=lambda ways: 2 * (ways - 1) / ways)
+    combiner = Combiner.MAX if op.name == "argmax" else Combiner.MIN
+    worst = identity(combiner, operand.dtype)
 
     def lower(local: Local, block: jax.Array) -> jax.Array:
         placed = local.operand()
@@ -66,11 +70,9 @@ def arg_extreme(op: Op) -> Rule:
         block = placed.mask(block, [axis], worst)
         found = local.apply(block, index_dtype=np.dtype(np.int32))
         best, position = _pick(block, found, axis), found + placed.start(axis)
-        for stage in _along(local, [axis]).stages():
-            values, positions = stage.all_gather(best), stage.all_gather(position)
-            winner = local.apply(values, axes=(0,), index_dtype=np.dtype(np.int32))
-            best, position = _pick(values, winner, 0), _pick(positions, winner, 0)
-        return position.astype(result.dtype)
+        group = _along(local, [axis])
+        has_won = (best == group.all_reduce(best, combiner)) | jnp.isnan(best)
+        return group.all_reduce(jnp.where(has_won, position, operand.shape[axis]), Combiner.MIN).astype(result.dtype)
 
     return Rule([dims], [dims[:axis] + dims[axis + 1 :]], lower=lower)
 
