@@ -6,7 +6,9 @@ namespace meshcut::search {
 namespace {
 
 // An all-to-all sends one message to every member. Each costs this share of a round's latency.
-constexpr double kMessageShareOfRound = 0.25;
+constexpr double kMessageShareOfRound = 0.1;
+// Devices meet once for any collective, and then go through its parts about three to a round.
+constexpr double kRoundsPerPart = 1.0 / 3;
 
 // A part that splits a dimension is one digit of the block number. Its place is the product of those before it.
 struct Digit {
@@ -73,8 +75,9 @@ double latency_seconds(const Hardware& hardware, const Tiling& from, const Tilin
   const PartSet involved = moved | (from.partial & ~to.partial);
   const Link& slowest = involved & ~hardware.inside_parts ? hardware.between : hardware.inside;
   const double messages = static_cast<double>(hardware.ways(moved & to.split) - 1);
-  return std::popcount(involved & hardware.inside_parts) * hardware.inside.latency_s +
-         std::popcount(involved & ~hardware.inside_parts) * hardware.between.latency_s +
+  auto rounds = [](PartSet parts) { return parts ? 1 + kRoundsPerPart * std::popcount(parts) : 0; };
+  return rounds(involved & hardware.inside_parts) * hardware.inside.latency_s +
+         rounds(involved & ~hardware.inside_parts) * hardware.between.latency_s +
          messages * kMessageShareOfRound * slowest.latency_s;
 }
 

@@ -12,7 +12,7 @@ _HOMES = {
     "meshcut.ir": ["constrain"],
     "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
     "meshcut.job": ["Job"],
-    "meshcut.api.partitioned": ["partition"],
+    "meshcut.api.partitioned": ["jit"],
 }
 
 __all__ = sorted(name for names in _HOMES.values() for name in names)

@@ -1,4 +1,4 @@
-"""`meshcut.partition`: like `jax.jit`, for a mesh of workers."""
+"""`meshcut.jit`: like `jax.jit`, for a mesh of workers."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -21,7 +21,7 @@ class Partitioned:
         return compile_function(self.function, arguments, self.mesh, self.in_layouts, self.out_layouts, self.options)
 
 
-def partition(
+def jit(
     function: Callable[..., Any],
     mesh: Mapping[str, int],
     in_layouts: Any = None,

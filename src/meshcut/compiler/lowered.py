@@ -12,6 +12,7 @@ from meshcut.ir.keys import stored_layout, stored_type
 from meshcut.job.tracing import Annotated, Function
 from meshcut.layout import Layout, Links
 from meshcut.partition import Array, Program, partition
+from meshcut.partition.printer import program_hash
 from meshcut.partition.schedule import schedule
 from meshcut.partition.verifier import verify
 from meshcut.planner import Problem
@@ -24,11 +25,18 @@ class Lowered:
     problem: Problem
     strategies: list[Strategy]
     links: Links
+    kept_bytes: int = 0
+    """Of products that the program would recompute and the plan keeps instead, over all devices."""
+    predicted_s: float = 0.0
+
+    @cached_property
+    def hash(self) -> str:
+        return program_hash(self.program)
 
     @cached_property
     def program(self) -> Program:
         program = partition(self.problem.plan(self.strategies, self.links))
-        schedule(program, self.links)
+        schedule(program)
         verify(program)
         return program
 

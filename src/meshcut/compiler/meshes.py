@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import pairwise
 
 from meshcut.compiler.options import Options
 from meshcut.job import JobSpec, load_job
@@ -50,10 +51,10 @@ def _near(mesh: Mesh) -> Iterator[Mesh]:
     for giver, size in mesh.axes:
         primes = prime_factors(size)
         for taker in (name for name in mesh.sizes if name != giver):
-            for amount in dict.fromkeys([*primes, *(a * b for a, b in zip(primes, primes[1:], strict=False))]):
+            for amount in dict.fromkeys([*primes, *(a * b for a, b in pairwise(primes))]):
                 yield Mesh.of(mesh.sizes | {giver: size // amount, taker: mesh.sizes[taker] * amount})
 
 
 def _score(step: Function, mesh: Mesh, links: Links, cap_bytes: int | None) -> tuple[float, float]:
-    solution = Fitter(Search(Problem(step.graph, step.boundary(mesh), mesh), links), QUICK).within(cap_bytes)
+    solution = Fitter(Search(step.problem(mesh), links), QUICK).within(cap_bytes)
     return max(solution.peak_bytes, cap_bytes) if cap_bytes else 0, solution.seconds

@@ -1,9 +1,10 @@
 """A plan as JSON: the strategy of every site. With the same program, it gives the same bits again."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 
+from meshcut.compiler.lowered import Lowered
 from meshcut.errors import BadInput
 from meshcut.layout import Links, Mesh
 from meshcut.planner import Problem
@@ -11,22 +12,47 @@ from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 
 VERSION = 1
-_REMEDY = "Plan afresh, or use the program, mesh and version of Meshcut that it was made with."
 
 
 class PlanDoesNotApply(BadInput):
-    """The plan is intact, but was made for another program."""
+    """The plan is intact, but was made for another program, mesh or set of annotations."""
 
-
-class PlanDoesNotApply(BadInput):
-    """The plan was made for another program, mesh or set of annotations."""
+    def __init__(self, reason: str):
+        super().__init__(
+            f"{reason}\nPlan afresh, or use the program, mesh and version of Meshcut that it was made with."
+        )
 
 
 class FunctionPlan(msgspec.Struct, frozen=True):
     fingerprint: str
+    kept_bytes: int
+    predicted_s: float
     strategies: list[list[list[int]]]
     """Each distinct one, as the numbers of the mesh's parts in each slot."""
     sites: list[int]
+
+    @staticmethod
+    def of(lowered: Lowered) -> "FunctionPlan":
+        parts = lowered.problem.mesh.parts
+        numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(lowered.strategies))}
+        distinct = [[[parts.index(part) for part in slot] for slot in strategy] for strategy in numbers]
+        sites = [numbers[strategy] for strategy in lowered.strategies]
+        return FunctionPlan(lowered.function.fingerprint, lowered.kept_bytes, lowered.predicted_s, distinct, sites)
+
+    def strategies_for(self, problem: Problem) -> list[Strategy]:
+        """Checked against the problem, because any valid choice is correct and an invalid one would not be."""
+        parts = problem.mesh.parts
+        try:
+            distinct = [tuple(tuple(parts[part] for part in slot) for slot in each) for each in self.strategies]
+            chosen = list(zip(problem.sites, (distinct[number] for number in self.sites), strict=True))
+        except (IndexError, ValueError):
+            raise PlanDoesNotApply("The stored plan does not cover this program's operations.") from None
+        for site, strategy in chosen:
+            if not is_valid(site.rule, strategy):
+                raise PlanDoesNotApply(f"The stored plan is not valid for the operation at {site.source}.")
+            if site.pin and any(pinned not in (None, slot) for pinned, slot in zip(site.pinned, strategy, strict=True)):
+                raise PlanDoesNotApply(f"The layouts changed: the stored plan does not honour {site.pin.origin}.")
+        return [strategy for _, strategy in chosen]
 
 
 class PlanFile(msgspec.Struct, frozen=True):
@@ -36,13 +62,10 @@ class PlanFile(msgspec.Struct, frozen=True):
     functions: dict[str, FunctionPlan]
 
     @staticmethod
-    def of(mesh: Mesh, links: Links, functions: Mapping[str, tuple[str, Sequence[Strategy]]]) -> "PlanFile":
-        def stored(fingerprint: str, strategies: Sequence[Strategy]) -> FunctionPlan:
-            numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(strategies))}
-            distinct = [[[mesh.parts.index(part) for part in slot] for slot in strategy] for strategy in numbers]
-            return FunctionPlan(fingerprint, distinct, [numbers[strategy] for strategy in strategies])
-
-        return PlanFile(VERSION, mesh, links, {name: stored(*function) for name, function in functions.items()})
+    def of(functions: Mapping[str, Lowered]) -> "PlanFile":
+        any_one = next(iter(functions.values()))
+        plans = {name: FunctionPlan.of(lowered) for name, lowered in functions.items()}
+        return PlanFile(VERSION, any_one.problem.mesh, any_one.links, plans)
 
     @staticmethod
     def decode(text: bytes) -> "PlanFile":
@@ -51,31 +74,15 @@ class PlanFile(msgspec.Struct, frozen=True):
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise BadInput(f"This is not a plan file: {error}. Make one with `meshcut plan --save FILE`.") from None
         if plan.version != VERSION:
-            raise BadInput(f"The stored plan has format {plan.version}, and this Meshcut reads {VERSION}. {_REMEDY}")
+            raise PlanDoesNotApply(f"The stored plan has format {plan.version}, and this Meshcut reads {VERSION}.")
         return plan
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
-    def strategies(self, name: str, fingerprint: str, problem: Problem) -> list[Strategy]:
-        """Checked against the problem, because any valid choice is correct and an invalid one would not be."""
-        if self.mesh != problem.mesh:
-            raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {problem.mesh}. {_REMEDY}")
-        stored = self.functions.get(name)
-        if stored is None or stored.fingerprint != fingerprint or len(stored.sites) != len(problem.sites):
-            raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`. {_REMEDY}")
-        try:
-            distinct = [
-                tuple(tuple(self.mesh.parts[part] for part in slot) for slot in each) for each in stored.strategies
-            ]
-            strategies = [distinct[number] for number in stored.sites]
-        except IndexError:
-            raise BadInput(f"The stored plan is damaged. {_REMEDY}") from None
-        for site, strategy in zip(problem.sites, strategies, strict=True):
-            if not is_valid(site.rule, strategy):
-                raise BadInput(f"The stored plan is not valid for the operation at {site.source}. {_REMEDY}")
-            if site.pin and any(pinned not in (None, slot) for pinned, slot in zip(site.pinned, strategy, strict=True)):
-                raise PlanDoesNotApply(
-                    f"The layouts changed: the stored plan does not honour {site.pin.origin}. {_REMEDY}"
-                )
-        return strategies
+    def require(self, fingerprints: Mapping[str, str], mesh: Mesh) -> None:
+        if self.mesh != mesh:
+            raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {mesh}.")
+        for name, fingerprint in fingerprints.items():
+            if name not in self.functions or self.functions[name].fingerprint != fingerprint:
+                raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`.")

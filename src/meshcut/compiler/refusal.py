@@ -1,8 +1,8 @@
 """The message for a program that does not fit: what takes the room, and what would make it fit."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
-from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.building import Built
 from meshcut.engines.bundle import Bundle
 from meshcut.errors import DoesNotFit
 from meshcut.layout import describe_parts, ways
@@ -12,8 +12,8 @@ from meshcut.planner.explanation import Explanation, Held
 ARRAYS_LISTED = 5
 
 
-def refusal(lowered: Mapping[str, Lowered], bundle: Bundle, cap_bytes: int | None) -> DoesNotFit:
-    assert cap_bytes is not None
+def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
+    lowered, bundle = built
     name = max(lowered, key=lambda name: bundle.functions[name].peak_bytes)
     explanation = Explanation(lowered[name].problem, bundle.links, lowered[name].strategies, cap_bytes)
     held = explanation.held_at()

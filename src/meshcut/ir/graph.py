@@ -114,6 +114,22 @@ class Region:
             for region in op.regions:
                 yield from region.walk()
 
+    def copy(self) -> "Region":
+        """With operations of its own. The values are the same ones."""
+        ops = [
+            Op(
+                op.name,
+                [*op.operands],
+                [*op.results],
+                {**op.params},
+                op.source,
+                op.primitive,
+                tuple(map(Region.copy, op.regions)),
+            )
+            for op in self.ops
+        ]
+        return Region([*self.params], ops, [*self.results])
+
     def users(self) -> dict[Value, list[Op | None]]:
         """One entry for each use. None stands for the region's results."""
         users: dict[Value, list[Op | None]] = {}

@@ -32,7 +32,7 @@ CALLS = {
 IDENTITIES = {"stop_gradient", "copy", "name", "device_put", "layout_constraint", "pvary"}
 HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
 STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index"}
-CONSTRAINTS = {"constrain", "sharding_constraint", "reshard"}
+CONSTRAINTS = {"constrain": "layout", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
 
 
 def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:

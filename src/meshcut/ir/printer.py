@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from typing import Any
 
 import jax
@@ -62,3 +62,14 @@ class _Printer:
                 yield from self.lines(inner, indent + "    ")
         yield f"{indent}  return {', '.join(map(self.use, region.results))}"
         yield f"{indent}}}"
+
+
+def likeness(op: Op) -> Hashable:
+    """Equal for operations that differ only in which values they take."""
+    constants = [value.constant is not None and (value.rank or describe_constant(value)) for value in op.operands]
+    key = (op.name, *op.params.items(), *(value.type for value in (*op.operands, *op.results)), *constants)
+    try:
+        hash(key)
+    except TypeError:
+        return op
+    return key

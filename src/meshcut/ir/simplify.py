@@ -9,11 +9,11 @@ from meshcut.ir.graph import Op, Region, Value
 
 
 def simplify(region: Region) -> None:
-    _remove_dead(region)
+    remove_dead(region)
     _narrow_early(region)
     _merge_duplicates(region)
     _broadcast_late(region)
-    _remove_dead(region)
+    remove_dead(region)
 
 
 def _invariant_operands(op: Op) -> list[int]:
@@ -24,7 +24,7 @@ def _invariant_operands(op: Op) -> list[int]:
     return list(range(len(op.operands))) if op.name == "barrier" else []
 
 
-def _remove_dead(region: Region) -> None:
+def remove_dead(region: Region) -> None:
     live, kept = set(region.results), []
     for op in reversed(region.ops):
         if not any(result in live for result in op.results):
@@ -47,7 +47,7 @@ def _trim_control_flow(op: Op, live: set[Value]) -> None:
             for inner in op.regions:
                 del inner.results[index]
     for inner in op.regions:
-        _remove_dead(inner)
+        remove_dead(inner)
     users = [inner.users() for inner in op.regions]
     for index in reversed(_invariant_operands(op)):
         if not any(inner.params[index] in used for inner, used in zip(op.regions, users, strict=True)):

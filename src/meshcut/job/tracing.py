@@ -17,7 +17,8 @@ from meshcut.ir.simplify import simplify
 from meshcut.job.job import Job, named_leaves
 from meshcut.job.user_code import user_code
 from meshcut.layout import Mesh
-from meshcut.planner import Boundary, Pin, add_shares
+from meshcut.planner import Boundary, Pin, Problem, add_shares
+from meshcut.planner.reuse import keep_products
 from meshcut.rules import expand
 
 _HIGHEST_RANK = 64
@@ -48,6 +49,13 @@ class Function:
         return Boundary(
             [each.pin(mesh) for each in self.inputs], [each.pin(mesh) for each in self.outputs], self.carried
         )
+
+    def problem(self, mesh: Mesh, kept_bytes: int = 0, boundary: Boundary | None = None) -> Problem:
+        """Over a copy of the graph, which keeps up to `kept_bytes` of products in place of recomputing them."""
+        graph = self.graph.copy()
+        keep_products(graph, kept_bytes)
+        add_shares(graph)
+        return Problem(graph, boundary or self.boundary(mesh), mesh)
 
 
 def trace_job(job: Job) -> dict[str, Function]:
@@ -90,9 +98,7 @@ def _function(
     for param, annotated in zip(graph.params, inputs, strict=True):
         param.name = annotated.name
     simplify(graph)
-    name = fingerprint(graph)
-    add_shares(graph)
-    return Function(graph, name, inputs, outputs, result_shapes, carried)
+    return Function(graph, fingerprint(graph), inputs, outputs, result_shapes, carried)
 
 
 def _trace(

@@ -9,7 +9,7 @@ from meshcut.layout.mesh import Mesh, Parts, block_index, ways
 class Link:
     bytes_per_s: float = 1e9
     """What one device can send while all of them are sending."""
-    latency_s: float = 5e-6
+    latency_s: float = 1e-5
 
 
 @dataclass(frozen=True)
@@ -23,6 +23,11 @@ class Links:
     memory_bytes_per_s: float = 2e10
     inner_axis: str | None = None
     """The mesh axis that is packed into machines first. None packs the last axes first."""
+
+    @staticmethod
+    def for_machines(devices_per_machine: int) -> "Links":
+        """Typical figures, for want of measured ones: shared memory inside, and a gigabit link out of each machine."""
+        return Links(devices_per_machine, Link(3e9, 2e-5), Link(1.2e8 / devices_per_machine, 1e-3))
 
     def inside_parts(self, mesh: Mesh) -> Parts:
         """The parts along which devices share a machine, most significant first."""

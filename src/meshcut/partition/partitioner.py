@@ -64,13 +64,10 @@ class _BodyWriter:
         if array.layout == layout:
             return array
         for step in route(value.shape, value.dtype.itemsize, array.layout, layout, self.plan.mesh, self.plan.links):
-            array = self.convert(Reshard, array, step.target, source)
-        return array if array.layout == layout else self.convert(Unreduce, array, layout, source)
-
-    def convert(self, how: type[Reshard | Unreduce], array: Array, layout: Layout, source: Source) -> Array:
-        converted = Array(array.value, layout)
-        self.instructions.append(how([array], [converted], source))
-        return converted
+            self.instructions.append(Reshard([array], [array := Array(array.value, step.target)], [source]))
+        if array.layout != layout:
+            self.instructions.append(Unreduce([array], [array := Array(array.value, layout)], source))
+        return array
 
     def compute(self, op: Op) -> None:
         rule, strategy = self.plan.strategies[op]

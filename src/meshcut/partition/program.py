@@ -57,7 +57,11 @@ class Reshard:
 
     operands: list[Array]
     results: list[Array]
-    source: Source
+    sources: list[Source]
+
+    @property
+    def source(self) -> Source:
+        return self.sources[0]
 
     @property
     def transfers(self) -> list[tuple[Transfer, Any]]:

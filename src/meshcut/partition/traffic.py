@@ -6,6 +6,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from meshcut.ir import Source
 from meshcut.layout import Kind, Links, Transfer
 from meshcut.layout.flows import sent_elements
 from meshcut.partition.program import Body, Compute, Control, Program, Reshard
@@ -28,6 +29,14 @@ class Sending:
     transfer: Transfer
     bytes_each_time: int
     trips: int
+
+    @property
+    def source(self) -> Source:
+        return (
+            self.instruction.sources[self.position]
+            if isinstance(self.instruction, Reshard)
+            else self.instruction.source
+        )
 
 
 def traffic(program: Program, links: Links) -> Traffic:

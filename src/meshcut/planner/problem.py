@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.ir import Op, Region, Source, Value
-from meshcut.ir.printer import describe_constant
+from meshcut.ir.printer import likeness
 from meshcut.layout import Links, Mesh, Parts
 from meshcut.planner.plan import WHILE_TRIPS, Plan
 from meshcut.planner.strategies import random_strategy
@@ -147,7 +147,7 @@ class Problem:
 
     def _rule(self, op: Op) -> Rule:
         """Like operations share one rule, which is how repeated layers are recognised."""
-        key = _likeness(op)
+        key = likeness(op)
         if key not in self._rules:
             if (found := rule_for(op)) is None:
                 self.unsplit.append(op)
@@ -201,14 +201,3 @@ class Problem:
                 arrays[: len(used)], arrays[len(used) :], linear=[range(len(used))] if linear else []
             )
         self.sites.append(Site(self._rules[key], values, 1, source, pin=pin))
-
-
-def _likeness(op: Op) -> Hashable:
-    """Equal for operations that differ only in which values they take."""
-    constants = [value.constant is not None and (value.rank or describe_constant(value)) for value in op.operands]
-    key = (op.name, *op.params.items(), *(value.type for value in (*op.operands, *op.results)), *constants)
-    try:
-        hash(key)
-    except TypeError:
-        return op
-    return key

@@ -1,0 +1,78 @@
+"""Builds a job's functions side by side, and bundles them with the figures that the compiler promises."""
+
+import hashlib
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.planning import follower, main_name
+from meshcut.engines.bundle import Bundle, Executable
+from meshcut.engines.engine import engine_named
+from meshcut.job.tracing import Function
+from meshcut.partition.traffic import traffic
+
+BATCHES_AHEAD = 2
+SAVE_BUFFER_BYTES = 1 << 20
+
+
+class Built(NamedTuple):
+    functions: dict[str, Lowered]
+    bundle: Bundle
+
+
+@dataclass
+class Builder:
+    traced: Mapping[str, Function]
+    engine: str
+    numerics: dict[str, str]
+    cap_bytes: int | None
+    _builds: dict[tuple[str, str], Future[Executable]] = field(default_factory=dict)
+    """A second attempt at the step usually leaves `init` as it was."""
+
+    def build(self, planned: Mapping[str, Lowered]) -> Built:
+        """Functions that are not planned yet follow the main one."""
+        engine, main = engine_named(self.engine), planned[main_name(planned)]
+        functions, building = {}, {}
+        for name in dict.fromkeys([*planned, *self.traced]):
+            lowered = functions[name] = planned.get(name) or follower(name, self.traced[name], main, self.cap_bytes)
+            if (name, lowered.hash) not in self._builds:
+                self._builds[name, lowered.hash] = lowered.start_build(engine, self.numerics)
+            building[name] = self._builds[name, lowered.hash]
+        mesh, links, sent = main.problem.mesh, main.links, traffic(main.program, main.links)
+        executables = {name: future.result() for name, future in building.items()}
+        peak_bytes = engine.peak_bytes(executables, mesh, links) + _held_by_training(executables)
+        deciding = [each for name, each in functions.items() if name != "evaluate"]
+        bundle = Bundle(
+            # Which devices share a machine decides the order of reductions, and so the bits.
+            plan_hash=_joined([repr(links.inside_parts(mesh)), *(each.hash for each in deciding)]),
+            program_hash=_joined(each.function.fingerprint for each in deciding),
+            engine=self.engine,
+            mesh=mesh,
+            links=links,
+            numerics=self.numerics,
+            functions=executables,
+            peak_bytes=peak_bytes,
+            process_bytes=engine.process_bytes(peak_bytes, executables),
+            sent_bytes=sent.sent_bytes,
+            collectives=sent.collectives,
+            predicted_step_s=main.predicted_s,
+        )
+        return Built(functions, bundle)
+
+
+def _held_by_training(executables: Mapping[str, Executable]) -> int:
+    """A snapshot of the state while it is saved, and batches that are made ahead."""
+    if "step" not in executables:
+        return 0
+    state = executables["init"].outputs
+    batches = [
+        leaf for name in ("step", "evaluate") if name in executables for leaf in executables[name].inputs[len(state) :]
+    ]
+    state_bytes, batch_bytes = (sum(leaf.block_bytes for leaf in leaves) for leaves in (state, batches))
+    return state_bytes + BATCHES_AHEAD * batch_bytes + SAVE_BUFFER_BYTES
+
+
+def _joined(hashes: Iterable[str]) -> str:
+    return hashlib.sha256(" ".join(hashes).encode()).hexdigest()[:16]

@@ -1,0 +1,84 @@
+"""Gives a job's functions their strategies, by search or from a stored plan.
+
+The main function (the step, or a plain call) chooses the state's layouts. The others must make or take it so.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.meshes import placed
+from meshcut.compiler.plan_file import PlanFile
+from meshcut.job.tracing import Function
+from meshcut.layout import Links, Mesh
+from meshcut.planner import Pin, Problem
+from meshcut.planner.fitting import QUICK, Fitter
+from meshcut.planner.reuse import recomputed_bytes
+from meshcut.planner.search import Search, Solution
+
+ROOM_SHARE = 0.9
+"""Of the spare memory, for kept products. They may turn out less finely split than the mesh allows."""
+
+
+def main_name(functions: Mapping[str, object]) -> str:
+    return "step" if "step" in functions else "call"
+
+
+class Planner:
+    """Plans the main function, and keeps its searches for when the compiler asks again with a smaller budget."""
+
+    def __init__(self, functions: Mapping[str, Function], mesh: Mesh, links: Links):
+        self.name, self.mesh = main_name(functions), mesh
+        self.function = functions[self.name]
+        self.plain = self.function.problem(mesh)
+        self.links = placed(self.plain, links)
+        self.fitters: dict[int, Fitter] = {}
+
+    def within(self, budget_bytes: float | None) -> tuple[dict[str, Lowered], float]:
+        """The fastest plan found, or else the smallest, and its estimated memory."""
+        best = self._solved(0, budget_bytes)
+        spare_bytes = 0 if budget_bytes is None else budget_bytes - best[1].peak_bytes
+        if kept_bytes := recomputed_bytes(self.function.graph, int(ROOM_SHARE * spare_bytes * self.mesh.size)):
+            keeping = self._solved(kept_bytes, budget_bytes)
+            if keeping[1].peak_bytes <= (budget_bytes or 0) and keeping[1].seconds < best[1].seconds:
+                best = keeping
+        return {self.name: best[0]}, best[1].peak_bytes
+
+    def _solved(self, kept_bytes: int, budget_bytes: float | None) -> tuple[Lowered, Solution]:
+        if kept_bytes not in self.fitters:
+            problem = self.function.problem(self.mesh, kept_bytes) if kept_bytes else self.plain
+            self.fitters[kept_bytes] = Fitter(Search(problem, self.links))
+        search, solution = self.fitters[kept_bytes].search, self.fitters[kept_bytes].within(budget_bytes)
+        strategies = search.strategies(solution.choice)
+        return Lowered(self.function, search.problem, strategies, self.links, kept_bytes, solution.seconds), solution
+
+
+def follower(name: str, function: Function, main: Lowered, cap_bytes: int | None) -> Lowered:
+    search = Search(_following(name, function, main), main.links)
+    solution = Fitter(search, QUICK).within(cap_bytes and cap_bytes / 2)
+    return Lowered(function, search.problem, search.strategies(solution.choice), main.links)
+
+
+def replayed(functions: Mapping[str, Function], mesh: Mesh, stored: PlanFile) -> dict[str, Lowered]:
+    """Evaluation is left out. It does not touch the state, so it may be added or changed in the middle of a run."""
+
+    def lowered(name: str, problem: Problem) -> Lowered:
+        plan = stored.functions[name]
+        return Lowered(
+            functions[name], problem, plan.strategies_for(problem), stored.links, plan.kept_bytes, plan.predicted_s
+        )
+
+    name = main_name(functions)
+    stored.require({name: each.fingerprint for name, each in functions.items() if name != "evaluate"}, mesh)
+    main = lowered(name, functions[name].problem(mesh, stored.functions[name].kept_bytes))
+    if "init" not in functions:
+        return {name: main}
+    return {name: main, "init": lowered("init", _following("init", functions["init"], main))}
+
+
+def _following(name: str, function: Function, main: Lowered) -> Problem:
+    mesh = main.problem.mesh
+    boundary, state = function.boundary(mesh), [Pin(layout.dims, "the state's layout") for layout in main.state_layouts]
+    if name == "init":
+        return function.problem(mesh, boundary=replace(boundary, outputs=state))
+    return function.problem(mesh, boundary=replace(boundary, inputs=[*state, *boundary.inputs[len(state) :]]))
