@@ -13,8 +13,7 @@ from meshcut.engines.native import schedule
 from meshcut.engines.native.collectives import TOKEN, Collectives
 from meshcut.engines.native.transport import Tuning
 from meshcut.errors import BadInput
-from meshcut.layout import Combiner, Layout, Links, Mesh, Transfer, Window, ways
-from meshcut.layout.flows import sent_elements
+from meshcut.layout import Combiner, Layout, Links, Mesh, Transfer, Window, flows, ways
 from tests.support.ranks import Ranks
 from tests.support.transfers import all_layouts, assert_delivered, draw_terms, source_blocks
 
@@ -34,7 +33,9 @@ def check(ranks: Ranks, buckets: list[Bucket]) -> None:
         expected_bytes = ranks.sent_bytes()
         for move, term, got in zip(bucket.moves, terms, ranks.transfer(bucket, stacks), strict=True):
             assert_delivered(move.transfer, term, got, ranks.mesh)
-            expected_bytes += sent_elements(move.transfer, ranks.mesh, ranks.links) * np.dtype(move.dtype).itemsize
+            expected_bytes += (
+                flows.sent_elements(move.transfer, ranks.mesh, ranks.links) * np.dtype(move.dtype).itemsize
+            )
         assert ranks.sent_bytes().tolist() == expected_bytes.tolist()
 
 
@@ -83,7 +84,11 @@ def test_every_pair_of_layouts(shape):
         ({"x": 11}, 1, 11),
     ],
 )
-def test_random_transfers(sizes, planned, placed):
+@pytest.mark.parametrize("large", [False, True], ids=["as small", "as large"])
+def test_random_transfers(sizes, planned, placed, large, monkeypatch):
+    if large:
+        monkeypatch.setattr(flows, "LARGE_MESSAGE_ELEMENTS", 1)
+        monkeypatch.setattr(flows, "sent_elements", flows.sent_elements.__wrapped__)  # Past its cache.
     mesh, rng = Mesh.of(sizes), np.random.default_rng(planned + placed)
     dtypes = ["uint8", "int16", "float32", "int64", "complex128"]
     moves = [Move(random_transfer(mesh, [0, 1, 2, 5, 8, 12, 16, 33], rng), str(rng.choice(dtypes))) for _ in range(120)]

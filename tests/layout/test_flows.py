@@ -50,6 +50,19 @@ def test_replicas_share_the_sending():
     assert flows.sent_elements(Transfer((6400,), Layout((x,)), Layout((y + x,))), mesh).max() == 100
 
 
+@pytest.mark.parametrize("sizes", [(64, 8), (32, 16), (16, 16), (2, 32)])
+def test_nobody_sends_more_than_a_block_when_a_gather_also_moves_parts(sizes):
+    mesh = Mesh.of(dict(zip("xy", sizes, strict=True)))
+    transfer = Transfer(SHAPE, Layout((mesh.parts, ())), Layout((mesh.parts_of("y"), ())))
+    assert flows.sent_elements(transfer, mesh).max() <= math.prod(transfer.target_shape)
+
+
+def test_a_large_broadcast_is_scattered_and_then_gathered():
+    mesh = Mesh.of({"x": 64})
+    row = Transfer((64, 1 << 20), Layout((mesh.parts, ())), Layout.replicated(2), (Window((5,), 1), None))
+    assert flows.sent_elements(row, mesh).max() < 2 << 20
+
+
 def test_a_halo_goes_only_to_neighbours():
     mesh = Mesh.of({"x": 4})
     layout, halo = Layout((mesh.parts,)), Window((-1, 9, 19, 29), 12)
@@ -61,7 +74,7 @@ def test_data_crosses_each_slow_link_once():
     inside = links.inside_parts(mesh)
     between = tuple(part for part in mesh.parts if part not in inside)
     reduce = flows.route(Transfer((4096,), Layout(((),), mesh.parts), Layout(((),))), mesh, links)
-    assert reduce == flows.Route(combine=(inside,), fetch_terms=between, spread=(between, inside))
+    assert reduce == flows.Route((inside,), between, spread=(between, inside), cut=frozenset(mesh.parts))
     gather = Transfer((4096,), Layout((mesh.parts,)), Layout(((),)))
     fetched = flows.pieces(gather, mesh, flows.route(gather, mesh, links))
     crossing = fetched.owner // 8 != fetched.holder // 8

@@ -8,7 +8,7 @@ first device to hold its final value. Every transfer then takes the same three p
     spread    owners pass pieces on to the replicas that want them too, a few parts in each round
 
 An all-to-all is a fetch alone. An all-reduce over 64 devices combines among 8, fetches from 8, and spreads to 8
-twice. Rounds only change the path: each device still receives every element that it lacks exactly once.
+twice. Rounds only change the path, and add no bytes. Padding belongs to no piece.
 """
 
 import math
@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from meshcut.layout.layout import Layout
 from meshcut.layout.links import Links
 from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ways
 from meshcut.layout.transfer import Kind, Transfer
@@ -38,11 +39,18 @@ class Route:
     fetch_terms: Parts
     """The reduced parts that are left for the fetch."""
     spread: tuple[Parts, ...]
+    cut: frozenset[Part] = frozenset()
+    """Along these of the spread's parts, every replica owns an equal share of each piece."""
 
     @property
     def spread_parts(self) -> Parts:
         """Those of the first round come last, so that what it collects is adjacent."""
         return tuple(part for parts in reversed(self.spread) for part in parts)
+
+    @property
+    def followed(self) -> Parts:
+        """Along the spread's other parts, a piece's owner agrees with its holder."""
+        return tuple(part for part in self.spread_parts if part not in self.cut)
 
 
 @dataclass(frozen=True)
@@ -63,18 +71,17 @@ class Pieces:
 
 def route(transfer: Transfer, mesh: Mesh, links: Links) -> Route:
     """Reduces inside machines first and spreads inside them last, so that data crosses each slow link once."""
-    split = transfer.target.split_parts
-    shared = [part for part in transfer.reduced if part not in split]
-    if not _rotation(transfer)[0]:
-        shared += [part for part in transfer.source.split_parts if part not in split]
+    followed, cut = _replica_parts(transfer)
     inside = links.inside_parts(mesh)
     message = math.prod(transfer.source_shape) // ways(transfer.reduced)
     radix = LARGE_RADIX if message >= LARGE_MESSAGE_ELEMENTS else SMALL_RADIX
-    spread = _rounds(shared, inside, radix)[::-1]
-    if not transfer.reduced:
-        return Route((), (), spread[1:])  # Reading straight from the holders does the first round's work.
-    *combine, fetch_terms = _rounds(list(transfer.reduced), inside, radix)
-    return Route(tuple(combine), fetch_terms, spread)
+    spread = _rounds([*followed, *cut], inside, radix)[::-1]
+    if transfer.reduced:
+        *combine, fetch_terms = _rounds(list(transfer.reduced), inside, radix)
+        return Route(tuple(combine), fetch_terms, spread, frozenset(cut))
+    if not cut and not any(transfer.windows) and all(part in followed for part in _moved(transfer)):
+        spread = spread[1:]  # The fetch would be a local copy, so it does the first round's work instead.
+    return Route((), (), spread, frozenset(cut))
 
 
 def pieces(transfer: Transfer, mesh: Mesh, way: Route) -> Pieces:
@@ -101,7 +108,7 @@ def pieces_wanted(transfer: Transfer, mesh: Mesh, way: Route, device: int) -> Pi
 def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) -> Pieces:
     """One piece for each choice of an overlap in every dimension, and of a replica of the owner."""
     source_parts = transfer.source.split_parts
-    decided = {*transfer.target.split_parts, *(part for part in way.spread_parts if part in source_parts)}
+    decided = {*transfer.target.split_parts, *way.followed}
     free = tuple(part for part in mesh.parts if part not in decided)
     choices = [*(len(table) for table in overlaps), ways(free)]
     *picks, replica = np.indices(choices).reshape(len(choices), math.prod(choices))
@@ -112,8 +119,7 @@ def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) ->
     holder = table[..., 1].sum(axis=1) + without(source_parts, owner)
     extent = table[..., 3]
 
-    # Devices that would all combine the same terms take a share each instead.
-    sharing = tuple(part for part in way.spread_parts if part in transfer.reduced)
+    sharing = tuple(part for part in way.spread_parts if part in way.cut)
     size = extent.prod(axis=1)
     share = -(-size // ways(sharing))
     first = block_index(sharing, owner) * share
@@ -180,13 +186,13 @@ def _totals(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
 
 
 def _overlaps(transfer: Transfer, way: Route) -> list[Ints]:
-    return [_overlaps_along(transfer, dim, way.spread_parts) for dim in range(len(transfer.shape))]
+    return [_overlaps_along(transfer, dim, way.followed) for dim in range(len(transfer.shape))]
 
 
-def _overlaps_along(transfer: Transfer, dim: int, spread_parts: Parts) -> Ints:
+def _overlaps_along(transfer: Transfer, dim: int, followed: Parts) -> Ints:
     """Rows of (owner, holder, start, extent) for each window and source block that meet along one dimension.
 
-    The first two are this dimension's contribution to a device's number. Along `spread_parts`, the owner is
+    The first two are this dimension's contribution to a device's number. Along `followed`, the owner is
     the one that agrees with the holder.
     """
     window, size, block = transfer.target_window(dim), transfer.shape[dim], max(transfer.source_shape[dim], 1)
@@ -198,8 +204,39 @@ def _overlaps_along(transfer: Transfer, dim: int, spread_parts: Parts) -> Ints:
     start = np.maximum(low[wanted], held * block)
     stop = np.minimum(high[wanted], (held + 1) * block)
     holder = offsets(transfer.source.dims[dim])[held]
-    owner = offsets(transfer.target.dims[dim])[wanted] + holder - without(spread_parts, holder)
+    owner = offsets(transfer.target.dims[dim])[wanted] + holder - without(followed, holder)
     return np.stack([owner, holder, start, stop - start], axis=1)
+
+
+def _replica_parts(transfer: Transfer) -> tuple[list[Part], list[Part]]:
+    """The parts along which devices want the same data and would each have to fetch it: (followed, cut).
+
+    Along a followed part, a piece's owner is the replica that agrees with its holder. That shares the work only if
+    a window has blocks from every coordinate of the part. Otherwise pieces are cut, unless they are too small.
+    """
+    split = transfer.target.split_parts
+    followed: list[Part] = []
+    cut = [part for part in transfer.reduced if part not in split]
+    if _rotation(transfer)[0]:
+        return followed, cut
+    small = math.prod(transfer.target_shape) < LARGE_MESSAGE_ELEMENTS
+    for parts, block, window in zip(transfer.source.dims, transfer.source_shape, transfer.target_shape, strict=True):
+        for position, part in enumerate(parts):
+            if part not in split:
+                spanned = window > block * ways(parts[position + 1 :]) * (part.size - 1)
+                (followed if spanned or small else cut).append(part)
+    return followed, cut
+
+
+def _moved(transfer: Transfer) -> Parts:
+    """The source's parts that do not keep their place in the target."""
+
+    def places(layout: Layout) -> list[tuple[Part, int, int]]:
+        dims = enumerate(layout.dims)
+        return [(part, dim, ways(parts[:position])) for dim, parts in dims for position, part in enumerate(parts)]
+
+    kept = places(transfer.target)
+    return tuple(place[0] for place in places(transfer.source) if place not in kept)
 
 
 def _rotation(transfer: Transfer) -> tuple[Parts, Parts]:
@@ -208,15 +245,14 @@ def _rotation(transfer: Transfer) -> tuple[Parts, Parts]:
     From [n/x] to [n/y], everyone who wants block i has y = i. Asking the nearest replica would leave all the
     sending to device (i, i). Both are empty where that cannot happen.
     """
-    taken = {*transfer.source.split_parts, *transfer.source.partial}
+    taken, moved = {*transfer.source.split_parts, *transfer.source.partial}, _moved(transfer)
     deciding: Parts = ()
     displaced: Parts = ()
     for old, new in zip(transfer.source.dims, transfer.target.dims, strict=True):
-        in_place = {(part, ways(new[:position])) for position, part in enumerate(new)}
-        moved = tuple(part for position, part in enumerate(old) if (part, ways(old[:position])) not in in_place)
+        left = tuple(part for part in old if part in moved)
         arrived = tuple(part for part in new if part not in taken)
-        if moved and arrived:
-            deciding, displaced = deciding + arrived, displaced + moved
+        if left and arrived:
+            deciding, displaced = deciding + arrived, displaced + left
     return deciding, displaced
 
 
