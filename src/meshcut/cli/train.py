@@ -15,6 +15,7 @@ from meshcut.cli import agent as machines
 from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput
+from meshcut.layout import Links
 from meshcut.runtime.addresses import parse_ports
 from meshcut.runtime.processes import process_age_s
 from meshcut.runtime.progress import Progress
@@ -47,6 +48,7 @@ def train(
     step_deadline: Annotated[
         float, typer.Option(metavar="SECONDS", help="A step that stays busy for longer is a fault.")
     ] = STEP_DEADLINE_S,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check that the run could start.")] = False,
     as_json: flags.JsonOption = False,
     commit_every: Annotated[int | None, _saving("By default, chosen from the cost of saving.", metavar="K")] = None,
     keep: Annotated[int, _saving("How many commits to keep. 0 keeps all.")] = 2,
@@ -104,6 +106,10 @@ def train(
         etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
         copies=copies,
     )
+    if dry_run:
+        bundle = runtime.preview(training, cluster, print)
+        print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
+        return
     with contextlib.closing(Progress(steps)) as progress:
         result = runtime.train(training, cluster, [progress], started_at)
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
@@ -116,7 +122,9 @@ def _compiler_options(memory: str | None, links: Path | None, replay: Path | Non
     if per_machine is not None:
         if per_machine < 1:
             raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
-        described = dataclasses.replace(described, devices_per_machine=per_machine)
+        described = dataclasses.replace(
+            described if links else Links.for_machines(per_machine), devices_per_machine=per_machine
+        )
     return {"memory": flags.parse_memory(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
 
 

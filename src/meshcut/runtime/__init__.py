@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from meshcut.runtime.events import read_events
-    from meshcut.runtime.launch import run_agent, train
+    from meshcut.runtime.launch import preview, run_agent, train
     from meshcut.runtime.request import Cluster, Training
     from meshcut.runtime.result import TrainResult
     from meshcut.runtime.workers import Workers
@@ -18,12 +18,13 @@ _HOMES = {
     "TrainResult": "result",
     "Training": "request",
     "Workers": "workers",
+    "preview": "launch",
     "read_events": "events",
     "run_agent": "launch",
     "train": "launch",
 }
 
-__all__ = ["Cluster", "TrainResult", "Training", "Workers", "read_events", "run_agent", "train"]
+__all__ = ["Cluster", "TrainResult", "Training", "Workers", "preview", "read_events", "run_agent", "train"]
 
 
 def __getattr__(name: str) -> Any:

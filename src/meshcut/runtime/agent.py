@@ -49,7 +49,7 @@ class AgentShell(Shell):
         self._pids: dict[int, int] = {}
         self._fetching: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
-        self._retained: store.Retained | None = None
+        self._etcd: store.Etcd | None = None
         self._heard_at: float | None = None
         self._sockets: dict[int, asyncio.Task] = {}
         for index, address in enumerate(setup.coordinators):
@@ -204,7 +204,7 @@ class AgentShell(Shell):
     # This machine's own disk.
 
     async def _serve_copies(self, etcd: store.Etcd) -> None:
-        setup = self._setup
+        setup, self._etcd = self._setup, etcd
         with contextlib.suppress(OSError):  # Only a convenience for later commands, and the disk may be full.
             await asyncio.to_thread(store.remember_etcd, setup.run_dir, etcd)
         start = functools.partial(store.CopyService.start, self._shards, setup.secret, setup.machine)
@@ -220,25 +220,28 @@ class AgentShell(Shell):
                     self._healing.cancel()
                 self._healing = self.spawn(self._heal(copies, checkpoint))
             case s.Collect(retained):
-                self._retained = retained
                 self._sweeper.submit(self._shards.collect, retained)
             case s.Discard(save):
                 self._sweeper.submit(self._shards.discard, save)
 
     async def _replicate(self, copies: store.CopyService, order: s.Replicate) -> None:
-        error = None
+        error, began_at = None, time.monotonic()
         try:
             await copies.replicate(order.placement, order.save, order.checksums)
         except store.SaveFailed as failure:
             error = str(failure)
-        self.feed(s.Replicated(order.save, error))
+        self.feed(s.Replicated(order.save, error, time.monotonic() - began_at))
 
     async def _heal(self, copies: store.CopyService, checkpoint: store.Checkpoint) -> None:
-        """Until it works, or a later commit makes it needless."""
-        while await copies.heal(checkpoint):
+        """The latest commit at once, then every kept one, until that works. By then most are usually retired."""
+        await copies.heal(checkpoint)
+        while True:
             await asyncio.sleep(HEAL_AGAIN_S)
-            if self._retained and self._retained.latest != checkpoint.commit.save:
-                return
+            with contextlib.suppress(MeshcutError):
+                kept = await asyncio.to_thread(lambda: store.open_log(self._setup.run_dir, self._etcd).commits)
+                due = [commit for commit in reversed(kept) if commit.save <= checkpoint.commit.save]
+                if not any([await copies.heal(msgspec.structs.replace(checkpoint, commit=commit)) for commit in due]):
+                    return
 
 
 async def serve(setup: AgentSetup, stop: asyncio.Event) -> Done:

@@ -36,7 +36,7 @@ class Listening(Message, frozen=True):
 
 
 class Returned(Message, frozen=True):
-    blocks: list[bytes] = []
+    blocks: tuple[bytes, ...] = ()
     sent_bytes: int = 0
     process_bytes: int = 0
 
@@ -67,7 +67,7 @@ def _call(engine: Engine, bundle: Bundle, call: Call) -> Returned:
     ]
     sent_before = engine.sent_bytes()
     blocks = [engine.view(block).tobytes() for block in engine.call(call.function, inputs)]
-    return Returned(blocks, engine.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
+    return Returned(tuple(blocks), engine.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:

@@ -129,7 +129,9 @@ class CoordinatorShell(Shell):
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         if isinstance(result, s.EpochBegun | s.Committed):
             self._sweeper.submit(self._shards.collect, result.log.retained)
-            if isinstance(request, s.BeginEpoch) and request.takeover and result.log.step is not None:
+        if isinstance(result, s.EpochBegun) and isinstance(request, s.BeginEpoch) and request.takeover:
+            self._events.record("leading", {"host": self._setup.machine, "epoch": result.epoch})
+            if result.log.step is not None:
                 self._events.record_if_missing("commit", {"step": result.log.step, "digest": result.log.digest})
         self.feed(result)
 

@@ -41,6 +41,9 @@ class Engine(Protocol):
     def sent_bytes(self) -> int:
         """So far."""
 
+    def stalled_s(self) -> float:
+        """How long it has waited for other workers so far, or 0 if it cannot tell."""
+
     # These are called from another thread, and never block.
 
     def extend_lease(self, until: float) -> None: ...

@@ -1,4 +1,4 @@
-"""Makes a machine's batches ahead of its workers. It is the only process of a run's machine that runs the job's code."""
+"""Makes a machine's batches ahead of its workers. Of an agent's processes, only this one runs the job's code."""
 
 import contextlib
 import itertools

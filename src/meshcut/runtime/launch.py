@@ -5,13 +5,14 @@ import dataclasses
 import os
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from meshcut import store, wire
+from meshcut.engines.bundle import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.layout import Mesh
 from meshcut.runtime.addresses import open_listener
@@ -56,6 +57,17 @@ def train(
             return _Launch(training, cluster or Cluster(), observers, started_at or time.time(), stack).run(signals)
     except Interrupted:
         raise Stopped(signals.received or 0) from None
+
+
+def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
+    """Compiles, and refuses whatever `train` would. Starts nothing, and leaves the run directory as it is."""
+    from meshcut.runtime import admission
+
+    check_engine(training.engine)
+    if store.is_live(training.run_dir):
+        raise BadInput(f"{training.run_dir} is in use by a run that is still going. Stop it, or use another --run-dir.")
+    source = JobSource(os.path.abspath(training.job), dict(training.settings), dict(training.mesh))
+    return admission.prepare(training, cluster, source, say).program.bundle
 
 
 def run_agent(

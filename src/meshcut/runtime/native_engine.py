@@ -66,6 +66,9 @@ class NativeEngine:
     def sent_bytes(self) -> int:
         return self.transport.progress().sent_bytes
 
+    def stalled_s(self) -> float:
+        return self.transport.progress().stalled_s
+
     def extend_lease(self, until: float) -> None:
         self.transport.lease_until(until)
 

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut.runtime import processes
 from meshcut.runtime.protocol.messages import Saved, SaveReport
@@ -21,7 +22,7 @@ class Snapshot:
         self._shards = shards
         self._on_saved = on_saved
         self._holds: tuple[int, Save] | None = None
-        self._jobs: queue.SimpleQueue[tuple[int, Save, float, int]] = queue.SimpleQueue()
+        self._jobs: queue.SimpleQueue[tuple[int, Save, SaveReport]] = queue.SimpleQueue()
         processes.start_helper("save", self._write_forever)
 
     def holds(self, rank: int, save: Save) -> bool:
@@ -31,14 +32,16 @@ class Snapshot:
         """Before the blocks are put to another use."""
         self._holds = None
 
-    def save(self, rank: int, save: Save, state: Iterable[np.ndarray], sent_bytes: int) -> None:
+    def save(self, rank: int, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float) -> None:
         """Returns as soon as the state is copied."""
         began_at = time.monotonic()
         self.forget()
         for block, source in zip(self.blocks, state, strict=True):
             np.copyto(block, source)
         self._holds, self.in_use = (rank, save), True
-        self._jobs.put((rank, save, time.monotonic() - began_at, sent_bytes))
+        pause_s = time.monotonic() - began_at
+        so_far = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
+        self._jobs.put((rank, save, so_far))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
         self.forget()
@@ -47,14 +50,14 @@ class Snapshot:
 
     def _write_forever(self) -> None:
         while True:
-            rank, save, pause_s, sent_bytes = self._jobs.get()
+            rank, save, so_far = self._jobs.get()
             cpu_began_s = time.thread_time()
             checksums, error = {}, None
             try:
                 checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
             except (SaveFailed, MemoryError) as failure:
                 error = str(failure) or "out of memory while saving"
-            cost_s = pause_s + time.thread_time() - cpu_began_s
-            report = SaveReport(save.step, checksums, error, cost_s, sent_bytes, processes.memory_bytes("VmHWM"))
+            cost_s, process_bytes = so_far.cost_s + time.thread_time() - cpu_began_s, processes.memory_bytes("VmHWM")
+            report = replace(so_far, checksums=checksums, error=error, cost_s=cost_s, process_bytes=process_bytes)
             self.in_use = False
             self._on_saved(Saved(save.epoch, report))

@@ -39,6 +39,8 @@ class Worker:
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._state: list[Block] = []
         self._sent_bytes = 0
+        self._busy_s = 0.0
+        """Of a step, not counting waits for other workers. Older steps count for less and less."""
         engine.load(bundle)
         processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
         self._snapshot = Snapshot(store.Schema.of(bundle.mesh, bundle.state), store.Shards(setup.run_dir), self._saved)
@@ -72,7 +74,7 @@ class Worker:
         while True:
             if self._await_turn(epoch, step, saved) == "save":
                 views = map(self._engine.view, self._state)
-                self._snapshot.save(rank, store.Save(epoch, step), views, self._sent_bytes)
+                self._snapshot.save(rank, store.Save(epoch, step), views, self._sent_bytes, self._busy_s)
                 saved = True
             else:
                 step, saved = step + 1, False
@@ -91,10 +93,12 @@ class Worker:
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         engine, count = self._engine, len(self._state)
-        sent_before = engine.sent_bytes()
+        sent_before, stalled_before_s, began_at = engine.sent_bytes(), engine.stalled_s(), time.monotonic()
         results = engine.call("step", [*self._state, *map(engine.put, batches.read(step, "step"))])
         self._state = results[:count]
         self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
+        busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
+        self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
         evaluation = None
         if self._program.evaluates_after(step):
             values = engine.call("evaluate", [*self._state, *map(engine.put, batches.read(step, "evaluate"))])

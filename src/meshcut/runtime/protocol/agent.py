@@ -77,9 +77,10 @@ class Agent:
                 self._abort(Fault(Cause.COORDINATOR, "the coordinator has another program"))
                 self._program = event
                 self._crew.load(self._now, program)
-            case s.Replicated(save, error) if self._shift and save.epoch == self._shift.epoch:
+            case s.Replicated(save, error, took_s) if self._shift and save.epoch == self._shift.epoch:
                 report = self._shift.copying.pop(save.step)
-                self._shift.saves[save.step] = msgspec.structs.replace(report, error=error)
+                cost_s = report.cost_s + took_s  # Copies share the links with training.
+                self._shift.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
             case s.Stop():
                 self._leaving = True
             case s.Tick():

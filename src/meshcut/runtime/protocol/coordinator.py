@@ -64,6 +64,7 @@ class Coordinator:
         self._homes: dict[str, tuple[int, ...]] = {}
         self._machines: tuple[Machine, ...] = ()
         self._is_first_epoch = False
+        self._judged_epoch = 0
         self._attempt: Attempt | None = None
         """The epoch that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
@@ -123,6 +124,8 @@ class Coordinator:
         if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
             member.leaves_after = attempt.pacer.save_soon()
             self._order_all()
+        if self.phase is Phase.GATHERING:
+            self._assign()
         if self._now - member.answered_at >= self._timing.heartbeat_s / 2:
             self._order([member])
 
@@ -131,6 +134,10 @@ class Coordinator:
             self._record("step", step=done.step, metrics=done.metrics)
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=done.evaluation)
+
+    def _assign(self) -> None:
+        if gained := self._roster.assign(self._homes):
+            self._order(gained)
 
     def _drop(self, member: Member, symptom: str) -> None:
         del self._roster.members[member.status.agent]
@@ -184,7 +191,7 @@ class Coordinator:
                 self._start(checkpoint)
             case s.Committed(log) if log.step is not None:
                 self._log = log
-                self._record("commit", step=log.step, digest=log.digest)
+                self._record("commit", step=log.step, digest=log.digest, slowest=_slowest(self._last_save))
                 if self._attempt and self.phase is Phase.RUNNING:
                     self._attempt.settle(self._now, log.step)
                     self._order_all()
@@ -239,14 +246,13 @@ class Coordinator:
         if self._stopping or (committed is not None and committed >= self._mission.last_step):
             self._finish(None)
             return
-        if gained := self._roster.assign(self._homes):
-            self._order(gained)
+        self._assign()
         if self._now < self._not_before or not self._roster.endpoints(self.epoch, self._mission.program):
             return
         # Only now has every survivor said what it saw, so only now is the last failure judged.
-        if (failed := self._attempt) and failed.fault:
-            self._attempt = None
-            self._learn_from(failed.fault, failed.pacer.finished + 1)
+        if failure := self._unjudged_failure():
+            self._attempt, self._judged_epoch = None, self.epoch - 1
+            self._learn_from(*failure)
             self._advance()
             return
         self._machines = self._roster.machines()
@@ -258,6 +264,13 @@ class Coordinator:
 
     def _placement(self) -> Placement | None:
         return Placement(self._machines, self._mission.copies) if self._mission.copies else None
+
+    def _unjudged_failure(self) -> tuple[Fault, int] | None:
+        """And its step. Of an epoch that another coordinator led, only the agents can tell."""
+        if self._attempt and self._attempt.fault:
+            return self._attempt.fault, self._attempt.pacer.finished + 1
+        statuses = (member.status for member in self._roster.working if member.status.joined > self._judged_epoch)
+        return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
 
     def _learn_from(self, fault: Fault, step: int) -> None:
         self._interval.failures += 1
@@ -383,3 +396,10 @@ def _cannot_keep_copies(machines: tuple[Machine, ...], copies: int) -> str | Non
     if len(machines) < copies:
         return f"The mesh is on {len(machines)} machines, too few for {copies} copies of each shard. Lower --copies."
     return None
+
+
+def _slowest(report: m.SaveReport | None) -> dict[str, float] | None:
+    if report is None or not report.least_busy_s:
+        return None
+    busy_s, rank = report.busiest
+    return {"rank": rank, "busy_s": round(busy_s, 6), "fastest_busy_s": round(report.least_busy_s, 6)}

@@ -75,6 +75,9 @@ class SaveReport(msgspec.Struct, frozen=True):
     """Time taken from training: the pause for the snapshot, and the processor time of writing it."""
     sent_bytes: int = 0
     process_bytes: int = 0
+    busiest: tuple[float, int] = (0.0, 0)
+    """The most seconds of a step that a worker spent not waiting for others, and its rank."""
+    least_busy_s: float = 0.0
 
 
 class Outcome(msgspec.Struct, frozen=True):

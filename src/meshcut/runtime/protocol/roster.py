@@ -53,14 +53,15 @@ class Roster:
     def assign(self, homes: dict[str, tuple[int, ...]]) -> list[Member]:
         """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
         taken = {rank for member in self.working for rank in member.ranks}
-        if len(taken) == len(self._rank_order) or self.missing_slots:
+        if len(taken) == len(self._rank_order):
             return []
         free = dict.fromkeys(rank for rank in self._rank_order if rank not in taken)
         members = sorted(self.members.values(), key=_preference)
         trusted = [member for member in members if not member.shunned]
         wishes = [(member, member.status.ranks) for member in trusted]
-        wishes += [(member, homes.get(member.status.machine, ())) for member in trusted]
-        wishes += [(member, self._rank_order) for member in members]
+        if not self.missing_slots:
+            wishes += [(member, homes.get(member.status.machine, ())) for member in trusted]
+            wishes += [(member, self._rank_order) for member in members]
         gained = {}
         for member, wished in wishes:
             granted = [rank for rank in wished if rank in free][: member.free_slots] if member.free_slots else []

@@ -13,6 +13,8 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
         cost_s=max(report.cost_s for report in reports),
         sent_bytes=max(report.sent_bytes for report in reports),
         process_bytes=max(report.process_bytes for report in reports),
+        busiest=max(report.busiest for report in reports),
+        least_busy_s=min(report.least_busy_s for report in reports),
     )
 
 

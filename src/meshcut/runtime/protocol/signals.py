@@ -159,6 +159,7 @@ class Probed(Event, frozen=True):
 class Replicated(Event, frozen=True):
     save: Save
     error: str | None
+    took_s: float = 0.0
 
 
 class ToCoordinator(Effect, frozen=True):

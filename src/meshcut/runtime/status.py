@@ -1,0 +1,140 @@
+"""How a run is doing, from its commit log and its events. It disturbs nothing, and works during a run or after it."""
+
+import itertools
+import statistics
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from meshcut import store
+from meshcut.errors import BadInput
+from meshcut.runtime import slurm
+from meshcut.runtime.events import Event, read_events
+
+RECENT_STEPS = 200
+RECENT_FAILURES = 5
+
+
+class Failure(msgspec.Struct, frozen=True):
+    time: float
+    step: int
+    reason: str
+
+
+class SlowestWorker(msgspec.Struct, frozen=True):
+    """Busy time leaves out waiting for other workers, which is what makes all their steps equally long."""
+
+    rank: int
+    busy_s: float
+    fastest_busy_s: float
+    host: str | None = None
+
+
+class RunStatus(msgspec.Struct, frozen=True):
+    live: bool
+    slurm_jobs: list[str]
+    mesh: dict[str, int] | None
+    committed_step: int | None
+    state_digest: str | None
+    kept_steps: list[int]
+    """Those whose log entries are intact."""
+    log_problem: str | None
+    step: int | None
+    step_time: float | None
+    metrics: dict[str, Any] | None
+    median_step_s: float | None
+    steps_per_hour: float | None
+    """Goodput: committed steps, over the time from the run's first event to its last."""
+    goodput_kept: float | None
+    """The share of that time which those steps would take at the median speed."""
+    failures: int
+    recent_failures: list[Failure]
+    slowest: SlowestWorker | None
+    waiting: str | None
+
+
+class _Step(msgspec.Struct):
+    time: float
+    step: int
+    metrics: dict[str, Any]
+
+
+class _Started(msgspec.Struct):
+    rank: int
+    host: str
+
+
+def run_status(run_dir: Path, etcd: store.Etcd | None = None) -> RunStatus:
+    events = [event for event in read_events(run_dir) if isinstance(event["time"], float | int)]
+    run, commits, problem = _read_log(run_dir, etcd)
+    live, jobs = store.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
+    if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):
+        raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
+    steps, failures = _of_kind(events, "step", _Step), _of_kind(events, "failure", Failure)
+    committed = commits[-1].step if commits else None
+    step_s = _median_step_s(steps[-RECENT_STEPS:])
+    times = [event["time"] for event in events]
+    span_s = max(times, default=0) - min(times, default=0)
+    steps_per_s = committed / span_s if committed and span_s else None
+    last = next((event for event in reversed(events) if event["event"] in ("step", "resume", "waiting")), {})
+    return RunStatus(
+        live=live,
+        slurm_jobs=jobs,
+        mesh=run.schema.mesh.sizes if run else None,
+        committed_step=committed,
+        state_digest=commits[-1].digest if commits else None,
+        kept_steps=[commit.step for commit in commits],
+        log_problem=problem,
+        step=steps[-1].step if steps else None,
+        step_time=steps[-1].time if steps else None,
+        metrics=steps[-1].metrics if steps else None,
+        median_step_s=step_s,
+        steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
+        goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
+        failures=len(failures),
+        recent_failures=failures[-RECENT_FAILURES:],
+        slowest=_slowest(events),
+        waiting=str(last.get("reason")) if live and last.get("event") == "waiting" else None,
+    )
+
+
+def _read_log(run_dir: Path, etcd: store.Etcd | None) -> tuple[store.Run | None, list[store.Commit], str | None]:
+    """A log that is damaged is reported, along with whatever can still be read from it."""
+    problem = None
+    for skip_damaged in (False, True):
+        try:
+            log = store.open_log(run_dir, etcd, skip_damaged=skip_damaged)
+            return log.run, log.commits, problem
+        except store.Damaged as damage:
+            problem = problem or str(damage)
+        except store.LogUnavailable as error:
+            return None, [], str(error)
+    return None, [], problem
+
+
+def _of_kind(events: Sequence[Event], kind: str, shape: type) -> list[Any]:
+    found = (_as(event, shape) for event in events if event["event"] == kind)
+    return [event for event in found if event is not None]
+
+
+def _as(value: object, shape: type) -> Any:
+    try:
+        return msgspec.convert(value, shape)
+    except msgspec.ValidationError:
+        return None
+
+
+def _median_step_s(steps: Sequence[_Step]) -> float | None:
+    gaps = [new.time - old.time for old, new in itertools.pairwise(steps) if new.step == old.step + 1]
+    return statistics.median(gaps) if gaps else None
+
+
+def _slowest(events: Sequence[Event]) -> SlowestWorker | None:
+    reported = next((event["slowest"] for event in reversed(events) if event.get("slowest")), None)
+    slowest = _as(reported, SlowestWorker)
+    if slowest is None:
+        return None
+    hosts = {started.rank: started.host for started in _of_kind(events, "worker_started", _Started)}
+    return msgspec.structs.replace(slowest, host=hosts.get(slowest.rank))

@@ -1,0 +1,50 @@
+"""A small job that can be made slow, or wrong in several ways. None of that changes its bits."""
+
+import os
+import time
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+
+
+def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at=""):
+    """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs."""
+
+    def init(key):
+        up, down, rest = jax.random.split(key, 3)
+        weights = {"up": jax.random.normal(up, (10, 50)) / 4, "down": jax.random.normal(down, (50, 10)) / 8}
+        return {"weights": weights, "key": rest, "count": jnp.zeros((), jnp.int32)}
+
+    def batch(step):
+        if hurry and not os.path.exists(hurry):
+            time.sleep(0.2)
+        if str(step) == fails_at:
+            raise KeyError("no such shard")
+        x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))
+        return {"x": x, "spins": np.int32(2**30 if str(step) == busy_at else 0)}
+
+    def loss(weights, x):
+        return ((jnp.tanh(x @ weights["up"]) @ weights["down"] - jnp.sin(x)) ** 2).mean()
+
+    def step(state, batch):
+        key, noise = jax.random.split(state["key"])
+        x = batch["x"] + 0.01 * jax.random.normal(noise, batch["x"].shape)
+        spun = jax.lax.fori_loop(0, batch["spins"], lambda _, y: jnp.cos(y @ y), jnp.eye(64)).sum()
+        value, grads = jax.value_and_grad(loss)(state["weights"], x)
+        weights = jax.tree.map(lambda w, g: w - float(rate) * g, state["weights"], grads)
+        return {"weights": weights, "key": key, "count": state["count"] + 1}, {"loss": value, "spun": spun}
+
+    return meshcut.Job(
+        mesh,
+        init,
+        batch,
+        step,
+        state_rules={"up": P("data", "model"), "down": P("model")},
+        batch_rules={"x": P("data")},
+        evaluate=lambda state, x: {"loss": loss(state["weights"], x), "count": state["count"]},
+        eval_batch=lambda step: np.ones((6, 10), np.float32),
+    )

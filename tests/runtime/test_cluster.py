@@ -1,0 +1,141 @@
+"""Jobs on several hosts, each in a network namespace of its own."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from meshcut import wire
+from tests.runtime.commands import RANKS, STEPS, Command, eventually, train
+from tests.runtime.hosts import Hosts, needs_namespaces
+from tests.store.etcd_cluster import needs_etcd
+
+pytestmark = [pytest.mark.processes, needs_namespaces]
+
+PORTS = "9000-9019"
+
+
+class Lab(contextlib.ExitStack):
+    """Hosts with two workers each. Their run directories are one and the same, unless there is etcd."""
+
+    def __init__(self, root, hosts: int, seats: int, job_flags: tuple) -> None:
+        super().__init__()
+        self.root, self.job_flags = root, job_flags
+        self.hosts = self.enter_context(Hosts(hosts))
+        self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(seats)]
+        self.etcd_flags: tuple = ()
+        wire.Secret.generate().write(root / "secret")
+
+    def start_etcd(self) -> None:
+        members = [f"{self.hosts.switch.address}:{port}" for port in (2370, 2372, 2374)]
+        command = [sys.executable, "-m", "meshcut.cli", "etcd", self.root / "etcd", "--new", "--members"]
+        etcd = subprocess.Popen([*self.hosts.switch.prefix, *command, ",".join(members)], stdout=subprocess.DEVNULL)
+        self.callback(etcd.wait)
+        self.callback(etcd.terminate)
+        self.etcd_flags = "--etcd", ",".join(f"http://{member}" for member in members)
+
+    def run_dir(self, index: int):
+        return self.root / (f"disk{index}" if self.etcd_flags else "shared") / "run"
+
+    def start(self, index: int) -> Command:
+        flags = "--coordinators", ",".join(self.coordinators), "--secret-file", self.root / "secret"
+        flags += "--workers", 2, "--machine", f"host{index}", "--ports", PORTS
+        prefix = self.hosts[index].prefix
+        if index >= len(self.coordinators):
+            return self.enter_context(Command("agent", *flags, run_dir=self.run_dir(index), prefix=prefix))
+        flags += "--listen", self.coordinators[index], *self.etcd_flags, *self.job_flags
+        return self.enter_context(train(self.run_dir(index), *flags, prefix=prefix))
+
+
+def working(run: Command) -> dict[int, str]:
+    events = sorted(run.events("worker_started"), key=lambda event: event["time"])
+    return {event["rank"]: event["host"] for event in events}
+
+
+def ranks_on(run: Command, index: int) -> set[int]:
+    return {rank for rank, host in working(run).items() if host == f"host{index}"}
+
+
+def test_cut_links_a_paused_machine_and_a_lost_one_on_a_shared_file_system(tmp_path, slowly, hurry, undisturbed):
+    with Lab(tmp_path, hosts=3, seats=1, job_flags=slowly) as lab:
+        run = lab.start(0)
+        assert "2 of 4 workers" in run.await_event("waiting")["reason"]
+        second = lab.start(1)
+        run.await_event("commit")
+
+        cut_at = time.time()  # Only the workers' own links, and only one way. Heartbeats go on.
+        lab.hosts[1].drop("tcp sport != 7000")
+        run.await_aborts(RANKS, cut_at)
+        lab.hosts[1].heal()
+        run.await_recovery(cut_at)
+
+        spare = lab.start(2)
+        eventually(lambda: len(run.events("agent_started")) == 3)
+        paused, paused_at = second.family(), time.time()
+        for process in paused:
+            process.suspend()
+        run.await_aborts(ranks_on(run, 0), paused_at)
+        run.await_recovery(paused_at)
+        moved, woken_at = ranks_on(run, 2), time.time()
+        for process in paused:
+            process.resume()
+        assert len(run.await_aborts(moved, woken_at)) == 2
+
+        lost_at = time.time()
+        spare.kill_all()
+        run.await_aborts(RANKS - moved, lost_at)
+        run.await_recovery(lost_at)
+
+        hurry.touch()
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+        assert second.wait() == 0
+
+
+def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
+        run, agent = lab.start(0), lab.start(1)
+        run.await_event("step")
+        agent.process.send_signal(signal.SIGTERM)
+        assert agent.wait() == 143
+        assert len(run.events("commit")) == 1
+        assert "2 of 4 workers" in run.await_event("waiting", time.time())["reason"]
+
+
+@needs_etcd
+def test_local_disks_survive_losing_the_coordinator_and_a_return_with_an_empty_disk(
+    tmp_path, slowly, hurry, undisturbed
+):
+    with Lab(tmp_path, hosts=3, seats=2, job_flags=slowly) as lab:
+        lab.start_etcd()
+        commands = [lab.start(index) for index in (0, 1)]
+        commands[0].await_event("commit")
+        spare = lab.start(2)
+        spare.await_event("agent_started")
+        led = int(commands[0].events("leading")[-1]["host"][-1])
+        leader, standby = commands[led], commands[1 - led]
+        eventually(lambda: working(standby).keys() == RANKS)
+
+        cut_at, cut_ranks = time.time(), ranks_on(leader, led)
+        lab.hosts.unplug(led)
+        leader.await_aborts(cut_ranks, cut_at)  # In its own directory, since nobody else can hear it.
+        standby.await_aborts(RANKS - cut_ranks, cut_at)
+        standby.await_recovery(cut_at)
+
+        leader.kill_all()
+        shutil.rmtree(leader.run_dir)
+        lab.hosts.plug(led)
+        back_at, returned = time.time(), lab.start(led)
+        standby.await_event("agent_started", back_at)
+        lost_at = time.time()
+        spare.kill_all()
+        standby.await_recovery(lost_at)
+        assert ranks_on(standby, led) == cut_ranks
+
+        hurry.touch()
+        for command in (standby, returned):
+            assert command.result()["state_digest"] == undisturbed["state_digest"]
+            assert {event["step"] for event in command.events("step")} == set(range(1, STEPS + 1))

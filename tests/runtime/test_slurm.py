@@ -1,0 +1,154 @@
+"""`meshcut submit` and `meshcut status`, against a real Slurm of four nodes."""
+
+import contextlib
+import json
+import time
+
+import psutil
+import pytest
+
+from meshcut.runtime import read_events
+from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually
+from tests.store.support import meshcut, meshcut_json
+from tests.support.slurm import TrialSlurm, needs_slurm
+
+pytestmark = [pytest.mark.processes, needs_slurm]
+MESH = ("--mesh", "data=2,model=2", "--workers-per-machine", 2)
+
+
+@pytest.fixture
+def slurm():
+    with TrialSlurm(nodes=4, cpus=4) as trial:
+        yield trial
+
+
+@pytest.fixture(scope="module")
+def digest(tmp_path_factory):
+    run_dir = tmp_path_factory.mktemp("direct")
+    return meshcut_json("train", JOB, *MESH, "--steps", STEPS, "--run-dir", run_dir)["state_digest"]
+
+
+class Submitted:
+    def __init__(self, slurm, run_dir, *arguments, steps=STEPS):
+        self.slurm, self.run_dir = slurm, run_dir
+        self.arguments = ("submit", JOB, "--steps", steps, "--run-dir", run_dir, *arguments)
+        self.job = meshcut_json(*self.arguments, environment=slurm.environment)["job"]
+
+    @property
+    def state(self):
+        return self.slurm.field(self.job, "State")
+
+    @property
+    def output(self):
+        return (self.run_dir / "slurm.log").read_text()
+
+    def events(self, name, since=0.0):
+        return [event for event in read_events(self.run_dir) if event["event"] == name and event["time"] >= since]
+
+    def await_event(self, name, since=0.0):
+        def found():
+            assert self.state not in ("FAILED", "CANCELLED"), self.output
+            return self.events(name, since)
+
+        return eventually(found)[0]
+
+    def await_end(self, state):
+        eventually(lambda: self.state not in ("PENDING", "RUNNING", "COMPLETING"))
+        assert self.state == state, self.output
+
+    def release_when_requeued(self):
+        """Slurm would hold it for a while."""
+        eventually(lambda: self.state != "RUNNING" and self.state != "COMPLETING")
+        assert self.state == "PENDING", self.output
+        self.slurm.run("scontrol", "update", f"JobId={self.job}", "StartTime=now")
+
+    def result(self):
+        self.await_end("COMPLETED")
+        return json.loads(self.output.splitlines()[-1])
+
+    def status(self):
+        return meshcut_json("status", self.run_dir, environment=self.slurm.environment)
+
+
+def crash(slurm, node):
+    """Its processes get no warning. Slurm is told, as its own timeout would after five minutes."""
+    for process in slurm.processes():
+        with contextlib.suppress(psutil.Error):
+            arguments = process.cmdline()
+            if "srun" not in arguments[:1] and "--machine" in arguments and node in arguments:
+                for victim in [*process.children(recursive=True), process]:
+                    victim.kill()
+    slurm.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=crashed")
+
+
+def test_what_cannot_run_is_refused_before_it_queues(slurm, tmp_path):
+    def refusal(*arguments, exit_code):
+        common = ("submit", JOB, *MESH, "--steps", 5, "--run-dir", tmp_path / "run")
+        return meshcut(*common, *arguments, exit_code=exit_code, environment=slurm.environment)
+
+    assert '{"fits": false}' in refusal("--memory", "1kB", "--json", exit_code=3)
+    assert "--commit-evry" in refusal("--commit-evry", 3, exit_code=2)
+    assert "would go back again" in refusal("--from-step", 3, exit_code=2)
+    script = refusal("--dry-run", "--sbatch=--time=10", exit_code=0)
+    assert all(f"#SBATCH --{option}" in script for option in ("nodes=3", "requeue", "no-kill", "time=10"))
+    assert not (tmp_path / "run").exists() and slurm.run("squeue", "--noheader", "--states=all") == ""
+
+
+def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, slowly, hurry, digest):
+    large = Submitted(slurm, tmp_path / "large", *MESH, "--spares", 1, *slowly)
+    large.await_event("commit")
+    assert "in use" in meshcut(*large.arguments, exit_code=2, environment=slurm.environment)
+    short = [Submitted(slurm, tmp_path / f"short{n}", "--mesh", "data=2,model=1", steps=20) for n in range(4)]
+    assert len({job.result()["state_digest"] for job in short}) == 1
+    status = large.status()
+    assert (status["live"], status["failures"], status["slurm_jobs"][0].split()[1]) == (True, 0, "RUNNING")
+    assert status["step"] >= 10 and status["committed_step"] >= 10 and 0 < status["goodput_kept"] <= 1
+    assert status["slowest"]["host"] in slurm.nodes
+
+    # The first loss is made good by the spare, and the second only by a new allocation.
+    for losses in (1, 2):
+        hosts = {event["rank"]: event["host"] for event in large.events("worker_started")}
+        victim, crashed_at = max(hosts.values()), time.time()
+        crash(slurm, victim)
+        assert large.await_event("abort", crashed_at)["time"] < crashed_at + ABORT_BOUND_S
+        if losses == 2:
+            large.release_when_requeued()
+            slurm.run("scontrol", "update", f"NodeName={victim}", "State=RESUME")
+        large.await_event("commit", large.await_event("resume", crashed_at)["time"])
+        assert slurm.field(large.job, "RestartCnt") == str(losses - 1)
+    hurry.touch()
+    assert large.result()["state_digest"] == digest
+    assert large.status()["failures"] == 2
+    assert (large.run_dir / "secret").read_text().strip() not in large.output + (
+        large.run_dir / "job.sbatch"
+    ).read_text()
+
+
+@pytest.mark.parametrize("how", ["preemption", "preemption with grace", "time limit"])
+def test_a_job_commits_when_it_must_yield_and_resumes_later(slurm, tmp_path, hurry, digest, how):
+    job = Submitted(slurm, tmp_path / "run", *MESH, "--set", f"hurry={hurry}", "--commit-every", 10**6)
+    job.await_event("step")
+    if how == "time limit":
+        slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=2")  # The warning is due at once.
+    else:
+        slurm.run("scontrol", "update", "PartitionName=normal", f"GraceTime={60 if 'grace' in how else 0}")
+        slurm.run("sbatch", "--partition=urgent", "--nodes=4", "--cpus-per-task=4", "-o/dev/null", "--wrap=true")
+    commit = job.await_event("commit")
+    assert commit["step"] == job.events("step")[-1]["step"] < STEPS
+    eventually(lambda: job.state != "RUNNING")
+    hurry.touch()
+    slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
+    job.release_when_requeued()
+    assert job.result()["state_digest"] == digest
+    assert job.events("resume")[0]["step"] == commit["step"]
+
+
+def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_path, hurry):
+    cancelled = Submitted(slurm, tmp_path / "a", *MESH, "--set", f"hurry={hurry}", "--commit-every", 10**6)
+    failing = Submitted(slurm, tmp_path / "b", *MESH, "--set", "fails_at=7")
+    cancelled.await_event("step")
+    slurm.run("scancel", cancelled.job)
+    cancelled.await_end("CANCELLED")
+    assert cancelled.status()["committed_step"] == cancelled.events("step")[-1]["step"]
+    failing.await_end("FAILED")
+    assert "no such shard" in failing.output

@@ -1,0 +1,137 @@
+"""`meshcut train` on one machine, when nothing fails but the user."""
+
+import os
+import signal
+
+import jax
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from meshcut import runtime, store
+from meshcut.job import JobSpec, load_job
+from tests.runtime.commands import JOB, STEPS, eventually, files_of, is_gone, train
+
+pytestmark = pytest.mark.processes
+
+
+def saved(run_dir, name: str) -> np.ndarray:
+    with store.read_saved(run_dir) as reader:
+        return reader.read_whole(name)
+
+
+def test_training_from_python_matches_one_device_and_reports_as_promised(tmp_path):
+    seen = []
+    training = runtime.Training(JOB, {"data": 3, "model": 2}, 7, tmp_path, seed=5, commit_every=3, eval_every=4)
+    result = runtime.train(training, observers=[seen.append])
+
+    job = load_job(JobSpec(str(JOB)), training.mesh)
+    state = job.init(jax.random.key(5))
+    for step in range(7):
+        state, metrics = jax.jit(job.step)(state, job.batch(step))
+    np.testing.assert_allclose(saved(tmp_path, "weights/up"), state["weights"]["up"], atol=1e-5)
+    np.testing.assert_array_equal(saved(tmp_path, "key"), jax.random.key_data(state["key"]))
+    assert result.metrics["loss"] == pytest.approx(float(metrics["loss"]), rel=1e-4)
+
+    def steps_of(name):
+        return [event["step"] for event in seen if event["event"] == name]
+
+    assert (steps_of("step"), steps_of("commit"), steps_of("abort")) == ([1, 2, 3, 4, 5, 6, 7], [3, 6, 7], [])
+    assert [event["metrics"]["count"] for event in seen if event["event"] == "eval"] == [4, 7]
+    assert seen[1:] == runtime.read_events(tmp_path)
+    assert [save.step for save in store.Shards(tmp_path).saves()] == [6, 7]
+    assert result.measured_sent_bytes == result.sent_bytes
+    assert result.measured_process_bytes <= result.process_bytes
+
+
+def test_resuming_going_back_and_the_commit_interval_change_no_bit(tmp_path, undisturbed):
+    with train(tmp_path, "--commit-every", 7, steps=30) as run:
+        first = run.result()
+    with train(tmp_path, "--from-step", 28, steps=30) as run:
+        assert run.result()["state_digest"] == first["state_digest"]
+    with train(tmp_path, "--workers-per-machine", 2) as run:  # The run keeps the links that it was planned for.
+        result = run.result()
+        assert [event["step"] for event in run.events("resume")] == [28, 30]
+    assert (result["committed_step"], result["state_digest"]) == (STEPS, undisturbed["state_digest"])
+    with train(tmp_path) as run:
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+
+
+def test_a_resume_that_does_not_match_is_refused_unless_asked_for(tmp_path):
+    with train(tmp_path, steps=3) as run:
+        run.result()
+    before, weights = files_of(tmp_path), saved(tmp_path, "weights/up")
+    for arguments, mesh, named in [
+        (("--seed", 1), "data=2,model=2", "seed: was 0, is now 1"),
+        (("--set", "rate=0"), "data=2,model=2", "--allow-change program"),
+        ((), "data=3,model=1", "--allow-change mesh"),
+    ]:
+        with train(tmp_path, *arguments, mesh=mesh) as run:
+            assert named in run.refusal()
+    assert files_of(tmp_path) == before
+    with train(tmp_path, "--set", "rate=0", "--allow-change", "program,mesh", mesh="data=3,model=1", steps=5) as run:
+        run.result()
+    assert saved(tmp_path, "count") == 5
+    np.testing.assert_array_equal(saved(tmp_path, "weights/up"), weights)
+
+
+def test_starting_from_weights(tmp_path):
+    weights = np.arange(500, dtype=np.float32).reshape(10, 50)
+    safetensors.numpy.save_file({"up": weights}, tmp_path / "up.safetensors")
+    with train(tmp_path / "run", "--init-from", f"weights={tmp_path / 'up.safetensors'}", steps=0) as run:
+        assert run.result()["committed_step"] == 0
+    np.testing.assert_array_equal(saved(tmp_path / "run", "weights/up"), weights)
+
+
+def test_a_program_over_the_cap_starts_no_worker(tmp_path):
+    with train(tmp_path / "run", "--memory", "1kB") as run:
+        assert run.result(exit_code=3) == {"fits": False}
+    assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_signal_to_every_process_commits_and_exits(tmp_path, hurry, number):
+    with train(tmp_path / "run", "--set", f"hurry={hurry}", "--commit-every", 100_000) as run:
+        run.await_event("step")
+        family = run.family()
+        for process in family:
+            process.send_signal(number)
+        result = run.result(exit_code=128 + number)
+        assert result["committed_step"] == run.events("step")[-1]["step"] == saved(run.run_dir, "count")
+        assert not run.events("abort")
+        assert all(map(is_gone, family))
+
+
+def test_a_second_train_is_refused_and_nothing_outlives_a_killed_one(tmp_path, slowly, hurry, undisturbed):
+    with train(tmp_path / "run", *slowly) as run:
+        run.await_event("commit")
+        with train(tmp_path / "run") as second:
+            assert "in use" in second.refusal()
+        family = run.family()
+        os.kill(run.pid("worker_started", rank=1), signal.SIGSTOP)
+        run.process.kill()
+        eventually(lambda: all(map(is_gone, family)), patience_s=10)
+    with train(tmp_path / "run") as run:
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+
+
+@pytest.mark.parametrize(("setting", "message"), [("fails_at=13", "no such shard"), ("short_at=13", "[7, 10]")])
+def test_a_bad_batch_ends_the_run_with_the_work_before_it_committed(tmp_path, setting, message):
+    with train(tmp_path, "--set", setting, "--commit-every", 10) as run:
+        assert message in run.refusal(exit_code=1)
+    assert saved(tmp_path, "count") == 13
+
+
+def test_damaged_shards_are_named_and_going_back_is_explicit(tmp_path, undisturbed):
+    with train(tmp_path, "--commit-every", 5, steps=10) as run:
+        run.result()
+    shards = store.Shards(tmp_path)
+    missing, corrupt = (shards.path(shards.saves()[-1], rank) for rank in (1, 2))
+    missing.unlink()
+    corrupt.write_bytes(corrupt.read_bytes()[:-4] + b"oops")
+    with train(tmp_path) as run:
+        message = run.refusal(exit_code=1)
+        assert missing.name in message and corrupt.name in message
+        assert run.events("step")[-1]["step"] == 10
+    with train(tmp_path, "--from-step", 5) as run:
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
