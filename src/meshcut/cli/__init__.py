@@ -26,11 +26,13 @@ COMMANDS = {
 def main() -> None:
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing NumPy spins a thread on every core.
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback(help="Run a single-device JAX training step across many machines.")(lambda: None)
     asked_for = [name for name in sys.argv[1:2] if name in COMMANDS]
     for name in asked_for or COMMANDS:
-        app.command(name)(getattr(importlib.import_module(f"meshcut.cli.{COMMANDS[name]}"), name))
+        module = importlib.import_module(f"meshcut.cli.{COMMANDS[name]}")
+        app.command(name, context_settings=getattr(module, "CONTEXT_SETTINGS", None))(getattr(module, name))
     try:
         app()
     except MeshcutError as error:
