@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <span>
 #include <tuple>
 
 namespace meshcut::search {
@@ -12,8 +13,9 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 class Eliminator {
  public:
-  Eliminator(const std::vector<int>& choices, const std::vector<int>& order, std::size_t table_limit)
-      : choices_(choices), order_(order), table_limit_(table_limit), turn_(order.size()), buckets_(order.size()) {
+  Eliminator(const std::vector<int>& choices, const std::vector<int>& order, std::size_t table_limit, Arena& arena)
+      : choices_(choices), order_(order), table_limit_(table_limit), arena_(arena), turn_(order.size()),
+        buckets_(order.size(), &arena) {
     for (std::size_t turn = 0; turn < order.size(); ++turn) turn_[order[turn]] = turn;
   }
 
@@ -21,7 +23,9 @@ class Eliminator {
   void add(Table table) {
     if (table.variables.empty()) return;
     const int first = std::ranges::min(table.variables, {}, [&](int variable) { return turn_[variable]; });
-    buckets_[first].push_back(std::move(table));
+    auto& bucket = buckets_[first];  // largest first
+    auto smaller = std::ranges::find_if(bucket, [&](const Table& other) { return other.costs.size() < table.costs.size(); });
+    bucket.insert(smaller, std::move(table));
   }
 
   std::vector<int> solve() {
@@ -32,36 +36,36 @@ class Eliminator {
   }
 
  private:
+  // Some of a bucket's tables, and their sum. Its eliminated variable changes slowest, so that the loops vectorise.
   struct Piece {
-    std::vector<int> variables;  // the eliminated one is last
+    std::vector<int> others;
+    std::size_t rows;  // how many choices `others` have together
     std::vector<const Table*> tables;
+    std::vector<double> sum;
+    std::vector<double> best;  // for each choice of the eliminated variable
   };
 
-  std::size_t entries(const std::vector<int>& variables) const {
-    std::size_t product = 1;
-    for (int variable : variables) product *= choices_[variable];
-    return product;
-  }
-
-  std::vector<Piece> pieces(int variable) const {
-    std::vector<const Table*> tables;
-    for (const Table& table : buckets_[variable]) tables.push_back(&table);
-    std::ranges::stable_sort(tables, std::greater{}, [](const Table* table) { return table->costs.size(); });
-    std::vector<Piece> pieces;
-    for (const Table* table : tables) {
-      for (std::size_t index = 0;; ++index) {
-        if (index == pieces.size()) pieces.push_back({{variable}, {}});
-        std::vector<int> joined = pieces[index].variables;
-        for (int other : table->variables)
-          if (std::ranges::find(joined, other) == joined.end()) joined.insert(joined.begin(), other);
-        if (!pieces[index].tables.empty() && entries(joined) > std::max(table_limit_, entries(pieces[index].variables)))
-          continue;
-        pieces[index].variables = std::move(joined);
-        pieces[index].tables.push_back(table);
-        break;
-      }
+  // The pieces' buffers are used again for every variable.
+  std::span<Piece> divide(int variable) {
+    std::size_t count = 0;
+    for (const Table& table : buckets_[variable]) {
+      auto is_new_to = [&](const Piece& piece, int other) {
+        return other != variable && std::ranges::find(piece.others, other) == piece.others.end();
+      };
+      auto fits = [&](const Piece& piece) {
+        std::size_t rows = piece.rows;
+        for (int other : table.variables) rows *= is_new_to(piece, other) ? choices_[other] : 1;
+        return rows == piece.rows || rows * choices_[variable] <= table_limit_;
+      };
+      const std::size_t index = std::find_if(pieces_.begin(), pieces_.begin() + count, fits) - pieces_.begin();
+      if (index == pieces_.size()) pieces_.emplace_back();
+      Piece& piece = pieces_[index];
+      if (index == count) ++count, piece.others.clear(), piece.tables.clear(), piece.rows = 1;
+      for (int other : table.variables)
+        if (is_new_to(piece, other)) piece.others.push_back(other), piece.rows *= choices_[other];
+      piece.tables.push_back(&table);
     }
-    return pieces;
+    return {pieces_.data(), count};
   }
 
   std::size_t stride_of(int variable, const Table& table) const {
@@ -71,46 +75,47 @@ class Eliminator {
     return 0;
   }
 
-  Table summed(const Piece& piece) {
-    Table sum{piece.variables, std::vector<double>(entries(piece.variables))};
-    const std::size_t row = choices_[piece.variables.back()];
+  void add_up(Piece& piece, int variable) {
+    piece.sum.assign(piece.rows * choices_[variable], 0);
+    starts_.resize(piece.rows);
     for (const Table* table : piece.tables) {
       // Where each row of the sum starts in this table, built up one variable at a time.
-      starts_.assign(1, 0);
-      for (auto variable = piece.variables.rbegin() + 1; variable != piece.variables.rend(); ++variable) {
-        const std::size_t stride = stride_of(*variable, *table), known = starts_.size();
-        starts_.resize(known * choices_[*variable]);
-        for (std::size_t index = known; index < starts_.size(); ++index) starts_[index] = starts_[index - known] + stride;
+      std::size_t known = 1;
+      starts_[0] = 0;
+      for (auto other = piece.others.rbegin(); other != piece.others.rend(); known *= choices_[*other++]) {
+        const std::size_t stride = stride_of(*other, *table);
+        for (std::size_t row = known; row < known * choices_[*other]; ++row) starts_[row] = starts_[row - known] + stride;
       }
-      const std::size_t step = stride_of(piece.variables.back(), *table);
-      double* out = sum.costs.data();
-      for (std::size_t start : starts_)
-        for (std::size_t choice = 0; choice < row; ++choice) *out++ += table->costs[start + choice * step];
+      const std::size_t step = stride_of(variable, *table);
+      for (int choice = 0; choice < choices_[variable]; ++choice) {
+        const double* costs = table->costs.data() + choice * step;
+        double* sum = piece.sum.data() + choice * piece.rows;
+        for (std::size_t row = 0; row < piece.rows; ++row) sum[row] += costs[starts_[row]];
+      }
     }
-    return sum;
   }
 
   void eliminate(int variable) {
-    const std::size_t row = choices_[variable];
-    std::vector<Table> sums;
-    for (const Piece& piece : pieces(variable)) sums.push_back(summed(piece));
+    const std::span<Piece> pieces = divide(variable);
     // Shifting cost between pieces, so that all rank the variable's choices alike, loses much less by the split.
-    std::vector<std::vector<double>> best(sums.size(), std::vector<double>(row, sums.size() > 1 ? kInfinity : 0));
-    std::vector<double> mean(row);
-    for (std::size_t piece = 0; sums.size() > 1 && piece < sums.size(); ++piece) {
-      for (std::size_t start = 0; start < sums[piece].costs.size(); start += row)
-        for (std::size_t choice = 0; choice < row; ++choice)
-          best[piece][choice] = std::min(best[piece][choice], sums[piece].costs[start + choice]);
-      for (std::size_t choice = 0; choice < row; ++choice)
-        mean[choice] += best[piece][choice] / static_cast<double>(sums.size());
+    mean_.assign(choices_[variable], 0);
+    for (Piece& piece : pieces) {
+      add_up(piece, variable);
+      piece.best.assign(choices_[variable], 0);
+      for (int choice = 0; pieces.size() > 1 && choice < choices_[variable]; ++choice) {
+        piece.best[choice] = std::ranges::min(std::span(piece.sum).subspan(choice * piece.rows, piece.rows));
+        mean_[choice] += piece.best[choice] / static_cast<double>(pieces.size());
+      }
     }
-    for (std::size_t piece = 0; piece < sums.size(); ++piece) {
-      const Table& sum = sums[piece];
-      Table rest{{sum.variables.begin(), sum.variables.end() - 1}, std::vector<double>(sum.costs.size() / row, kInfinity)};
-      for (std::size_t index = 0; index < rest.costs.size(); ++index)
-        for (std::size_t choice = 0; choice < row; ++choice)
-          rest.costs[index] =
-              std::min(rest.costs[index], sum.costs[index * row + choice] + (mean[choice] - best[piece][choice]));
+    for (const Piece& piece : pieces) {
+      Table rest({}, arena_);
+      rest.variables.assign(piece.others.begin(), piece.others.end());
+      rest.costs.assign(piece.rows, kInfinity);
+      for (int choice = 0; choice < choices_[variable]; ++choice) {
+        const double shift = mean_[choice] - piece.best[choice];
+        const double* sum = piece.sum.data() + choice * piece.rows;
+        for (std::size_t row = 0; row < piece.rows; ++row) rest.costs[row] = std::min(rest.costs[row], sum[row] + shift);
+      }
       add(std::move(rest));
     }
   }
@@ -133,8 +138,11 @@ class Eliminator {
   const std::vector<int>& choices_;
   const std::vector<int>& order_;
   std::size_t table_limit_;
+  Arena& arena_;
   std::vector<std::size_t> turn_;
-  std::vector<std::vector<Table>> buckets_;
+  std::pmr::vector<std::pmr::vector<Table>> buckets_;
+  std::vector<Piece> pieces_;
+  std::vector<double> mean_;
   std::vector<std::size_t> starts_;
 };
 
@@ -177,8 +185,8 @@ std::vector<int> elimination_order(int variables, const std::vector<std::pair<in
 }
 
 std::vector<int> minimise(const std::vector<int>& choices, std::vector<Table> tables, const std::vector<int>& order,
-                          std::size_t table_limit) {
-  Eliminator eliminator(choices, order, table_limit);
+                          std::size_t table_limit, Arena& arena) {
+  Eliminator eliminator(choices, order, table_limit, arena);
   for (Table& table : tables) {
     // A variable with one choice adds nothing to the index, and must not link the variables around it.
     std::erase_if(table.variables, [&](int variable) { return choices[variable] == 1; });

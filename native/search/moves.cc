@@ -64,7 +64,9 @@ Offers reassign(const Hardware& hardware, const Site& site, const Assignment& cu
   for (int part : parts) moving |= bit(part);
   moving &= ~pinned_parts(site);
   const Assignment rest = current.without(moving);
-  Offers offers{rest};
+  Offers offers;
+  offers.reserve(site.slots.size() + 1);
+  offers.push_back(rest);
   for (int slot = 0; slot < std::ssize(site.slots); ++slot) {
     const std::int64_t size = site.slots[slot].size;
     const bool is_sum = size == 0;

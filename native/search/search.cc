@@ -15,9 +15,10 @@ namespace meshcut::search {
 namespace {
 
 constexpr std::size_t kTableLimit = 2048;
+constexpr std::size_t kArenaBytesPerSite = 4096;  // the arena grows if a move needs more
 constexpr std::size_t kMostOffers = 8;
 constexpr double kNegligible = 1e-11;  // relative to what a change replaces
-constexpr double kWorthAnotherSweep = 1e-4;
+constexpr double kWorthAnotherSweep = 2e-3;  // relative to the time spent communicating
 
 // A solution that moves improve.
 class Descent {
@@ -37,8 +38,13 @@ class Descent {
   }
 
   double seconds() {
-    double total = 0;
+    double total = communication_seconds();
     for (const Label* label : current_) total += label->seconds;
+    return total;
+  }
+
+  double communication_seconds() {
+    double total = 0;
     for (int index = 0; index < std::ssize(model_.edges); ++index)
       total += edge_seconds(index, current_[model_.edges[index].producer], current_[model_.edges[index].consumer]);
     return total;
@@ -82,19 +88,19 @@ class Descent {
   void descend(const std::vector<std::vector<int>>& axes, int sweeps, std::mt19937& random) {
     const int parts = static_cast<int>(model_.hardware.part_sizes.size());
     for (int sweep = 0; sweep < sweeps; ++sweep) {
-      const double before = seconds();
+      const double before = seconds(), enough = kWorthAnotherSweep * communication_seconds();
       const Place place = std::array{Place::kMeshOrder, Place::kMinor, Place::kMeshOrder, Place::kMajor}[sweep % 4];
       for (int part = parts - 1; part >= 0; --part) reassign_parts({part}, place);
       for (const auto& axis : axes)
         if (axis.size() > 1) reassign_parts(axis, place);
       for (int part = 0; part + 1 < parts; ++part) trade_parts(part, part + 1 + static_cast<int>(random() % (parts - part - 1)));
       follow_neighbours();
-      if (sweep > 0 && seconds() > before * (1 - kWorthAnotherSweep)) return;
+      if (sweep > 0 && seconds() >= before - enough) return;
     }
   }
 
  private:
-  using Labels = std::vector<const Label*>;
+  using Labels = std::pmr::vector<const Label*>;
 
   double edge_seconds(int edge, const Label* producer, const Label* consumer) {
     return edge_weights_[edge] * costs_.reshard_seconds(edge, *producer, *consumer) +
@@ -102,29 +108,34 @@ class Descent {
   }
 
   void move(const std::function<Offers(int, const Assignment&)>& offers_for) {
-    std::vector<Labels> labels;
+    Arena arena(arena_memory_.data(), arena_memory_.size());
+    std::pmr::vector<Labels> labels(&arena);
     std::vector<int> choices;
     std::vector<Table> tables;
+    tables.reserve(current_.size() + model_.edges.size());
     for (int site = 0; site < std::ssize(current_); ++site) {
-      Labels& offered = labels.emplace_back(Labels{current_[site]});
+      Labels& offered = labels.emplace_back();
+      offered.reserve(kMostOffers);
+      offered.push_back(current_[site]);
       for (const Assignment& offer : offers_for(site, current_[site]->strategy))
         if (const Label* label = costs_.label(site, offer); label && std::ranges::find(offered, label) == offered.end())
           offered.push_back(label);
       offered.resize(std::min(offered.size(), std::max(kMostOffers, model_.sites[site].slots.size() + 2)));
       choices.push_back(static_cast<int>(offered.size()));
-      tables.push_back({{site}, {}});
-      for (const Label* label : offered) tables.back().costs.push_back(label->seconds);
+      Table& table = tables.emplace_back(Table({site}, arena));
+      table.costs.reserve(offered.size());
+      for (const Label* label : offered) table.costs.push_back(label->seconds);
     }
     for (int index = 0; index < std::ssize(model_.edges); ++index) {
       const int from = model_.edges[index].producer, to = model_.edges[index].consumer;
       if (choices[from] == 1 && choices[to] == 1) continue;
-      Table& table = tables.emplace_back(Table{from == to ? std::vector{from} : std::vector{from, to}, {}});
+      Table& table = tables.emplace_back(from == to ? Table({from}, arena) : Table({from, to}, arena));
       table.costs.reserve(labels[from].size() * labels[to].size());
       for (const Label* producer : labels[from])
         for (const Label* consumer : labels[to])
           if (from != to || producer == consumer) table.costs.push_back(edge_seconds(index, producer, consumer));
     }
-    const std::vector<int> chosen = minimise(choices, std::move(tables), order_, kTableLimit);
+    const std::vector<int> chosen = minimise(choices, std::move(tables), order_, kTableLimit, arena);
     Labels proposed;
     for (std::size_t site = 0; site < chosen.size(); ++site) proposed.push_back(labels[site][chosen[site]]);
     accept_gains(proposed);
@@ -161,6 +172,7 @@ class Descent {
   Costs costs_;
   std::vector<double> edge_weights_;
   Labels current_;
+  std::vector<std::byte> arena_memory_ = std::vector<std::byte>(kArenaBytesPerSite * model_.sites.size() + 1);
 };
 
 // std::shuffle differs between standard libraries, and plans must not.

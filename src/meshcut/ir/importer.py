@@ -87,7 +87,7 @@ class _Importer:
         if op.name in IDENTITIES:
             return op.operands
         if op.name in CONSTRAINTS:
-            return [self.constrain(op.operands[0], _sharding_of(op), op.source)]
+            return [self.constrain(op.operands[0], op.params[CONSTRAINTS[op.name]], op.source)]
         if op.name in STRUCTURED:
             return getattr(self, f"add_{op.name}")(op)
         if op.name in HOST_CALLBACKS:
@@ -176,10 +176,6 @@ def _local_params(equation: Any) -> dict[str, Any]:
     if equation.primitive.name in CONSTRAINTS:
         return equation.params
     return {key: None if key in ("sharding", "out_sharding") else value for key, value in equation.params.items()}
-
-
-def _sharding_of(op: Op) -> Any:
-    return next(op.params[name] for name in ("layout", "sharding", "dst_sharding") if name in op.params)
 
 
 def _portable_branch(platforms: Sequence[Sequence[str] | None]) -> int:

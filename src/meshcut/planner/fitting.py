@@ -61,7 +61,7 @@ class Fitter:
 
     def _solve(self, rent: np.ndarray, budget_bytes: float) -> Solution:
         starts = {id(each): each.choice for each in (self.found[-1], self._best(budget_bytes), self.fastest)}
-        self.found.append(self.search.solve(list(starts.values()), rent, self.effort.fresh_starts // 2, 2))
+        self.found.append(self.search.solve(list(starts.values()), rent, self.effort.fresh_starts // 4, 2))
         return self.found[-1]
 
     def _raise_rent(self, budget_bytes: float) -> tuple[np.ndarray, np.ndarray]:

@@ -8,7 +8,7 @@ from functools import cache
 import numpy as np
 
 from meshcut import _search
-from meshcut.layout import Links, Mesh
+from meshcut.layout import Combiner, Links, Mesh
 from meshcut.planner.cost import COMBINERS, hardware
 from meshcut.planner.lifetimes import NEVER, lifetimes
 from meshcut.planner.problem import Edge, Problem, Site
@@ -43,8 +43,10 @@ class Search:
         self._place_buffers()
         mesh = problem.mesh
         axes = [[mesh.parts.index(part) for part in mesh.parts_of(name)] for name, size in mesh.axes if size > 1]
+        useful = _sums_that_can_arise(self.sites, self.edges)
         sites = [
-            _native_site(site, int(count), mesh, links) for site, count in zip(self.sites, self._counts, strict=True)
+            _native_site(site, int(count), sums, mesh, links)
+            for site, count, sums in zip(self.sites, self._counts, useful, strict=True)
         ]
         edges = [_search.Edge(*edge) for edge in self.edges]
         self._native = _search.Search(_search.Model(hardware(mesh, links), axes, sites, edges))
@@ -136,14 +138,30 @@ class Search:
         return _search.Prices(ports, prices[self._port_starts[-1] :])
 
 
-def _native_site(site: Site, count: int, mesh: Mesh, links: Links) -> _search.Site:
+def _sums_that_can_arise(sites: Sequence[Site], edges: Sequence[Edge]) -> list[set[int]]:
+    """For each site, the slots for deferred sums that a partial result could ever reach. The rest need no search."""
+    leaving: list[list[Edge]] = [[] for _ in sites]
+    for edge in edges:
+        leaving[edge.producer].append(edge)
+    reached: list[set[int]] = [set() for _ in sites]
+    waiting = [index for index, site in enumerate(sites) if site.rule.combiner is Combiner.SUM]
+    while waiting:
+        for edge in leaving[waiting.pop()]:
+            if slots := set(sites[edge.consumer].rule.ports[edge.consumer_port].partial) - reached[edge.consumer]:
+                reached[edge.consumer] |= slots
+                waiting.append(edge.consumer)
+    return reached
+
+
+def _native_site(site: Site, count: int, sums: set[int], mesh: Mesh, links: Links) -> _search.Site:
     def slot(factor: Factor | None, pinned: tuple | None) -> _search.Slot:
         moved = {ways: factor.moved(ways) for ways in _divisors(mesh.size)} if factor and factor.moved else {}
         numbers = None if pinned is None else [mesh.parts.index(part) for part in pinned]
         return _search.Slot(size=max(factor.size, 1) if factor else 0, pinned=numbers, moved=moved)
 
     rule, trips = site.rule, site.trips * count
-    slots = [slot(*pair) for pair in zip([*rule.factors, *[None] * len(rule.linear)], site.pinned, strict=True)]
+    slots = [slot(*pair) for pair in zip(rule.factors, site.pinned, strict=False)]
+    slots += [slot(None, None if index in sums else ()) for index in range(len(slots), len(site.pinned))]
     ports = [
         _search.Port(
             _search.ArrayType(value.shape, value.dtype.itemsize),
