@@ -13,6 +13,7 @@ _HOMES = {
     "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
     "meshcut.job": ["Job"],
     "meshcut.api.partitioned": ["jit"],
+    "meshcut.api.check": ["check"],
 }
 
 __all__ = sorted(name for names in _HOMES.values() for name in names)

@@ -1,27 +1,80 @@
 """The ways in which a case is compiled and run. Each must give the answer of one device."""
 
+import atexit
+import functools
 import random
+from unittest import mock
 
+import numpy as np
+
+from meshcut.compiler import Options, compile_function
+from meshcut.ir.keys import to_stored
 from meshcut.layout import Link, Links
 from meshcut.partition import Program
+from meshcut.planner import Problem, reuse
+from meshcut.runtime import Workers
 from tests.fuzz.cases import Case, precision
-from tests.support import partitioned
+from tests.support import native, partitioned
 
 
-def check_forced(case: Case) -> None:
+class NoReference(Exception):
+    """JAX itself cannot run this case on one device, so it has no right answer. It does not count as a case."""
+
+
+def forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Any valid strategies must give the right answer, however bad they are."""
+    program = partitioned.forced_program(_problem(case), case.seed, _links(case))
+    return partitioned.run_poisoned(program, case.arguments()), program
+
+
+def planned(case: Case) -> tuple[list[np.ndarray], Program]:
+    """The real search, with no cap, or with a tight or an impossible one."""
+    program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3])
+    return partitioned.run_poisoned(program, case.arguments()), program
+
+
+def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
+    program = partitioned.forced_program(_problem(case), case.seed, _links(case))
+    return native.run_on_workers(program, case.arguments(), _links(case), _workers()), program
+
+
+def compiled_native(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Exactly what a user gets."""
+    options = Options(links=_links(case), cache=False)
+    compiled = compile_function(case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, options)
+    _workers().load(compiled.bundle)
+    return _workers().call([to_stored(argument) for argument in case.arguments()]), compiled.program
+
+
+WAYS = {way.__name__: way for way in (forced, planned, forced_native, compiled_native)}
+
+
+def check(case: Case, way: str) -> None:
     with precision(case.has_64_bits):
-        problem = partitioned.problem_of(case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts)
-        _check_on_jax(case, partitioned.forced_program(problem, case.seed, _links(case)))
+        try:
+            wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
+        except Exception as error:
+            raise NoReference from error
+        got, program = WAYS[way](case)
+        case.assert_right(got, wanted, partitioned.outline(program))
 
 
-def _check_on_jax(case: Case, program: Program) -> None:
-    wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
-    case.assert_right(partitioned.run_poisoned(program, case.arguments()), wanted, partitioned.outline(program))
+def _problem(case: Case) -> Problem:
+    # Products as small as these would never be worth keeping from a checkpoint.
+    with mock.patch.object(reuse, "LEAST_FLOPS_PER_BYTE", 0):
+        arguments, kept_bytes = case.arguments(), case.seed % 2 << 30
+        return partitioned.problem_of(case.function, arguments, case.mesh, case.layouts, case.out_layouts, kept_bytes)
 
 
 def _links(case: Case) -> Links:
-    """Small arrays would always take the route with fewest messages, unless latency is sometimes free."""
+    """With realistic figures, such small arrays would be replicated, and take the route with fewest messages."""
     rng = random.Random(case.seed)
-    latency_s = rng.choice([0, 5e-6])
-    return Links(rng.choice([1, 2, 4, 6]), Link(1e10, latency_s), Link(1e8, latency_s))
+    latency_s, flops_per_s = rng.choice([0, 0, 5e-6]), rng.choice([1e4, 1e7, 1e11])
+    return Links(rng.choice([1, 2, 4, 6]), Link(1e9, latency_s), Link(1e8, latency_s), flops_per_s, flops_per_s / 5)
+
+
+@functools.cache
+def _workers() -> Workers:
+    workers = Workers()
+    atexit.register(workers.close)
+    return workers

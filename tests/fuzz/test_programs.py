@@ -6,7 +6,7 @@ import pytest
 
 from meshcut.rules.registry import EXPANSIONS, RULES
 from tests.fuzz.cases import draw_case, precision
-from tests.fuzz.checks import check_forced
+from tests.fuzz.checks import check
 from tests.fuzz.draws import GENERATORS
 
 MAX_DRAWS = 200
@@ -30,6 +30,6 @@ def test_generator(name):
         with precision(case.has_64_bits):
             drawn = case.primitives()
         if seed < 2 * generator.weight or drawn & missing:
-            check_forced(case)
+            check(case, "forced")
             missing -= drawn
     assert not missing, f"{name} never drew these"

@@ -23,9 +23,13 @@ from meshcut.ir.keys import to_stored
 from meshcut.ir.simplify import simplify
 from meshcut.layout import Links, Mesh
 from meshcut.partition import Program, partition
+from meshcut.partition.schedule import schedule
 from meshcut.partition.verifier import verify
 from meshcut.planner import Boundary, Pin, Problem, add_shares
-from meshcut.rules import expand
+from meshcut.planner.fitting import Fitter
+from meshcut.planner.reuse import keep_products
+from meshcut.planner.search import Search
+from meshcut.rules import Strategy, expand
 
 Layouts = Sequence[PartitionSpec | None] | None
 """One for each array. None leaves it open."""
@@ -34,6 +38,8 @@ AWKWARD_MESH = {"x": 2, "y": 3, "z": 2}
 QUICK_COMPILE = {
     "xla_backend_optimization_level": 0,
     "xla_llvm_disable_expensive_passes": True,
+    "xla_cpu_use_fusion_emitters": False,
+    "xla_cpu_parallel_codegen_split_count": 1,
     "xla_allow_excess_precision": False,  # Or where a narrow float is rounded would depend on what XLA fuses.
 }
 
@@ -44,9 +50,11 @@ def problem_of(
     mesh: Mapping[str, int],
     layouts: Layouts = None,
     out_layouts: Layouts = None,
+    kept_bytes: int = 0,
 ) -> Problem:
     graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand), Mesh.of(mesh)
     simplify(graph)
+    keep_products(graph, kept_bytes)
     add_shares(graph)
 
     def pins(values: Sequence[Any], specs: Layouts) -> list[Pin]:
@@ -60,7 +68,19 @@ def problem_of(
 
 
 def forced_program(problem: Problem, seed: int, links: Links = Links()) -> Program:
-    program = partition(problem.plan(problem.random_strategies(random.Random(seed)), links))
+    return _program(problem, problem.random_strategies(random.Random(seed)), links)
+
+
+def planned_program(problem: Problem, links: Links = Links(), memory_share: float | None = None) -> Program:
+    """With a cap of `memory_share` times what the fastest plan needs, or as near to that as the planner can get."""
+    fitter = Fitter(Search(problem, links))
+    solution = fitter.within(memory_share and memory_share * fitter.fastest.peak_bytes)
+    return _program(problem, fitter.search.strategies(solution.choice), links)
+
+
+def _program(problem: Problem, strategies: Sequence[Strategy], links: Links) -> Program:
+    program = partition(problem.plan(strategies, links))
+    schedule(program)
     verify(program)
     return program
 
@@ -91,6 +111,18 @@ def assert_matches_one_device(
     for seed in seeds:
         program = forced_program(problem, seed)
         assert_all_close(run_poisoned(program, arguments), wanted, rtol, f"seed {seed}\n{outline(program)}")
+
+
+def assert_planned_matches(
+    function: Callable[..., Any],
+    *arguments: Any,
+    mesh: Mapping[str, int] = AWKWARD_MESH,
+    layouts: Layouts = None,
+    out_layouts: Layouts = None,
+    rtol: float | None = None,
+) -> None:
+    program = planned_program(problem_of(function, arguments, mesh, layouts, out_layouts))
+    assert_all_close(run_poisoned(program, arguments), run_on_one_device(function, arguments), rtol, outline(program))
 
 
 def assert_all_close(got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], rtol: float | None, story: str) -> None:

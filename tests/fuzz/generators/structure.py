@@ -1,6 +1,7 @@
 """Loops, branches and JAX's transformations, each around a small program drawn from all the generators."""
 
 import contextlib
+import functools
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -199,3 +200,25 @@ def _record_if_jax_can(d: Draws, function: Any, operands: list[Var], results: li
     with contextlib.suppress(NotImplementedError):
         jax.eval_shape(function, *(var.abstract for var in operands))
         d.record(function, operands, results)
+
+
+@generator(weight=1, differentiable=False)
+def layers(d: Draws) -> None:
+    """The gradient of checkpointed layers in mixed precision, which the graph's rewrites are made for."""
+    x, depth, narrow = d.array(np.float32, rank=2), d.integer(1, 3), d.choice([np.float32, jnp.bfloat16])
+    weights, scanned, reverse = d.new((depth, x.shape[1], x.shape[1]), np.float32, -1, 1), d.flag(), d.flag()
+
+    @jax.checkpoint
+    def layer(h, weight):
+        product = jnp.dot(h, weight.astype(narrow).astype(np.float32))
+        return h + jnp.sin(product / x.shape[1]), None
+
+    def loss(h, weights):
+        if scanned:
+            return lax.scan(layer, jnp.sin(h), weights, reverse=reverse)[0].sum()
+        return functools.reduce(lambda h, weight: layer(h, weight)[0], weights, jnp.sin(h)).sum()
+
+    gradients = [
+        Var(var.shape, var.dtype, 8, float(jnp.finfo(dtype).eps)) for var, dtype in ((x, x.dtype), (weights, narrow))
+    ]
+    d.record(jax.grad(loss, (0, 1)), [x, weights], gradients)

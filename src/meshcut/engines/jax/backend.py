@@ -1,7 +1,7 @@
 """What `engines.emit` asks of an engine, answered inside a `shard_map`."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 import jax
@@ -10,6 +10,7 @@ from jax import lax
 
 from meshcut.engines.jax import axes, collectives
 from meshcut.engines.jax.exchange import exchange
+from meshcut.engines.jax.kernels import KERNELS
 from meshcut.layout import Kind, Mesh, Transfer
 
 SPARE_ELEMENTS = 1 << 12
@@ -26,8 +27,8 @@ class Backend:
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
 
-    def kernel(self, primitive_name: str) -> None:
-        """XLA's own kernels serve every primitive."""
+    def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
+        return KERNELS.get(primitive)
 
     def transfer(
         self, token: jax.Array, moves: Sequence[tuple[Transfer, jax.Array]], after: Sequence[jax.Array] = ()

@@ -6,9 +6,9 @@ its largest piece, which fits in both the source block and the target block. Off
 
 import functools
 from collections import defaultdict
+from typing import NamedTuple
 
 import jax
-import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
@@ -23,33 +23,69 @@ def exchange(transfer: Transfer, block: jax.Array, mesh: Mesh, rank: jax.Array) 
 
 
 def _exchange(transfer: Transfer, mesh: Mesh, rank: jax.Array, block: jax.Array) -> jax.Array:
-    result = jnp.zeros(transfer.target_shape, block.dtype)
+    result = lax.full(transfer.target_shape, 0, block.dtype)
     source_starts = _starts(Transfer(transfer.shape, transfer.source, transfer.source), mesh)
     target_starts = _starts(transfer, mesh)
     for pieces in _rounds(flows.pieces(transfer, mesh, flows.Route((), (), ())), mesh):
+        sender, receiver = _Table(pieces.holder, mesh, rank), _Table(pieces.owner, mesh, rank)
         shape = pieces.extent.max(axis=0)
         # A message starts early where it would run off the end of a block, so its piece may sit further in.
         in_source, in_target = pieces.start - source_starts[pieces.holder], pieces.start - target_starts[pieces.owner]
         read_at, write_at = np.minimum(in_source, block.shape - shape), np.minimum(in_target, result.shape - shape)
         first = in_target - write_at
-        shift = (in_source - read_at - first) % shape
 
-        message = lax.dynamic_slice(block, _mine(read_at, pieces.holder, mesh, rank), shape.tolist())
+        message = lax.dynamic_slice(block, sender.row(read_at), shape.tolist(), allow_negative_indices=False)
         if (pieces.holder != pieces.owner).any():
             pairs = list(zip(pieces.holder.tolist(), pieces.owner.tolist(), strict=True))
             message = lax.ppermute(message, axes.all_names(mesh), pairs)
-        at, shifts, low, high = (
-            _mine(table, pieces.owner, mesh, rank) for table in (write_at, shift, first, first + pieces.extent)
-        )
-        wanted = jnp.ones(message.shape, bool)
-        for dim in range(message.ndim):
-            if shift[:, dim].any():
-                message = jnp.roll(message, -shifts[dim], dim)
-            positions = lax.broadcasted_iota(np.int32, message.shape, dim)
-            wanted &= (positions >= low[dim]) & (positions < high[dim])
-        merged = lax.select(wanted, message, lax.dynamic_slice(result, at, message.shape))
-        result = lax.dynamic_update_slice(result, merged, at)
+        message = _rotated(message, (in_source - read_at - first) % shape, receiver)
+        result = _written(result, message, receiver.row(write_at), first, pieces.extent, receiver)
     return result
+
+
+class _Table(NamedTuple):
+    """Looks up this device's entry in arrays that have a row for each of `devices`."""
+
+    devices: flows.Ints
+    mesh: Mesh
+    rank: jax.Array
+
+    def entry(self, column: flows.Ints, absent: int | None = None) -> jax.Array | np.int32:
+        """A device that is not listed gets `absent`, or by default anything."""
+        table = np.full(self.mesh.size, column[0] if absent is None else absent, np.int32)
+        table[self.devices] = column
+        if (table == table[0]).all():
+            return table[0]
+        return lax.dynamic_index_in_dim(table, self.rank, keepdims=False, allow_negative_indices=False)
+
+    def row(self, rows: flows.Ints) -> list[jax.Array | np.int32]:
+        return [self.entry(column) for column in rows.T]
+
+
+def _rotated(message: jax.Array, shifts: flows.Ints, receiver: _Table) -> jax.Array:
+    for dim, shift in enumerate(shifts.T):
+        if shift.any():
+            twice = lax.concatenate([message, message], dim)
+            message = lax.dynamic_slice_in_dim(
+                twice, receiver.entry(shift), message.shape[dim], dim, allow_negative_indices=False
+            )
+    return message
+
+
+def _written(
+    result: jax.Array, message: jax.Array, at: list, first: flows.Ints, extent: flows.Ints, receiver: _Table
+) -> jax.Array:
+    """Writes only the part of the message that is this device's piece."""
+    tests = []
+    if len(receiver.devices) < receiver.mesh.size:
+        tests.append(lax.broadcast(receiver.entry(np.ones_like(receiver.devices), absent=0) > 0, message.shape))
+    for dim in np.flatnonzero((extent != message.shape).any(axis=0)).tolist():
+        positions = lax.sub(lax.broadcasted_iota(np.int32, message.shape, dim), receiver.entry(first[:, dim]))
+        tests += [lax.ge(positions, np.int32(0)), lax.lt(positions, receiver.entry(extent[:, dim]))]
+    if tests:
+        old = lax.dynamic_slice(result, at, message.shape, allow_negative_indices=False)
+        message = lax.select(functools.reduce(lax.bitwise_and, tests), message, old)
+    return lax.dynamic_update_slice(result, message, at, allow_negative_indices=False)
 
 
 def _rounds(pieces: flows.Pieces, mesh: Mesh) -> list[flows.Pieces]:
@@ -73,15 +109,3 @@ def _starts(transfer: Transfer, mesh: Mesh) -> flows.Ints:
     for dim, parts in enumerate(transfer.target.dims):
         starts[:, dim] = np.array(transfer.target_window(dim).starts)[block_index(parts, devices)]
     return starts
-
-
-def _mine(rows: flows.Ints, devices: flows.Ints, mesh: Mesh, rank: jax.Array) -> list[jax.Array]:
-    """This device's row, or zeros if it is not among `devices`."""
-    table = np.zeros((mesh.size, rows.shape[1]), np.int32)
-    table[devices] = rows
-    return [
-        lax.dynamic_index_in_dim(column, rank, keepdims=False, allow_negative_indices=False)
-        if column.any()
-        else jnp.int32(0)
-        for column in table.T
-    ]

@@ -1,0 +1,51 @@
+"""A check's result, for people."""
+
+import itertools
+
+from rich.console import Console
+from rich.table import Column, Table
+from rich.text import Text
+
+from meshcut.api.check import CheckResult
+from meshcut.api.comparison import Comparison
+
+WORST_SHOWN = 3
+FAILURES_SHOWN = 20
+
+
+def print_check(result: CheckResult, every_leaf: bool = False) -> None:
+    """For each stage, the leaves that failed, or else those that came closest."""
+    figures = [Column(name, justify="right", no_wrap=True) for name in ("Error", "Allowed")]
+    table = Table("", Column("Leaf", overflow="fold"), Column("Type", overflow="fold"), *figures, "", box=None)
+    for stage, group in itertools.groupby(result.comparisons, lambda each: each.stage):
+        leaves = sorted(group, key=lambda each: (each.passed, -each.error / (each.rtol or 1)))
+        failed = sum(not each.passed for each in leaves)
+        shown = leaves if every_leaf else leaves[: min(max(failed, WORST_SHOWN), FAILURES_SHOWN)]
+        for index, each in enumerate(shown):
+            table.add_row("" if index else stage, Text(each.leaf), Text(each.type), *_figures(each))
+        if rest := len(leaves) - len(shown):
+            table.add_row("", f"and {rest} more" + " that agree" * (failed <= len(shown)), style="dim")
+    console = Console(highlight=False)
+    console.width = console.width if console.is_terminal else 160
+    console.print(table)
+    console.print(_verdict(result), markup=False, soft_wrap=True)
+
+
+def _figures(each: Comparison) -> tuple[str, str, Text]:
+    error = "0" if each.error == 0 else f"{each.error:.2%} differ" if each.rtol is None else f"{each.error:.1e}"
+    outcome = Text("ok", "green") if each.passed else Text("FAILED", "bold red")
+    return error, "exact" if each.rtol is None else f"{each.rtol:.1e}", outcome
+
+
+def _verdict(result: CheckResult) -> str:
+    total, mesh = len(result.comparisons), result.bundle.mesh
+    lines = [f"Passed: on {mesh}, all {total} comparisons agree with one device."]
+    if not result.passed:
+        lines = [
+            f"Failed: on {mesh}, {len(result.failures)} of {total} comparisons disagree with one device.",
+            "A leaf that is nearly zero, or that follows a comparison of floats, can magnify rounding.",
+            "docs/tolerances.md says how to tell that from a fault, and when to raise the job's rtol.",
+        ]
+    if spoilt := next((each for each in result.comparisons if each.not_finite), None):
+        lines.append(f'Note: "{spoilt.leaf}" holds NaN or infinity after {spoilt.stage}, on one device too.')
+    return "\n".join(lines)

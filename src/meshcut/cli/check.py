@@ -1,0 +1,43 @@
+"""meshcut check"""
+
+import json
+from typing import Annotated
+
+import typer
+
+from meshcut.cli import options as flags
+
+
+def check(
+    job: flags.JobFile,
+    mesh: flags.MeshOption = None,
+    devices: flags.DevicesOption = None,
+    settings: flags.SetOption = None,
+    memory: flags.MemoryOption = None,
+    links: flags.LinksOption = None,
+    engine: flags.EngineOption = "native",
+    replay: flags.PlanOption = None,
+    steps: Annotated[int, typer.Option(min=0, help="How many steps to compare, after init.")] = 1,
+    seed: Annotated[int, typer.Option(help="For init.")] = 0,
+    virtual: Annotated[
+        bool, typer.Option("--virtual", help="Use virtual devices in this process, not workers.")
+    ] = False,
+    every_leaf: Annotated[bool, typer.Option("--all", help="List every leaf, not only the worst.")] = False,
+    as_json: flags.JsonOption = False,
+) -> None:
+    """Run a job on the mesh and on one device, and compare every leaf."""
+    from meshcut.api.check import check as run_check
+    from meshcut.api.check_table import print_check
+    from meshcut.engines.jax.virtual import virtual_devices
+    from meshcut.job import load_job
+    from meshcut.layout import Mesh
+
+    options = flags.compiler_options(memory, links, engine, replay)
+    if virtual:  # Before the job's file can start JAX.
+        virtual_devices(Mesh.of(flags.parse_mesh(mesh)).size if mesh else devices or 1)
+    loaded = load_job(*flags.job_and_mesh(job, settings, mesh, devices, options))
+    result = run_check(loaded, steps, seed, options, virtual)
+    print_check(result, every_leaf)
+    if as_json:
+        print(json.dumps(result.figures))
+    raise typer.Exit(0 if result.passed else 1)
