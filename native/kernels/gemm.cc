@@ -5,91 +5,14 @@
 #include "lanewise.h"
 #include "packing.h"
 #include "simd.h"
+#include "tile.h"
 
 namespace meshcut {
 namespace {
 
-constexpr int kTileRows = 6, kTileVectors = kVectorRegisters / 8;
 constexpr int64_t kRowBlock = 48;
 constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 256 << 10, kSumsBytes = 1 << 20;
 static_assert(kRightBytes + kLeftBytes + kSumsBytes == kWorkspaceBytes);
-
-template <class T>
-constexpr int kTileColumns = kTileVectors * kLanes<T>;
-
-// The part of the result that is held in registers.
-template <class T>
-struct Tile {
-  const T* left[kTileRows];
-  int64_t left_step;
-  const T* right;
-  int64_t steps;
-  T* out[kTileRows];
-  const int64_t* columns;
-  bool add;
-};
-
-template <class T, int Rows, int Vectors>
-void multiply_tile(const Tile<T>& tile) {
-  constexpr int lanes = kLanes<T>;
-  Vector<T> sums[Rows][Vectors] = {};
-  for (int row = 0; row < Rows; ++row) {
-    for (int v = 0; v < Vectors; ++v) __builtin_prefetch(tile.out[row] + tile.columns[v * lanes], 1);
-  }
-  const T* right = tile.right;
-  const T* const end = right + tile.steps * kTileColumns<T>;
-#pragma GCC unroll 2
-  for (int64_t at = 0; right != end; at += tile.left_step, right += kTileColumns<T>) {
-    Vector<T> factors[Vectors];
-#pragma GCC unroll 8
-    for (int v = 0; v < Vectors; ++v) factors[v] = load(right + v * lanes);
-#pragma GCC unroll 8
-    for (int row = 0; row < Rows; ++row) {
-      const Vector<T> left = splat(tile.left[row][at]);
-#pragma GCC unroll 8
-      for (int v = 0; v < Vectors; ++v) sums[row][v] = multiply_add<T>(left, factors[v], sums[row][v]);
-    }
-  }
-  const bool add = tile.add;
-#pragma GCC unroll 8
-  for (int row = 0; row < Rows; ++row) {
-#pragma GCC unroll 8
-    for (int v = 0; v < Vectors; ++v) {
-      T* out = tile.out[row] + tile.columns[v * lanes];
-      store(out, add ? load(out) + sums[row][v] : sums[row][v]);
-    }
-  }
-}
-
-template <class T, int Rows = kTileRows, int Vectors = kTileVectors>
-void multiply_tile_of(int64_t rows, int64_t vectors, const Tile<T>& tile) {
-  if constexpr (Rows > 1) {
-    if (rows < Rows) return multiply_tile_of<T, Rows - 1, Vectors>(rows, vectors, tile);
-  }
-  if constexpr (Vectors > 1) {
-    if (vectors < Vectors) return multiply_tile_of<T, Rows, Vectors - 1>(rows, vectors, tile);
-  }
-  multiply_tile<T, Rows, Vectors>(tile);
-}
-
-// For columns that do not fill whole, dense vectors of the result.
-template <class T>
-void multiply_ragged_tile(int64_t rows, int64_t columns, const Tile<T>& tile) {
-  T sums[kTileRows][kTileColumns<T>];
-  int64_t dense[kTileColumns<T>];
-  for (int column = 0; column < kTileColumns<T>; column += kLanes<T>) dense[column] = column;
-  Tile<T> staged = tile;
-  for (int row = 0; row < rows; ++row) staged.out[row] = sums[row];
-  staged.columns = dense;
-  staged.add = false;
-  multiply_tile_of(rows, (columns + kLanes<T> - 1) / kLanes<T>, staged);
-  for (int row = 0; row < rows; ++row) {
-    for (int column = 0; column < columns; ++column) {
-      T& out = tile.out[row][tile.columns[column]];
-      out = tile.add ? out + sums[row][column] : sums[row][column];
-    }
-  }
-}
 
 template <class Stored, class Out>
 class Gemm {
@@ -139,13 +62,13 @@ class Gemm {
       const int64_t steps = smaller(kDepthBlock, depth.end - k);
       lhs_depth_.fill(depth, &Axis::lhs, k, steps);
       rhs_depth_.fill(depth, &Axis::rhs, k, steps);
+      lhs_steps_ = lhs_depth_.stretch<T>(0, steps);
+      rhs_steps_ = rhs_depth_.stretch<T>(0, steps);
       lhs_depth_is_dense_ = lhs_depth_.is_dense(0, steps);
-      pack_panels<kTileColumns<T>>(rhs_, rhs_columns_, rhs_depth_, right_);
       for (int64_t row = row_begin; row < row_end; row += kRowBlock) {
-        const int64_t rows = smaller(kRowBlock, row_end - row);
-        lhs_rows_.fill(product_.rows, &Axis::lhs, row, rows);
-        aim_at_rows(row, rows, row_begin);
-        multiply_block(product_.accumulate || k > depth.begin);
+        lhs_rows_.fill(product_.rows, &Axis::lhs, row, smaller(2 * kRowBlock, row_end - row));
+        aim_at_rows(row, smaller(kRowBlock, row_end - row), row_begin);
+        multiply_block(product_.accumulate || k > depth.begin, row == row_begin);
       }
     }
     if constexpr (kNarrowOut) round_band(row_begin, row_end, first_column, columns);
@@ -158,7 +81,7 @@ class Gemm {
     } else {
       out_columns_.fill(product_.columns, &Axis::out, first, count);
     }
-    dense_columns_ = out_columns_.dense_groups_end(kLanes<T>);
+    dense_columns_ = out_columns_.stretch<T>(0, out_columns_.count).dense;
   }
 
   void aim_at_rows(int64_t first, int64_t count, int64_t band_begin) {
@@ -170,48 +93,54 @@ class Gemm {
     }
   }
 
-  // Sets where each row starts, and returns the distance between its elements.
-  int64_t prepare_left(const T* (&starts)[kRowBlock]) {
-    const int64_t rows = lhs_rows_.count;
+  // Rows that are dense and wide already are read where they lie.
+  void prepare_left(Stretch rows) {
     if constexpr (std::is_same_v<Stored, T>) {
       if (lhs_depth_is_dense_) {
-        for (int64_t i = 0; i < rows; ++i) starts[i] = lhs_ + lhs_rows_.at[i] + lhs_depth_.at[0];
-        return 1;
+        for (int64_t i = 0; i < rows.count; ++i) starts_[i] = lhs_ + rows.at[i] + lhs_steps_.at[0];
+        return;
       }
-    }
-    if (lhs_rows_.is_dense(0, kLanes<T>)) {
-      constexpr int width = kLineBytes / sizeof(T);
-      pack_panels<width>(lhs_, lhs_rows_, lhs_depth_, left_);
-      for (int64_t i = 0; i < rows; ++i) starts[i] = left_ + i / width * width * lhs_depth_.count + i % width;
-      return width;
     }
     constexpr int64_t pitch = kDepthBlock + kLineBytes / sizeof(T);  // Keeps the rows in different cache sets.
-    pack_rows(lhs_, lhs_rows_, lhs_depth_, left_, pitch);
-    for (int64_t i = 0; i < rows; ++i) starts[i] = left_ + i * pitch;
-    return 1;
+    pack(lhs_, rows, lhs_steps_, left_, pitch);
+    for (int64_t i = 0; i < rows.count; ++i) starts_[i] = left_ + i * pitch;
   }
 
-  void multiply_block(bool add) {
-    const T* starts[kRowBlock];
-    Tile<T> tile;
-    tile.left_step = prepare_left(starts);
-    tile.steps = lhs_depth_.count;
-    tile.add = add;
-    for (int64_t row = 0; row < lhs_rows_.count; row += kTileRows) {
-      const int64_t rows = smaller(kTileRows, lhs_rows_.count - row);
-      for (int i = 0; i < rows; ++i) {
-        tile.left[i] = starts[row + i];
-        tile.out[i] = targets_[row + i];
+  // The first block of rows packs each panel of the right operand just before it uses it.
+  void multiply_block(bool add, bool packs_right) {
+    constexpr int64_t width = kTileColumns<T>;
+    const Stretch rows = lhs_rows_.stretch<T>(0, kRowBlock);
+    prepare_left(rows);
+    const int64_t tiles_in_panel = (rows.count + kTileRows - 1) / kTileRows;
+    for (int64_t column = 0; column < rhs_columns_.count; column += width) {
+      const int64_t panels_left = (rhs_columns_.count - column + width - 1) / width;
+      if (packs_right && panels_left > 1) {
+        upcoming_.spread(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column + width, width), tiles_in_panel);
+      } else if (packs_right || column == 0) {
+        upcoming_.spread(lhs_, lhs_rows_.stretch<T>(rows.count, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
       }
-      for (int64_t column = 0; column < rhs_columns_.count; column += kTileColumns<T>) {
-        const int64_t columns = smaller(kTileColumns<T>, rhs_columns_.count - column);
-        tile.right = right_ + column * tile.steps;
-        tile.columns = out_columns_.at + column;
-        if (column + columns <= dense_columns_) {
-          multiply_tile_of(rows, (columns + kLanes<T> - 1) / kLanes<T>, tile);
-        } else {
-          multiply_ragged_tile(rows, columns, tile);
-        }
+      T* panel = right_ + column * rhs_steps_.count;
+      if (packs_right) pack(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
+      multiply_panel(rows.count, column, panel, add);
+    }
+  }
+
+  void multiply_panel(int64_t rows, int64_t column, const T* panel, bool add) {
+    const int64_t columns = smaller(kTileColumns<T>, rhs_columns_.count - column);
+    Tile<T> tile{};
+    tile.right = panel;
+    tile.steps = lhs_steps_.count;
+    tile.columns = out_columns_.at + column;
+    tile.add = add;
+    for (int64_t row = 0; row < rows; row += kTileRows) {
+      const int64_t tile_rows = smaller(kTileRows, rows - row);
+      tile.left = starts_ + row;
+      tile.out = targets_ + row;
+      tile.upcoming = upcoming_.take(tile.steps / 2);
+      if (column + columns <= dense_columns_) {
+        multiply_tile_of(tile_rows, (columns + kLanes<T> - 1) / kLanes<T>, tile);
+      } else {
+        multiply_ragged_tile(tile_rows, columns, tile);
       }
     }
   }
@@ -234,6 +163,9 @@ class Gemm {
   const Stored *lhs_, *rhs_;
   Out* out_;
   Offsets lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_;
+  Stretch lhs_steps_, rhs_steps_;
+  Upcoming upcoming_;
+  const T* starts_[kRowBlock];
   T* targets_[kRowBlock];
   int64_t dense_columns_;
   bool lhs_depth_is_dense_;

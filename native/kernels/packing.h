@@ -10,7 +10,14 @@ namespace {
 
 constexpr int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
-// Where a stretch of a nest's positions lie in one array.
+// A part of an Offsets.
+struct Stretch {
+  const int64_t* at;
+  int64_t count;
+  int64_t dense;  // This many leading positions come in whole, dense vectors.
+};
+
+// Where some consecutive positions of a nest lie in one array.
 struct Offsets {
   static constexpr int64_t kCapacity = 1024;
 
@@ -35,11 +42,13 @@ struct Offsets {
     return gaps == 0;
   }
 
-  // How many leading positions come in dense groups of this length.
-  int64_t dense_groups_end(int64_t length) const {
-    int64_t end = 0;
-    while (is_dense(end, length)) end += length;
-    return end;
+  template <class T>
+  Stretch stretch(int64_t first, int64_t length) const {
+    Stretch stretch{at + first, smaller(length, count - first), 0};
+    while (stretch.dense + kLanes<T> <= stretch.count && is_dense(first + stretch.dense, kLanes<T>)) {
+      stretch.dense += kLanes<T>;
+    }
+    return stretch;
   }
 
   static int64_t offset_of(const Nest& nest, int64_t Axis::* stride, int64_t position) {
@@ -52,49 +61,68 @@ struct Offsets {
   }
 };
 
-// Writes element (line, k) to panels[line / Width][k][line % Width]. Lines are padded with zeros to whole vectors.
-template <int Width, class Stored, class T = Wide<Stored>>
-void pack_panels(const Stored* from, const Offsets& lines, const Offsets& depth, T* panels) {
+// Writes element (row, column) to to[row * pitch + column], and pads each row with zeros to whole vectors.
+template <class Stored, class T = Wide<Stored>>
+void pack(const Stored* from, Stretch rows, Stretch columns, T* to, int64_t pitch) {
   constexpr int lanes = kLanes<T>;
-  const int64_t steps = depth.count;
-  const auto place = [&](int64_t line) { return panels + line / Width * Width * steps + line % Width; };
-
-  const int64_t copied = lines.dense_groups_end(lanes);
-  for (int64_t k = 0; copied && k < steps; ++k) {
-    const Stored* source = from + depth.at[k];
-    for (int64_t line = 0; line < copied; line += lanes) store(place(line) + k * Width, load(source + lines.at[line]));
+  for (int64_t row = 0; columns.dense && row < rows.count; ++row) {
+    const Stored* source = from + rows.at[row];
+    for (int64_t column = 0; column < columns.dense; column += lanes) {
+      store(to + row * pitch + column, load(source + columns.at[column]));
+    }
   }
-
-  const int64_t transposed = copied < lines.count ? depth.dense_groups_end(lanes) : 0;
-  for (int64_t line = copied; line < lines.count; line += lanes) {
-    const int64_t present = smaller(lanes, lines.count - line);
-    const int64_t* starts = lines.at + line;
-    T* to = place(line);
-    for (int64_t k = 0; k < transposed; k += lanes) {
+  for (int64_t column = columns.dense; column < columns.count; column += lanes) {
+    const int64_t present = smaller(lanes, columns.count - column);
+    const int64_t* starts = columns.at + column;
+    for (int64_t row = 0; row < rows.dense; row += lanes) {
       Vector<T> square[lanes];
 #pragma GCC unroll 16
-      for (int i = 0; i < lanes; ++i) square[i] = i < present ? load(from + starts[i] + depth.at[k]) : Vector<T>{};
+      for (int i = 0; i < lanes; ++i) square[i] = i < present ? load(from + starts[i] + rows.at[row]) : Vector<T>{};
       transpose<T>(square);
 #pragma GCC unroll 16
-      for (int i = 0; i < lanes; ++i) store(to + (k + i) * Width, square[i]);
+      for (int i = 0; i < lanes; ++i) store(to + (row + i) * pitch + column, square[i]);
     }
-    for (int64_t k = transposed; k < steps; ++k) {
-      store(to + k * Width, Vector<T>{});
-      for (int i = 0; i < present; ++i) to[k * Width + i] = widen(from[starts[i] + depth.at[k]]);
+    for (int64_t row = rows.dense; row < rows.count; ++row) {
+      store(to + row * pitch + column, Vector<T>{});
+      for (int i = 0; i < present; ++i) to[row * pitch + column + i] = widen(from[starts[i] + rows.at[row]]);
     }
   }
 }
 
-// Writes element (line, k) to rows[line * pitch + k].
-template <class Stored, class T = Wide<Stored>>
-void pack_rows(const Stored* from, const Offsets& lines, const Offsets& depth, T* rows, int64_t pitch) {
-  const int64_t copied = depth.dense_groups_end(kLanes<T>), steps = depth.count;
-  for (int64_t line = 0; line < lines.count; ++line, rows += pitch) {
-    const Stored* source = from + lines.at[line];
-    for (int64_t k = 0; k < copied; k += kLanes<T>) store(rows + k, load(source + depth.at[k]));
-    for (int64_t k = copied; k < steps; ++k) rows[k] = widen(source[depth.at[k]]);
+// Cache lines that will be packed or multiplied next. Tiles fetch them a few at a time, between their multiplies.
+class Upcoming {
+ public:
+  struct Share {
+    const void* const* lines;
+    int64_t count;
+  };
+
+  // Shares out a block's lines among the next so many tiles.
+  template <class Stored>
+  void spread(const Stored* from, Stretch one, Stretch other, int64_t tiles) {
+    const auto [across, along] = other.dense ? std::pair(one, other) : std::pair(other, one);
+    constexpr int64_t step = kLineBytes / sizeof(Stored);
+    const bool is_worthwhile = along.dense && across.count * (along.count / step + 1) <= kCapacity;
+    const void** to = lines_;
+    for (int64_t i = 0; is_worthwhile && i < across.count; ++i) {
+      for (int64_t j = 0; j < along.count; j += step) *to++ = from + across.at[i] + along.at[j];
+    }
+    next_ = 0;
+    end_ = to - lines_;
+    share_ = (end_ + tiles - 1) / tiles;
   }
-}
+
+  Share take(int64_t most) {
+    const Share share{lines_ + next_, smaller(smaller(most, share_), end_ - next_)};
+    next_ += share.count;
+    return share;
+  }
+
+ private:
+  static constexpr int64_t kCapacity = 4096;
+  const void* lines_[kCapacity];
+  int64_t next_ = 0, end_ = 0, share_ = 0;
+};
 
 }  // namespace
 }  // namespace meshcut
