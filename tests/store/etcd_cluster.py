@@ -5,7 +5,6 @@ import random
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
 
@@ -61,11 +60,3 @@ class TrialCluster(contextlib.AbstractContextManager):
 
     def __exit__(self, *_):
         self.kill(*self.processes)
-
-
-def eventually(condition, timeout_s=120):
-    deadline = time.monotonic() + timeout_s
-    while not (result := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
-    return result

@@ -2,6 +2,9 @@
 
 import errno
 import itertools
+import json
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -191,3 +194,15 @@ class FragileDisk(store.Disk):
     def sync_directory(self, directory):
         self._change()
         self._node(directory).synced = self._node(directory).now.copy()
+
+
+def meshcut(*arguments, exit_code=0, environment=None):
+    """Runs the real command, and returns all that it printed."""
+    command = [sys.executable, "-m", "meshcut.cli", *map(str, arguments)]
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=600)
+    assert done.returncode == exit_code and "Traceback" not in done.stderr, done.stdout + done.stderr
+    return done.stderr + done.stdout
+
+
+def meshcut_json(*arguments, **options):
+    return json.loads(meshcut(*arguments, "--json", **options).splitlines()[-1])

@@ -65,6 +65,7 @@ class Coordinator:
         self._machines: tuple[Machine, ...] = ()
         self._is_first_epoch = False
         self._judged_epoch = 0
+        self._last_suspect: Member | None = None
         self._attempt: Attempt | None = None
         """The epoch that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
@@ -279,9 +280,11 @@ class Coordinator:
             self._finish(diagnosis)
             return
         self._not_before = self._now + self._strikes.backoff_s(fault.cause)
-        if fault.cause is Cause.ERROR:
-            self._save_before = step - 1  # If it is the job's own bug, the work up to it should not be lost.
-        elif self._strikes.count(fault.cause) > 1 and (suspect := self._roster.holder_of(fault.suspect)):
+        if fault.cause is Cause.ERROR or self._strikes.count(fault.cause) > 2:
+            self._save_before = step - 1  # If it is going to happen again, the work up to it should not be lost.
+        suspect, last_suspect = self._roster.holder_of(fault.suspect), self._last_suspect
+        self._last_suspect = suspect
+        if suspect and suspect is last_suspect and self._strikes.count(fault.cause) > 1:
             suspect.shunned, suspect.ranks = True, ()
             self._roster.assign(self._homes)
             self._order_all()

@@ -25,6 +25,7 @@ class CommitInterval:
         self.cost_s = 0.005
         self.duration_s = 0.0
         """From the end of a step to its commit."""
+        self.step_s: float | None = None
         self.failures = 0
         self._began_at = now
 
@@ -46,7 +47,6 @@ class Pacer:
         self._interval = interval
         self._wanted: set[int] = set()
         self._last_save = self.finished
-        self._step_s: float | None = None
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
 
@@ -70,7 +70,9 @@ class Pacer:
     def finish(self, now: float, step: int) -> None:
         if self._finished_at is not None:
             step_s = (now - self._finished_at) / (step - self.finished)
-            self._step_s = step_s if self._step_s is None else 0.8 * self._step_s + 0.2 * step_s
+            self._interval.step_s = (
+                step_s if self._interval.step_s is None else 0.8 * self._interval.step_s + 0.2 * step_s
+            )
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
@@ -81,7 +83,7 @@ class Pacer:
 
     def extend(self, now: float) -> bool:
         """Grants more steps once half of the last grant is used. Returns whether it did."""
-        ahead = math.ceil(TIME_AHEAD_S / max(self._step_s, 1e-6)) if self._step_s is not None else 0
+        ahead = math.ceil(TIME_AHEAD_S / max(self._interval.step_s, 1e-6)) if self._interval.step_s is not None else 0
         ahead = min(max(ahead, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
         if self.run_until - self.finished > ahead // 2:
             return False
@@ -98,4 +100,6 @@ class Pacer:
             return True
         if self._every is not None:
             return step % self._every == 0
-        return self._step_s is not None and (step - self._last_save) * self._step_s >= self._interval.seconds(now)
+        return self._interval.step_s is not None and (
+            step - self._last_save
+        ) * self._interval.step_s >= self._interval.seconds(now)

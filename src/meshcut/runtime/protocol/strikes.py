@@ -40,8 +40,10 @@ class Strikes:
         return self._counts.get(cause, 0)
 
     def backoff_s(self, cause: Cause) -> float:
-        """A first retry is immediate, unless someone has to free space for it to work."""
-        return STORAGE_BACKOFF_S if cause is Cause.STORAGE else min(0.25 * (self.count(cause) - 1), MAX_BACKOFF_S)
+        """Waiting helps only where someone has to free a disk or mend a network."""
+        if cause is Cause.STORAGE:
+            return STORAGE_BACKOFF_S
+        return 0.0 if cause in ALLOWED else min(max(0.5 * (self.count(cause) - 2), 0.0), MAX_BACKOFF_S)
 
     def progress(self, committed: int, finished: int) -> None:
         furthest = (max(committed, self._furthest[0]), max(finished, self._furthest[1]))

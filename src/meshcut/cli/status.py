@@ -1,0 +1,68 @@
+"""`meshcut status`."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from meshcut.cli import etcd as disks
+from meshcut.cli import options as flags
+from meshcut.errors import MeshcutError
+from meshcut.layout import Mesh
+from meshcut.runtime.status import RunStatus, run_status
+
+STEPS_SHOWN = 12
+
+
+def status(
+    run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory.")],
+    as_json: flags.JsonOption = False,
+    etcd: disks.EtcdEndpoints = "",
+    etcd_name: disks.EtcdName = "",
+    etcd_tls: disks.EtcdTls = None,
+) -> None:
+    """Show a run's step, last commit, goodput, failures and slowest worker."""
+    found = run_status(run_dir, disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
+    if as_json:
+        print(msgspec.json.encode(found).decode())
+    else:
+        for label, text in _lines(found):
+            print(f"{label:<13}{text}")
+    if found.log_problem:
+        raise MeshcutError(found.log_problem)
+
+
+def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
+    yield "state", f"waiting: {run.waiting}" if run.waiting else "running" if run.live else "not running"
+    for job in run.slurm_jobs:
+        yield "Slurm job", job
+    if run.mesh:
+        yield "mesh", str(Mesh.of(run.mesh))
+    if run.step_time is not None:
+        numbers = [f"{name} {value:.4g}" for name, value in (run.metrics or {}).items() if isinstance(value, float)]
+        yield "step", "  ".join([f"{run.step}, {_ago(run.step_time)}", *numbers[:3]])
+    yield "last commit", f"step {run.committed_step}, digest {run.state_digest}" if run.kept_steps else "none"
+    if run.kept_steps:
+        earlier = "..., " if len(run.kept_steps) > STEPS_SHOWN else ""
+        yield "steps kept", earlier + ", ".join(map(str, run.kept_steps[-STEPS_SHOWN:]))
+    if run.steps_per_hour and run.goodput_kept and run.median_step_s:
+        speed = f"{run.goodput_kept:.0%} of full speed ({run.median_step_s:.3g} s a step)"
+        yield "goodput", f"{run.steps_per_hour:,.0f} committed steps an hour, {speed}"
+    if slowest := run.slowest:
+        busy = f"busy {slowest.busy_s:.3g} s a step; the fastest {slowest.fastest_busy_s:.3g} s"
+        yield "slowest", f"worker {slowest.rank}{f' on {slowest.host}' if slowest.host else ''}, {busy}"
+    yield "failures", str(run.failures)
+    for failure in run.recent_failures:
+        first_line = failure.reason.partition("\n")[0]
+        yield "", f"step {failure.step}, {_ago(failure.time)}: {first_line}"
+
+
+def _ago(then: float) -> str:
+    seconds = max(time.time() - then, 0)
+    for unit, length_s in (("days", 86400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * length_s:
+            return f"{seconds / length_s:.0f} {unit} ago"
+    return f"{seconds:.0f} s ago"

@@ -1,0 +1,95 @@
+"""`meshcut submit`."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from meshcut import wire
+from meshcut.cli import options as flags
+from meshcut.errors import BadInput, DoesNotFit
+from meshcut.layout import Mesh
+from meshcut.runtime import slurm
+
+CONTEXT_SETTINGS = {"ignore_unknown_options": True}
+
+_SET_BY_SLURM = "Slurm decides where the job runs. Leave it out."
+_REFUSED = {
+    **dict.fromkeys(("--listen", "--coordinators", "--workers", "--machine", "--host"), _SET_BY_SLURM),
+    "--from-step": "A requeued job would go back again. Go back first: meshcut train ... --from-step N --steps N",
+}
+
+
+def submit(
+    arguments: Annotated[list[str], typer.Argument(metavar="JOB ...", help="Everything that `meshcut train` takes.")],
+    run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits, events, the script and its output.")],
+    workers_per_machine: Annotated[int, typer.Option(min=1)] = 8,
+    spares: Annotated[int | None, typer.Option(min=0, help="Idle machines. By default one for every 32.")] = None,
+    cpus_per_worker: Annotated[int, typer.Option(min=1)] = 1,
+    warning: Annotated[int, typer.Option(min=1, metavar="SECONDS", help="Commit this long before a time limit.")] = 120,
+    sbatch: Annotated[
+        list[str] | None, typer.Option(metavar="OPTION", help="One more line, such as --sbatch=--partition=cpu.")
+    ] = None,
+    secret_file: Annotated[Path | None, typer.Option(help="Made if it is missing. By default DIR/secret.")] = None,
+    engine: flags.EngineOption = "native",
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Print the batch script, and submit nothing.")] = False,
+    as_json: flags.JsonOption = False,
+) -> None:
+    """Check that a job fits, and queue it with Slurm. It resumes by itself after preemption or a time limit."""
+    given = {argument.partition("=")[0] for argument in arguments}
+    if refused := sorted(given & _REFUSED.keys()):
+        raise BadInput(f"`meshcut submit` does not take {refused[0]}. {_REFUSED[refused[0]]}")
+    if "--etcd" in given and secret_file is None:
+        raise BadInput("With --etcd, machines do not share DIR. Name a --secret-file that all of them can read.")
+    run_dir = run_dir.absolute()
+    if queued := slurm.queued_jobs(run_dir):
+        raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
+    arguments = [*arguments, "--workers-per-machine", str(workers_per_machine)]
+    plan = _plan([*arguments, "--run-dir", str(run_dir), "--engine", engine])
+    workers = Mesh.of(plan["mesh"]).size
+    request = slurm.Request(
+        run_dir=run_dir,
+        train_arguments=arguments,
+        engine=engine,
+        workers=workers,
+        workers_per_machine=min(workers_per_machine, workers),
+        process_bytes=plan["process_bytes"],
+        secret_file=(secret_file or run_dir / "secret").absolute(),
+        spares=spares,
+        cpus_per_worker=cpus_per_worker,
+        warning_s=warning,
+        has_shared_directory="--etcd" not in given,
+        sbatch_options=sbatch or (),
+    )
+    if dry_run:
+        print(slurm.batch_script(request), end="")
+        return
+    job = slurm.submit(_write_files(request))
+    text = f"Submitted Slurm job {job}. Follow it with: meshcut status {run_dir}"
+    print(json.dumps(plan | {"job": job}) if as_json else text)
+
+
+def _plan(train_arguments: list[str]) -> dict[str, Any]:
+    """Asks `train` itself, so that whatever it would refuse on the nodes is refused here, in the same words."""
+    command = [sys.executable, "-m", "meshcut.cli", "train", *train_arguments, "--dry-run", "--json"]
+    answer = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    if answer.returncode == DoesNotFit.exit_code:
+        raise DoesNotFit("Nothing was submitted.")
+    if answer.returncode:
+        raise typer.Exit(answer.returncode)
+    return json.loads(answer.stdout.splitlines()[-1])
+
+
+def _write_files(request: slurm.Request) -> Path:
+    script = request.run_dir / "job.sbatch"
+    try:
+        os.makedirs(request.run_dir, exist_ok=True)
+        wire.Secret.read_or_create(request.secret_file)
+        script.write_text(slurm.batch_script(request))
+    except OSError as error:
+        raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None
+    return script
