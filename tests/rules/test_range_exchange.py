@@ -89,6 +89,17 @@ def test_matches_one_device_exactly(name, ways):
     partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, name)
 
 
+def test_a_cropping_convolution_equals_cropping_and_then_convolving():
+    """XLA's CPU kernel gets this one wrong on one device, so it cannot be the reference."""
+    x, w = numbers(2, 3, 3, 3), numbers(4, 3, 2, 2)
+    wanted = lax.conv(lax.pad(x, np.float32(0), [(0, 0, 0)] * 3 + [(-1, 1, 0)]), w, (1, 1), "VALID")
+    cropping = partial(lax.conv_general_dilated, window_strides=(1, 1), padding=[(0, 0), (-1, 1)])
+    problem = partitioned.problem_of(cropping, [x, w], {"x": 2})
+    for seed in range(4):
+        (got,) = partitioned.run_poisoned(partitioned.forced_program(problem, seed), [x, w])
+        np.testing.assert_array_equal(got, wanted)
+
+
 @pytest.mark.parametrize("ways", [5, 12])
 @pytest.mark.parametrize("length", [1, 3, 8, 9, 30])
 def test_dynamic_slices_keep_every_bit_at_every_start(length, ways):

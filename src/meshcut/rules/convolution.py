@@ -120,7 +120,8 @@ def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.
     weights, filters = groups.align(local, Held(local.operand(1), blocks[1]), filter_spec[0], groups.output_members)
     filters = weights.mask(filters, filter_spec[1:], 0)
 
-    split = [each for each in spatial if operand.ways(each.input_dim) > 1]
+    # A window also does any cropping. Given negative padding at the low end, XLA's CPU kernel can read stray memory.
+    split = [each for each in spatial if operand.ways(each.input_dim) > 1 or each.sweep.low < 0]
     reaches = {each: each.sweep.reach(operand.ways(each.input_dim)) for each in split}
     windows = {each.input_dim: reaches[each].window for each in split}
     # Padding is not sent, so that of the features is zeroed with the halos, after the exchange.
