@@ -11,7 +11,7 @@ _MOST_LINES = 8
 
 
 @contextmanager
-def user_code(doing: str) -> Iterator[None]:
+def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.jit on one device.") -> Iterator[None]:
     """`doing` completes the sentence "While ...": "tracing the step"."""
     try:
         yield
@@ -24,4 +24,4 @@ def user_code(doing: str) -> Iterator[None]:
             places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
         reason = str(error).strip().splitlines()[:_MOST_LINES]
         lines = [f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]
-        raise BadInput("\n".join([*lines, "Correct this so that it runs under jax.jit on one device."])) from error
+        raise BadInput("\n".join(filter(None, [*lines, remedy]))) from error

@@ -85,7 +85,7 @@ class Feeder:
             if feed.epoch < self._newest_epoch or feed.epoch == self._failed_epoch:
                 return
             try:
-                with user_code("loading its rows"):
+                with user_code("loading its rows", remedy=""):
                     self._ring[1].write(step, self._make(program, step))
             except MeshcutError as error:
                 self._failed_epoch = feed.epoch
@@ -97,10 +97,10 @@ class Feeder:
 
     def _make(self, program: Program, step: int) -> dict[str, dict[str, Any]]:
         job = self._job(program.job)
-        with user_code(f"running batch({step - 1})"):
+        with user_code(f"running batch({step - 1})", remedy=""):
             batches = {"step": _arrays(job.batch(step - 1), program.bundle.batch)}
         if program.evaluates_after(step):
-            with user_code(f"running eval_batch({step})"):
+            with user_code(f"running eval_batch({step})", remedy=""):
                 batches["evaluate"] = _arrays(job.eval_batch(step), eval_leaves(program.bundle))
         return batches
 

@@ -136,7 +136,8 @@ class Dialer:
                     family, place = self._place(address)
                     sock = cleanup.enter_context(socket.socket(family))
                     sock.setblocking(False)
-                    await asyncio.wait_for(asyncio.get_running_loop().sock_connect(sock, place), GREETING_TIMEOUT_S)
+                    async with asyncio.timeout(GREETING_TIMEOUT_S):  # wait_for could swallow an abort's cancellation.
+                        await asyncio.get_running_loop().sock_connect(sock, place)
                     self._add(await self._greet(sock, line))
                     cleanup.pop_all()
             except OSError as error:  # The peer may still be in the epoch before, or its backlog may be full.
@@ -179,7 +180,8 @@ class Dialer:
             cleanup.enter_context(sock)
             challenge = secrets.token_bytes(CHALLENGE_BYTES)
             sock.sendall(challenge, socket.MSG_NOSIGNAL)
-            theirs = await asyncio.wait_for(self._read_greeting(sock, b"dial", challenge), GREETING_TIMEOUT_S)
+            async with asyncio.timeout(GREETING_TIMEOUT_S):
+                theirs = await self._read_greeting(sock, b"dial", challenge)
             line = Line(theirs.sender, theirs.background)
             if line not in self._lines or line in self._connections:
                 return
