@@ -48,8 +48,8 @@ class Case:
     def every_value(self, *arguments: Any) -> list[Any]:
         return list(self.values(*arguments).values())
 
-    def primitives(self) -> set[str]:
-        return set(_primitives(jax.make_jaxpr(self.function)(*self.arguments()).jaxpr))
+    def primitives(self) -> list[str]:
+        return list(_primitives(jax.make_jaxpr(self.function)(*self.arguments()).jaxpr))
 
     def assert_right(self, got: Sequence[np.ndarray], every_value: Sequence[np.ndarray], story: str) -> None:
         """Exactly, or if a value may have been rounded, relative to the largest number that went into it."""

@@ -1,5 +1,6 @@
 """Lets Hypothesis draw the cases, so that one which fails is shrunk to a small program."""
 
+import hashlib
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -18,6 +19,12 @@ class Tally:
     without_reference: int = 0
     primitives: Counter[str] = field(default_factory=Counter)
     """In how many of the cases each one appeared."""
+    operations: int = 0
+    distinct: set[bytes] = field(default_factory=set)
+
+    def add(self, other: "Tally") -> None:
+        for name, value in vars(other).items():
+            setattr(self, name, getattr(self, name) | value if isinstance(value, set) else getattr(self, name) + value)
 
 
 def search(way: str, count: int, seed: int, shrink: bool = True) -> Tally:
@@ -40,9 +47,10 @@ def search(way: str, count: int, seed: int, shrink: bool = True) -> Tally:
         except NoReference:
             tally.without_reference += 1
             hypothesis.reject()
-        tally.passed += 1
         with precision(case.has_64_bits):
-            tally.primitives.update(case.primitives())
+            names = case.primitives()
+        name = hashlib.sha256(f"{way} {case.seed} {case!r}".encode()).digest()
+        tally.add(Tally(1, 0, Counter(set(names)), len(names), {name}))
 
     matches_one_device()
     return tally

@@ -6,8 +6,9 @@ import pytest
 
 from meshcut.rules.registry import EXPANSIONS, RULES
 from tests.fuzz.cases import draw_case, precision
-from tests.fuzz.checks import check
+from tests.fuzz.checks import WAYS, check
 from tests.fuzz.draws import GENERATORS
+from tests.fuzz.search import search
 
 MAX_DRAWS = 200
 
@@ -28,8 +29,14 @@ def test_generator(name):
             break
         case = draw_case(random.Random(f"{name} {seed}"), generator)
         with precision(case.has_64_bits):
-            drawn = case.primitives()
+            drawn = set(case.primitives())
         if seed < 2 * generator.weight or drawn & missing:
             check(case, "forced")
             missing -= drawn
     assert not missing, f"{name} never drew these"
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("way", [pytest.param(way, marks=[pytest.mark.processes] * ("native" in way)) for way in WAYS])
+def test_drawn_programs(way, seed):
+    assert search(way, count=20, seed=seed).passed == 20

@@ -61,7 +61,7 @@ def assert_delivered(transfer: Transfer, terms: np.ndarray, got: np.ndarray, mes
             in_whole.append(positions[inside])
             in_block.append(np.flatnonzero(inside))
         held, wanted = got[device][np.ix_(*in_block)], whole[np.ix_(*in_whole)]
-        assert held.tobytes() == wanted.tobytes(), f"{story} {transfer.windows}, device {device}:\n{held}\n{wanted}"
+        assert _bits(held) == _bits(wanted), f"{story} {transfer.windows}, device {device}:\n{held}\n{wanted}"
 
 
 def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh) -> None:
@@ -87,6 +87,11 @@ def check_routes_on_jax(routes: list[tuple[Transfer, Sequence[Transfer], np.dtyp
     results = jax.device_get(function(*jax.device_put(stacks, sharding)))
     for (transfer, _, _), term, got in zip(routes, terms, results, strict=True):
         assert_delivered(transfer, term, got, mesh)
+
+
+def _bits(array: np.ndarray) -> bytes:
+    """Combining the bits of floats can make a NaN, whose payload XLA need not keep."""
+    return np.isnan(array).tobytes() + np.asarray(array)[~np.isnan(array)].tobytes()
 
 
 def _combine(terms: np.ndarray, combiner: Combiner) -> np.ndarray:

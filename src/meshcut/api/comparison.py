@@ -41,7 +41,7 @@ def compare(stage: str, leaf: str, got: np.ndarray, want: np.ndarray, rtol: floa
     if (got.shape, got.dtype) != (want.shape, want.dtype):
         return Comparison(stage, leaf, f"{got.dtype}{list(got.shape)}, not {described}", math.inf, None)
     if not jnp.issubdtype(want.dtype, jnp.inexact):
-        return Comparison(stage, leaf, described, np.count_nonzero(got != want) / max(want.size, 1), None)
+        return Comparison(stage, leaf, described, int(np.count_nonzero(got != want)) / max(want.size, 1), None)
     got, want = (array.astype(np.complex128 if array.dtype.kind == "c" else np.float64) for array in (got, want))
     finite = np.isfinite(want)
     agree = np.isfinite(got[finite]).all() and np.array_equal(got[~finite], want[~finite], equal_nan=True)

@@ -1,12 +1,14 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
 
+from typing import Any
+
 import jax
 import numpy as np
 from jax._src.core import internal_mutable_array_effect
 from jax._src.interpreters.partial_eval import lower_jaxpr2
 from jax._src.lax import lax as lax_core
 from jax._src.lax.scaled_dot import _scaled_dot_impl
-from jax._src.lib import lapack, xla_client
+from jax._src.lib import _jax, lapack, xla_client
 from jax._src.random import core as random_core
 from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
@@ -23,8 +25,8 @@ threefry2x32 = threefry._threefry2x32_lowering
 class CpuRuntime:
     """A client of our own, below `jax.jit`: it runs on the calling thread, whatever the process's JAX settings."""
 
-    def __init__(self) -> None:
-        self._client = xla_client.make_cpu_client(asynchronous=False, num_devices=1)
+    def __init__(self, **distributed: Any) -> None:
+        self._client = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
         self._device = self._client.local_devices()[0]
         self._sharding = jax.sharding.SingleDeviceSharding(self._device)
 
@@ -53,6 +55,34 @@ class CpuRuntime:
         """`np.asarray` would cache the view in the array, which could then never be donated."""
         with jax.enable_x64(True):
             return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
+
+
+_NEVER_S = 30 * 24 * 3600
+"""Meshcut's leases judge who is alive. When JAX's own timeouts expire, it kills the process without a report."""
+
+
+def start_coordination_service(address: str, size: int) -> Any:
+    """What `jax.distributed.initialize` starts on rank 0. It runs for as long as the result is kept."""
+    return _jax.get_distributed_runtime_service(address, size, heartbeat_timeout=_NEVER_S)
+
+
+class GlooRuntime(CpuRuntime):
+    """One device of a `jax.distributed` group. Unlike `initialize`, it can say which address Gloo listens on."""
+
+    def __init__(self, service_address: str, rank: int, size: int, own_host: str) -> None:
+        self._group = _jax.get_distributed_runtime_client(
+            service_address, rank, init_timeout=_NEVER_S, heartbeat_timeout=_NEVER_S, shutdown_on_destruction=False
+        )
+        self._group.connect()
+        gloo = _jax.make_gloo_tcp_collectives(self._group, hostname=own_host)
+        super().__init__(distributed_client=self._group, node_id=rank, num_nodes=size, collectives=gloo)
+
+    def load(self, code: bytes) -> xla_client.LoadedExecutable:
+        devices = sorted(self._client.devices(), key=lambda device: device.process_index)
+        options = xla_client.CompileOptions()
+        options.num_partitions = len(devices)
+        options.device_assignment = xla_client.DeviceAssignment.create(np.array([[device.id for device in devices]]))
+        return self._client.deserialize_executable(code, devices, options)
 
 
 def key_implementation(dtype):

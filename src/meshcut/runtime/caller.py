@@ -33,6 +33,7 @@ class Call(Message, frozen=True):
 
 class Listening(Message, frozen=True):
     endpoint: Endpoint
+    can_reconnect: bool
 
 
 class Returned(Message, frozen=True):
@@ -74,7 +75,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     channel, requests = BlockingChannel(sock, Request), queue.SimpleQueue[Request]()
     processes.start_helper("listen", lambda: _listen(channel, requests))
     engine = start_engine(setup)
-    channel.send(Listening(engine.endpoint))
+    channel.send(Listening(engine.endpoint, engine.survives_abort))
     epoch = 0
     while True:
         try:

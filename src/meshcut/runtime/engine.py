@@ -22,7 +22,7 @@ ADAPTERS = {"native": "meshcut.runtime.native_engine", "jax": "meshcut.runtime.j
 class Engine(Protocol):
     endpoint: Endpoint
     survives_abort: bool
-    """If not, the worker exits after an abort, and is replaced."""
+    """If not, the worker is replaced after an abort, and connects only once."""
 
     def load(self, bundle: Bundle) -> None:
         """Raises a MeshcutError if this machine cannot run it, or would get other bits."""

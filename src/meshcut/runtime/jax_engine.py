@@ -5,7 +5,9 @@ after an abort the process is replaced.
 """
 
 import contextlib
+import os
 import socket
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -44,6 +46,8 @@ class JaxEngine:
         self._halted: str | None = None
         self._fault: Fault | None = None
         self._pulse = 0
+        with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
+            os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
     def load(self, bundle: Bundle) -> None:
         numerics.check(bundle.numerics)

@@ -59,7 +59,8 @@ class Worker:
                 self._tether.apply(m.Failed(epoch, self._diagnose(epoch, join.rank, error)))
             self._state = []
             if not self._engine.survives_abort:
-                return
+                self._tether.tell(m.Spent())
+                self._tether.wait(lambda: None)
 
     def _run_epoch(self, epoch: int, join: m.Join) -> None:
         rank, start = join.rank, join.start

@@ -19,7 +19,7 @@ from meshcut.runtime import caller, processes
 from meshcut.runtime.batches import block_of
 from meshcut.runtime.forks import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.program import ChildSetup
-from meshcut.runtime.protocol.messages import Endpoint, Timing
+from meshcut.runtime.protocol.messages import Timing
 
 T = TypeVar("T")
 
@@ -97,7 +97,7 @@ class _Pool:
         self._ids = itertools.count()
         self._epochs = itertools.count(1)
         self._children: list[tuple[int, wire.Channel]] = []
-        self._endpoints: list[Endpoint] = []
+        self._listening: list[caller.Listening] = []
         self._pids: dict[int, int] = {}
         self._exits: dict[int, str] = {}
         self._loaded: Bundle | None = None
@@ -107,12 +107,14 @@ class _Pool:
         return cls(engine)
 
     async def load(self, bundle: Bundle) -> None:
+        if not all(worker.can_reconnect for worker in self._listening):
+            self._end_all()
         size, had = bundle.mesh.size, len(self._children)
         for child in itertools.islice(self._ids, max(size - had, 0)):
             self._children.append((child, await wire.adopt(self._forks.fork(child, "caller"), caller.Reply)))
-        self._endpoints += [reply.endpoint for reply in await self._exchange(dict.fromkeys(range(had, size)))]
+        self._listening += await self._exchange(dict.fromkeys(range(had, size)))
         self._file.replace(msgspec.msgpack.encode(bundle))
-        epoch, endpoints = next(self._epochs), tuple(self._endpoints[:size])
+        epoch, endpoints = next(self._epochs), tuple(worker.endpoint for worker in self._listening[:size])
         await self._exchange({rank: caller.LoadBundle(epoch, rank, endpoints) for rank in range(size)})
         self._loaded = bundle
 
@@ -172,7 +174,7 @@ class _Pool:
         for child, channel in self._children:
             self._forks.kill(child)
             channel.close()
-        self._children, self._endpoints, self._loaded = [], [], None
+        self._children, self._listening, self._loaded = [], [], None
 
     def _on_notice(self, notice: Notice | None) -> None:
         match notice:

@@ -5,7 +5,7 @@ from typing import Any
 
 import jax
 import numpy as np
-from jax.sharding import NamedSharding, PartitionSpec
+from jax.sharding import AbstractMesh, NamedSharding, PartitionSpec
 
 from meshcut.layout import Mesh, Part
 
@@ -19,10 +19,12 @@ def all_names(mesh: Mesh) -> tuple[str, ...]:
     return names(mesh.parts) or ("only",)
 
 
-def stacked(mesh: Mesh, devices: Sequence[Any]) -> NamedSharding:
+def stacked(mesh: Mesh, devices: Sequence[Any] | None = None) -> NamedSharding:
     """JAX sees each array as a stack of blocks, one for each rank. It never learns what they are blocks of."""
-    grid = np.array(devices).reshape([part.size for part in mesh.parts] or [1])
-    return NamedSharding(jax.sharding.Mesh(grid, all_names(mesh)), PartitionSpec(all_names(mesh)))
+    shape, spec = tuple(part.size for part in mesh.parts) or (1,), PartitionSpec(all_names(mesh))
+    if devices is None:
+        return NamedSharding(AbstractMesh(shape, all_names(mesh)), spec)
+    return NamedSharding(jax.sharding.Mesh(np.reshape(devices, shape), all_names(mesh)), spec)
 
 
 def on_stacks(function: Callable[..., Sequence[jax.Array]], sharding: NamedSharding) -> Callable[..., list[jax.Array]]:

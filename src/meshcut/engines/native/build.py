@@ -48,7 +48,7 @@ def start(
     except BaseException:
         compiler.give_back()
         raise
-    bytecode, targets = io.BytesIO(), _ffi_targets(module)
+    bytecode, targets = io.BytesIO(), ffi_targets(module)
     module.operation.write_bytecode(bytecode)
     demands = memory.Demands.of(module)
 
@@ -60,7 +60,7 @@ def start(
         peak_bytes, loaded_bytes = memory.certify(code, demands, len(inputs) + len(outputs), buckets, mesh, links)
         return Executable(code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes)
 
-    return _in_background(finish)
+    return in_background(finish)
 
 
 def lower(
@@ -88,7 +88,7 @@ def lower(
     return module, tuple(buckets)
 
 
-def _ffi_targets(module: ir.Module) -> list[str]:
+def ffi_targets(module: ir.Module) -> list[str]:
     calls = hlo.operations(module, "stablehlo.custom_call")
     targets = sorted({hlo.call_target(call) for call in calls})
     if any("python_cpu_callback" in target for target in targets):
@@ -99,7 +99,7 @@ def _ffi_targets(module: ir.Module) -> list[str]:
     return targets
 
 
-def _in_background(function: Callable[[], Executable]) -> Future[Executable]:
+def in_background(function: Callable[[], Executable]) -> Future[Executable]:
     """On a daemon thread, which unlike an executor's does not hold up Ctrl-C."""
     future: Future[Executable] = Future()
 

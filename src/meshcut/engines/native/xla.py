@@ -60,9 +60,9 @@ class Compiler:
         self._connection = Connection(ours.detach())
         self._timer: threading.Timer | None = None
 
-    def compile(self, module: bytes, ffi_targets: Sequence[str]) -> Code:
+    def compile(self, module: bytes, ffi_targets: Sequence[str], devices: int = 1) -> Code:
         try:
-            self._connection.send_bytes(json.dumps(ffi_targets).encode())
+            self._connection.send_bytes(json.dumps({"ffi_targets": ffi_targets, "devices": devices}).encode())
             self._connection.send_bytes(module)
             reply, serialized = json.loads(self._connection.recv_bytes()), self._connection.recv_bytes()
         except (EOFError, OSError):

@@ -8,17 +8,36 @@ import os
 import signal
 import sys
 import threading
+from functools import cache
 from multiprocessing.connection import Connection
 
+import numpy as np
 from jaxlib import lapack, xla_client
 
 
-def compile_module(client: xla_client.Client, module: bytes, ffi_targets: list[str]) -> tuple[dict, bytes]:
+@cache
+def client_with(devices: int) -> xla_client.Client:
+    return xla_client.make_cpu_client(num_devices=devices)
+
+
+def options_for(devices: int) -> xla_client.CompileOptions:
+    """Only the jax engine's modules are for several devices."""
+    options = xla_client.CompileOptions()
+    if devices > 1:
+        options.num_partitions = devices
+        options.device_assignment = xla_client.DeviceAssignment.create(np.arange(devices)[None])
+        options.executable_build_options.use_spmd_partitioning = True
+        options.executable_build_options.use_shardy_partitioner = True
+    return options
+
+
+def compile_module(module: bytes, ffi_targets: list[str], devices: int) -> tuple[dict, bytes]:
     # XLA insists that every target has a handler. Nothing runs here, so any handler will do.
     stand_in = next(handler for _, handler, is_ffi in lapack.registrations()["cpu"] if is_ffi)
     for target in ffi_targets:
         xla_client.register_custom_call_target(target, stand_in, "cpu", api_version=1)
-    executable = client.compile_and_load(module, client.local_devices()[:1], xla_client.CompileOptions())
+    client = client_with(devices)
+    executable = client.compile_and_load(module, client.local_devices(), options_for(devices))
     stats = executable.get_compiled_memory_stats()
     reply = {
         "array_bytes": stats.argument_size_in_bytes + stats.output_size_in_bytes - stats.alias_size_in_bytes,
@@ -28,9 +47,9 @@ def compile_module(client: xla_client.Client, module: bytes, ffi_targets: list[s
     return reply, client.serialize_executable(executable)
 
 
-def answer(connection: Connection, client: xla_client.Client, module: bytes, ffi_targets: list[str]) -> None:
+def answer(connection: Connection, module: bytes, request: dict) -> None:
     try:
-        reply, code = compile_module(client, module, ffi_targets)
+        reply, code = compile_module(module, **request)
     except Exception as error:
         reply, code = {"error": str(error)}, b""
     connection.send_bytes(json.dumps(reply).encode())
@@ -38,14 +57,14 @@ def answer(connection: Connection, client: xla_client.Client, module: bytes, ffi
 
 
 def serve(connection: Connection) -> None:
-    client = xla_client.make_cpu_client()
+    client_with(1)
     xla_client.register_custom_call_handler("cpu", xla_client._xla.register_custom_call_target)
     try:
         while True:
-            ffi_targets = json.loads(connection.recv_bytes())
+            request = json.loads(connection.recv_bytes())
             module = connection.recv_bytes()
             # This thread keeps listening, so that a compile does not outlive the process that asked for it.
-            threading.Thread(target=answer, args=(connection, client, module, ffi_targets)).start()
+            threading.Thread(target=answer, args=(connection, module, request)).start()
     except (EOFError, OSError):
         os._exit(0)
 

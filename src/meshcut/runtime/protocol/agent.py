@@ -165,6 +165,8 @@ class Agent:
                 child.endpoint = endpoint
                 child.enter(self._now, State.IDLE)
                 return all(child.state is State.IDLE for child in self._crew.by_rank.values())
+            case m.Spent():
+                self._crew.dismiss(self._now, child, at_once=True)
             case m.Unfit(reason, exit_code):
                 self._effects.append(s.Quit(error=reason, exit_code=exit_code))
         return False

@@ -216,6 +216,10 @@ class Ready(Message, frozen=True):
     endpoint: Endpoint
 
 
+class Spent(Message, frozen=True):
+    """The worker has aborted, and its engine cannot join another epoch. This is no fault."""
+
+
 class Unfit(Message, frozen=True):
     """The program cannot be loaded on this machine."""
 
@@ -251,4 +255,4 @@ class Fed(Message, frozen=True):
 FromCoordinator = Orders | StandingBy | Finish
 ToWorker = Load | Join | Permit | Abort
 ToFeeder = Load | Feed
-FromChild = Beat | Ready | Unfit | StepDone | Saved | Failed | Fed
+FromChild = Beat | Ready | Spent | Unfit | StepDone | Saved | Failed | Fed

@@ -1,0 +1,31 @@
+"""The worker's side: joins `jax.distributed`, and calls a bundle's executables without tracing or compiling."""
+
+from collections.abc import Sequence
+
+import jax
+import numpy as np
+
+from meshcut.engines.bundle import Bundle
+from meshcut.engines.native import memory
+from meshcut.ir.jax_internals import GlooRuntime
+
+
+class Device:
+    """One for a process's whole life: JAX cannot leave a group whose other members may be gone."""
+
+    def __init__(self, bundle: Bundle, rank: int, service_address: str, own_host: str) -> None:
+        """Returns when every rank has joined."""
+        self._runtime = GlooRuntime(service_address, rank, bundle.mesh.size, own_host)
+        if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
+            self._runtime.load_lapack()
+        self._functions = {name: self._runtime.load(each.code) for name, each in bundle.functions.items()}
+
+    def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
+        """It cannot be interrupted."""
+        return self._runtime.execute(self._functions[name], list(blocks))
+
+    def put(self, array: np.ndarray) -> jax.Array:
+        return self._runtime.put(array[None])
+
+    def view(self, block: jax.Array) -> np.ndarray:
+        return self._runtime.view(block)[0, ...]

@@ -1,0 +1,149 @@
+"""`meshcut check`: it must pass what is right, and fail what is not."""
+
+import json
+import math
+import subprocess
+import sys
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.sharding import AbstractMesh, NamedSharding
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut.api.comparison import compare, default_rtol
+from meshcut.compiler import Options
+from meshcut.ir import importer
+from tests.runtime.commands import JOB
+
+MESH = {"data": 3, "model": 2}
+WRONG_RULE = """
+import jax.numpy as jnp, numpy as np, meshcut
+
+@meshcut.expansion("sin")
+def sine(op):
+    return lambda x: x
+
+def build(mesh):
+    def step(state, batch):
+        return {"bent": jnp.sin(state["bent"] + batch), "count": state["count"] + 1}, {}
+
+    return meshcut.Job(mesh, lambda key: {"bent": jnp.ones(5), "count": 0}, lambda step: np.ones(5), step)
+"""
+
+
+def small_job(annotate=lambda x: x, dtype=jnp.float32, batch=lambda step: np.full((8, 6), step + 1.0), **fields):
+    def step(state, x):
+        hidden = annotate(x.astype(dtype) @ state["w"].astype(dtype))
+        key, _ = jax.random.split(state["key"])
+        return {"w": state["w"] + jnp.tanh(hidden).mean(), "key": key}, {"positive": (x > 0).sum()}
+
+    def init(key):
+        return {"w": jax.random.normal(key, (6, 4)), "key": key}
+
+    return meshcut.Job(MESH, init, batch, step, {"w": P("model")}, {"": P("data")}, **fields)
+
+
+def run_command(job, *flags):
+    command = [sys.executable, "-m", "meshcut.cli", "check", job, "--mesh", "data=3,model=2", *flags]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("flags", [(), ("--engine", "jax"), ("--virtual",)])
+def test_a_right_job_passes(flags):
+    done = run_command(JOB, "--steps", "2", "--json", *flags)
+    assert done.returncode == 0, done.stderr
+    figures = json.loads(done.stdout.splitlines()[-1])
+    assert figures["passed"] and figures["mesh"] == MESH
+    assert {leaf["stage"] for leaf in figures["leaves"]} == {"init", "step 1", "step 2", "evaluate"}
+    assert {leaf["leaf"] for leaf in figures["leaves"] if leaf["rtol"] is None} >= {"key", "count"}
+
+
+@pytest.mark.processes
+def test_a_wrong_rule_fails_and_its_leaf_is_named(tmp_path):
+    (job := tmp_path / "wrong.py").write_text(WRONG_RULE)
+    done = run_command(job, "--json")
+    assert done.returncode == 1 and "Traceback" not in done.stderr
+    assert [line.split()[2] for line in done.stdout.splitlines() if "FAILED" in line] == ["bent"]
+    assert not json.loads(done.stdout.splitlines()[-1])["passed"]
+
+
+@pytest.mark.parametrize(
+    ("flags", "exit_code"), [(("--memory", "1MB"), 3), (("--steps", "-1"), 2), (("--set", "x=1"), 2)]
+)
+def test_refusals(flags, exit_code):
+    done = run_command(JOB, *flags)
+    assert done.returncode == exit_code and "Traceback" not in done.stderr
+
+
+def test_the_reference_does_not_go_through_the_importer(monkeypatch):
+    monkeypatch.setattr(importer, "IDENTITIES", importer.IDENTITIES | {"tanh"})
+    result = meshcut.check(small_job(), options=Options(cache=False), virtual=True)
+    assert [(each.stage, each.leaf) for each in result.failures] == [("step 1", "w")]
+
+
+@pytest.mark.parametrize(
+    "layout", [P(None, "model"), NamedSharding(AbstractMesh((3, 2), tuple(MESH)), P(None, "model"))]
+)
+def test_constraints_bind_the_plan_and_not_the_reference(layout):
+    job = small_job(jax.jit(lambda x: jax.lax.with_sharding_constraint(x, layout)))
+    first, second = (meshcut.check(job, virtual=True) for _ in range(2))
+    assert first.passed and second.passed
+    assert (
+        first.bundle.program_hash
+        == second.bundle.program_hash
+        != meshcut.check(small_job(), 0, virtual=True).bundle.program_hash
+    )
+
+
+@pytest.mark.parametrize(
+    ("fields", "rtol"), [({}, 1e-4), ({"dtype": jnp.bfloat16}, 5e-2), ({"dtype": jnp.bfloat16, "rtol": 0.5}, 0.5)]
+)
+def test_the_tolerance_is_the_jobs_or_that_of_the_narrowest_type(fields, rtol):
+    result = meshcut.check(small_job(**fields), virtual=True)
+    assert {each.leaf: each.rtol for each in result.comparisons if each.stage == "step 1"} == {
+        "w": rtol,
+        "key": None,
+        "metrics/positive": None,
+    }
+
+
+def test_a_batch_that_changes_shape():
+    with pytest.raises(meshcut.BadInput, match="Batch 1 has"):
+        meshcut.check(small_job(batch=lambda step: np.ones((8 + step, 6))), steps=2, virtual=True)
+
+
+def test_a_job_too_large_for_this_machine():
+    job = meshcut.Job(
+        {"a": 512}, lambda key: jnp.ones((1 << 20, 1 << 20)), lambda step: (), lambda w, _: (w, ()), {"": P("a")}
+    )
+    with pytest.raises(meshcut.BadInput, match="scaled-down"):
+        meshcut.check(job)
+
+
+@pytest.mark.parametrize(
+    ("got", "want", "error"),
+    [
+        ([3.0, 5.0], [3.0, 4.0], 0.2),
+        ([3e200, 5e200], [3e200, 4e200], 0.2),
+        ([3 + 5j], [3 + 4j], 0.2),
+        ([0.0, -0.0], [0.0, 0.0], 0),
+        ([1e-30], [0.0], math.inf),
+        ([np.nan, 1.0], [1.0, 1.0], math.inf),
+        ([np.nan, np.inf, 1.0], [np.nan, np.inf, 1.0], 0),
+        ([-np.inf], [np.inf], math.inf),
+        ([2**62 + 1, 1], [2**62, 1], 0.5),
+        ([1], [1.0], math.inf),
+    ],
+)
+def test_error(got, want, error):
+    comparison = compare("step 1", "leaf", np.array(got), np.array(want), rtol=0.1)
+    assert comparison.error == pytest.approx(error)
+    assert comparison.passed == (error == 0)
+
+
+def test_complex_types_take_the_tolerance_of_their_parts():
+    assert default_rtol([np.dtype(np.complex128), np.dtype(np.int8)]) == 1e-10

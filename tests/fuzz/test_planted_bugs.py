@@ -1,0 +1,87 @@
+"""The fuzzer would be worthless if it passed with these bugs in place."""
+
+import random
+
+import jax.numpy as jnp
+import pytest
+from jax import lax
+
+from meshcut.engines import emit
+from meshcut.engines.blocks import ReplicasDiffer
+from meshcut.engines.jax import collectives, exchange
+from meshcut.layout import Kind
+from meshcut.partition import partitioner
+from meshcut.partition.verifier import InvalidProgram
+from meshcut.planner import route
+from meshcut.rules import Placed
+from meshcut.rules.elementwise import additive
+from meshcut.rules.registry import RULES
+from tests.fuzz.cases import draw_case
+from tests.fuzz.checks import check
+from tests.fuzz.draws import GENERATORS
+
+MOST_CASES = 60
+
+
+def drop_all_reduces_from_routes(patch):
+    patch.setattr(
+        partitioner, "route", lambda *args: [step for step in route(*args) if step.kind is not Kind.ALL_REDUCE]
+    )
+
+
+def drop_all_reduces_in_the_engine(patch):
+    patch.setattr(collectives, "all_reduce", lambda block, *_: block)
+
+
+def skip_padding_masks(patch):
+    patch.setattr(Placed, "mask", lambda _, block, *args, **kwargs: block)
+
+
+def mask_by_multiplying(patch):
+    mask = Placed.mask
+
+    def multiply(placed, block, dims, fill):
+        if not jnp.issubdtype(block.dtype, jnp.floating) or fill != 0:
+            return mask(placed, block, dims, fill)
+        return block * mask(placed, lax.full_like(block, 1), dims, 0)
+
+    patch.setattr(Placed, "mask", multiply)
+
+
+def count_a_replicated_term_on_every_device(patch):
+    execute = emit._Emitter.execute
+
+    def without_unreduce(emitter, instruction, blocks):
+        return blocks if isinstance(instruction, emit.Unreduce) else execute(emitter, instruction, blocks)
+
+    patch.setattr(emit._Emitter, "execute", without_unreduce)
+
+
+def call_a_product_jointly_linear(patch):
+    patch.setitem(RULES, "mul", additive)
+
+
+def misplace_short_pieces(patch):
+    patch.setattr(exchange, "_rotated", lambda message, *_: message)
+
+
+@pytest.mark.parametrize(
+    ("plant", "generator"),
+    [
+        (drop_all_reduces_from_routes, "total"),
+        (drop_all_reduces_in_the_engine, "total"),
+        (skip_padding_masks, "dot"),
+        (skip_padding_masks, "extreme"),
+        (mask_by_multiplying, "total"),
+        (count_a_replicated_term_on_every_device, "additive"),
+        (call_a_product_jointly_linear, "multiply"),
+        (misplace_short_pieces, "transpose"),
+    ],
+)
+def test_the_fuzzer_finds(plant, generator, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises((AssertionError, InvalidProgram, ReplicasDiffer)):
+        for seed in range(MOST_CASES):
+            check(case := draw_case(random.Random(seed), GENERATORS[generator]), "forced")
+    monkeypatch.undo()
+    check(case, "forced")

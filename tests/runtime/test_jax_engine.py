@@ -1,0 +1,112 @@
+"""`--engine jax`: the same plan, commits and abort promise, with collectives on Gloo."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import psutil
+import pytest
+from jax.sharding import PartitionSpec as P
+
+from meshcut.compiler import Options, compile_function
+from meshcut.runtime import Workers
+from tests.runtime.commands import RANKS, eventually, is_gone, train
+from tests.runtime.hosts import needs_namespaces
+from tests.runtime.test_cluster import Lab, ranks_on
+
+pytestmark = pytest.mark.processes
+
+JAX = ("--engine", "jax")
+
+
+@pytest.fixture(scope="module")
+def on_jax(tmp_path_factory) -> dict:
+    with train(tmp_path_factory.mktemp("on_jax"), *JAX) as run:
+        return run.result() | {"losses": [event["metrics"]["loss"] for event in run.events("step")]}
+
+
+def strike(pid: int, number: int) -> float:
+    struck_at = time.time()
+    os.kill(pid, number)
+    return struck_at
+
+
+def test_it_trains_as_the_native_engine_does(tmp_path, on_jax):
+    with train(tmp_path, steps=20) as run:
+        assert run.result()["plan_hash"] == on_jax["plan_hash"]
+        np.testing.assert_allclose(
+            on_jax["losses"][:20], [step["metrics"]["loss"] for step in run.events("step")], 1e-4
+        )
+    assert on_jax["measured_process_bytes"] <= on_jax["process_bytes"]
+    assert on_jax["measured_sent_bytes"] >= on_jax["sent_bytes"] > 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_losing_a_worker_and_then_the_one_that_hosts_jaxs_service(tmp_path, slowly, hurry, on_jax, number):
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        for rank in (2, 0):
+            victim = psutil.Process(run.pid("worker_started", rank=rank))
+            struck_at = strike(victim.pid, number)
+            assert {abort["suspect"] for abort in run.await_aborts(RANKS - {rank}, struck_at)} == {rank}
+            run.await_recovery(struck_at)
+            if number == signal.SIGSTOP:
+                run.await_aborts({rank}, strike(victim.pid, signal.SIGCONT))
+                eventually(lambda victim=victim: is_gone(victim))
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+        assert len(run.events("resume")) == 2
+
+
+def test_a_short_pause_only_delays_and_a_lost_coordinator_or_agent_is_replaced(tmp_path, slowly, hurry, on_jax):
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        strike(pid := run.pid("worker_started", rank=0), signal.SIGSTOP)
+        time.sleep(2.5)
+        run.await_event("commit", strike(pid, signal.SIGCONT) + 1)
+        assert not run.events("abort")
+        for role in ("coordinator", "agent"):
+            struck_at = strike(run.pid(f"{role}_started"), signal.SIGKILL)
+            run.await_aborts(RANKS, struck_at)
+            run.await_recovery(struck_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+def test_it_listens_only_on_loopback(tmp_path, slowly):
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        sockets = [each for process in run.family() for each in process.net_connections("tcp")]
+        assert {each.laddr.ip.removeprefix("::ffff:") for each in sockets} == {"127.0.0.1"}
+
+
+@needs_namespaces
+def test_cut_links_and_an_unplugged_machine(tmp_path, slowly, hurry, on_jax):
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=(*JAX, *slowly)) as lab:
+        run, _ = lab.start(0), lab.start(1)
+        run.await_event("commit")
+        assert len(ranks_on(run, 1)) == 2
+
+        cut_at = time.time()  # Only the workers' own links, and only one way. Heartbeats go on.
+        lab.hosts[1].drop("tcp sport != 7000")
+        run.await_aborts(RANKS, cut_at)
+        lab.hosts[1].heal()
+        run.await_recovery(cut_at)
+
+        cut_at = time.time()
+        lab.hosts.unplug(1)
+        run.await_aborts(RANKS, cut_at)
+        lab.hosts.plug(1)
+        run.await_recovery(cut_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+def test_plain_functions_on_one_mesh_after_another():
+    x = np.arange(35, dtype=np.int32).reshape(7, 5)
+    with Workers("jax") as workers:
+        for size in (3, 1, 2):
+            compiled = compile_function(lambda x: x.T @ x, [x], {"a": size}, (P("a"),), None, Options(engine="jax"))
+            workers.load(compiled.bundle)
+            np.testing.assert_array_equal(workers.call([x])[0], x.T @ x)
