@@ -110,7 +110,9 @@ def train(
         bundle = runtime.preview(training, cluster, print)
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
-    with contextlib.closing(Progress(steps)) as progress:
+    with contextlib.closing(
+        Progress(steps, standby_on=cluster.machine if cluster.coordinators[1:] else None)
+    ) as progress:
         result = runtime.train(training, cluster, [progress], started_at)
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
     if result.stopped_by:

@@ -188,13 +188,16 @@ class _Launch:
         try:
             for _ in supervise(children, signals, Timing()):
                 self._pass_on(tail)
-                if coordinator.done:
-                    return coordinator.done.outcome or Outcome(error=coordinator.done.error)
                 if agent and agent.done and agent.done.error:
                     _raise_if_failed(agent.done)
                 if agent and agent.done and agent.done.outcome:
-                    coordinator.wait(5.0)
+                    coordinator.wait(5.0)  # For the last events.
                     return agent.done.outcome
+                if coordinator.done:
+                    outcome = coordinator.done.outcome or Outcome(error=coordinator.done.error)
+                    # A standby that is stopped has no outcome, and its workers may be needed for a last commit.
+                    if outcome != Outcome() or agent is None or agent.done:
+                        return outcome
             raise AssertionError("supervision never ends by itself")
         finally:
             self._pass_on(tail)

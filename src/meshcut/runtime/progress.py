@@ -13,7 +13,10 @@ METRICS_SHOWN = 3
 
 
 class Progress:
-    def __init__(self, last_step: int, stream: TextIO | None = None) -> None:
+    def __init__(self, last_step: int, stream: TextIO | None = None, standby_on: str | None = None) -> None:
+        """A coordinator that has standbys names its machine, and shows the run only while it leads."""
+        self._machine = standby_on
+        self._shows_run = standby_on is None
         self._last_step = last_step
         self._stream = stream or sys.stderr
         self._on_terminal = self._stream.isatty()
@@ -23,6 +26,11 @@ class Progress:
 
     def __call__(self, event: Event) -> None:
         match event["event"]:
+            case "leading" if self._machine is not None:
+                self._shows_run = event["host"] == self._machine
+                self._say(f"The coordinator on {event['host']} leads.")
+            case "step" | "eval" | "failure" | "resume" | "save_failed" if not self._shows_run:
+                pass
             case "step":
                 self._show_step(event)
             case "commit":

@@ -15,15 +15,15 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.attempt import Attempt
 from meshcut.runtime.protocol.messages import Cause, Fault
-from meshcut.runtime.protocol.pacing import CommitInterval, Pacer
+from meshcut.runtime.protocol.pacing import Cadence, Pacer
 from meshcut.runtime.protocol.roster import Member, Roster
 from meshcut.runtime.protocol.scribe import Scribe
 from meshcut.runtime.protocol.strikes import Strikes
+from meshcut.runtime.protocol.waiting import Waiting
 from meshcut.store import Checkpoint, Machine, Placement, Save
 
 TAKEOVER_STAGGER_S = 0.5
 LOG_PATIENCE_S = 60.0
-COMPLAIN_AFTER_S = 2.0
 
 
 class Mission(msgspec.Struct, frozen=True):
@@ -57,15 +57,14 @@ class Coordinator:
         self._timing = mission.timing
         self._effects: list[s.Effect] = []
         self._scribe = Scribe(self._effects)
+        self._waiting = Waiting(self._effects)
         self._roster = Roster(mission.rank_order)
         self._strikes = Strikes()
-        self._interval = CommitInterval(now)
+        self._cadence = Cadence(now)
         self._log: s.LogState | None = None
-        self._homes: dict[str, tuple[int, ...]] = {}
         self._machines: tuple[Machine, ...] = ()
         self._is_first_epoch = False
         self._judged_epoch = 0
-        self._last_suspect: Member | None = None
         self._attempt: Attempt | None = None
         """The epoch that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
@@ -74,7 +73,6 @@ class Coordinator:
         self._stopping = False
         self._serial = 0
         self._now = self._ticked_at = self._quiet_since = self._not_before = now
-        self._complaint: tuple[str, float] | None = None
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
         self._now = now
@@ -83,6 +81,10 @@ class Coordinator:
             self._advance()
         effects, self._effects[:] = list(self._effects), []
         return effects
+
+    @property
+    def _committed(self) -> int | None:
+        return self._log.step if self._log else None
 
     def _apply(self, event: s.Event | m.Status | m.Finish) -> None:
         match event:
@@ -137,7 +139,7 @@ class Coordinator:
                 self._record("eval", step=done.step, metrics=done.evaluation)
 
     def _assign(self) -> None:
-        if gained := self._roster.assign(self._homes):
+        if gained := self._roster.assign():
             self._order(gained)
 
     def _drop(self, member: Member, symptom: str) -> None:
@@ -183,9 +185,9 @@ class Coordinator:
     def _log_answered(self, answer: s.EpochBegun | s.Placed | s.Committed) -> None:
         match answer:
             case s.EpochBegun(epoch, log, homes) if self.phase is Phase.CLAIMING:
-                self.epoch, self._log, self._homes, self.phase = epoch, log, homes, Phase.GATHERING
+                self.epoch, self._log, self._roster.homes, self.phase = epoch, log, homes, Phase.GATHERING
                 self._is_first_epoch = answer.is_first
-                self._roster.assign(homes)
+                self._roster.assign()
                 self._order_all()
             case s.Placed(checkpoint) if self.phase is Phase.PLACING:
                 self.phase = Phase.GATHERING
@@ -199,7 +201,7 @@ class Coordinator:
 
     def _log_failed(self, reason: str) -> None:
         failing_s = self._scribe.failed(self._now)
-        self._complain(f"cannot write to the commit log: {reason}")
+        self._waiting.because(self._now, f"cannot write to the commit log: {reason}")
         if self._mission.seats > 1 and failing_s > 2 * self._timing.silence_s:
             self._step_down("this coordinator cannot reach the log, and another might")
         elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
@@ -231,20 +233,17 @@ class Coordinator:
 
     def _consider_takeover(self) -> None:
         """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
-        statuses = [member.status for member in self._roster.members.values()]
-        leaderless = sum(status.slots for status in statuses if not status.led)
-        mesh_size = len(self._mission.rank_order)
-        if self._stopping and not any(status.led for status in statuses) and self._mission.seats > 1:
+        has_rivals = self._mission.seats > 1
+        if has_rivals and self._stopping:
             self._conclude(m.Outcome())
-        elif self._mission.seats > 1 and 2 * leaderless <= mesh_size:
+        elif has_rivals and not self._roster.is_mostly_leaderless:
             self._quiet_since = max(self._quiet_since, self._now)
         elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
             self.phase = Phase.CLAIMING
             self._scribe.ask(s.BeginEpoch("a coordinator took the lead", takeover=True))
 
     def _gather(self) -> None:
-        committed = self._log.step if self._log else None
-        if self._stopping or (committed is not None and committed >= self._mission.last_step):
+        if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):
             self._finish(None)
             return
         self._assign()
@@ -257,7 +256,7 @@ class Coordinator:
             self._advance()
             return
         self._machines = self._roster.machines()
-        if self._mission.copies and (problem := _cannot_keep_copies(self._machines, self._mission.copies)):
+        if self._mission.copies and (problem := self._roster.cannot_keep_copies(self._mission.copies)):
             self._finish(problem)
             return
         self.phase = Phase.PLACING
@@ -274,7 +273,7 @@ class Coordinator:
         return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
 
     def _learn_from(self, fault: Fault, step: int) -> None:
-        self._interval.failures += 1
+        self._cadence.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
         if diagnosis := self._strikes.add(self._now, fault, step):
             self._finish(diagnosis)
@@ -282,23 +281,19 @@ class Coordinator:
         self._not_before = self._now + self._strikes.backoff_s(fault.cause)
         if fault.cause is Cause.ERROR or self._strikes.count(fault.cause) > 2:
             self._save_before = step - 1  # If it is going to happen again, the work up to it should not be lost.
-        suspect, last_suspect = self._roster.holder_of(fault.suspect), self._last_suspect
-        self._last_suspect = suspect
-        if suspect and suspect is last_suspect and self._strikes.count(fault.cause) > 1:
-            suspect.shunned, suspect.ranks = True, ()
-            self._roster.assign(self._homes)
+        if self._roster.suspect(fault.suspect, is_recurring=self._strikes.count(fault.cause) > 1):
+            self._roster.assign()
             self._order_all()
 
     def _start(self, checkpoint: Checkpoint | None) -> None:
         endpoints = self._roster.endpoints(self.epoch, self._mission.program)
-        log = self._log
-        if not (endpoints and log) or self._stopping or self._machines != self._roster.machines():
+        if not endpoints or self._stopping or self._machines != self._roster.machines():
             return
-        pacer = Pacer(log.step, self._mission.last_step, self._mission.commit_every, self._interval)
+        pacer = Pacer(self._committed, self._mission.last_step, self._mission.commit_every, self._cadence)
         if self._save_before is not None:
             pacer.save_at(self._save_before)
         pacer.extend(self._now)
-        start = m.Start(log.step or 0, checkpoint, self._placement(), endpoints)
+        start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
         self._attempt = Attempt(self.epoch, start, pacer, [member.status.agent for member in self._roster.working])
         self.phase = Phase.RUNNING
         if not self._is_first_epoch:
@@ -307,7 +302,7 @@ class Coordinator:
 
     def _run(self, attempt: Attempt) -> None:
         pacer = attempt.pacer
-        self._strikes.progress(self._log.step or 0 if self._log else 0, pacer.finished)
+        self._strikes.progress(self._committed or 0, pacer.finished)
         if pacer.settled >= pacer.last_step:
             self._finish(None)
             return
@@ -318,7 +313,7 @@ class Coordinator:
 
     def _settle_save(self, attempt: Attempt, report: m.SaveReport) -> None:
         if not report.error:
-            self._last_save, self._interval.cost_s = report, report.cost_s
+            self._last_save, self._cadence.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
             self._scribe.ask(s.WriteCommit(report.step, checksums))
             return
@@ -344,7 +339,7 @@ class Coordinator:
     def _finish(self, error: str | None) -> None:
         log, save = self._log, self._last_save
         outcome = m.Outcome(
-            committed_step=log.step if log else None,
+            committed_step=self._committed,
             state_digest=log.digest if log else None,
             measured_sent_bytes=save.sent_bytes if save else None,
             measured_process_bytes=save.process_bytes if save else None,
@@ -361,44 +356,19 @@ class Coordinator:
     # Time.
 
     def _tick(self) -> None:
-        members = list(self._roster.members.values())
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
-            for member in members:  # It was the coordinator that paused, so it cannot say who was silent.
-                member.heard_at = min(member.heard_at + gap - self._timing.heartbeat_s, self._now)
+            self._roster.forgive(self._now, gap - self._timing.heartbeat_s)
         self._ticked_at = self._now
-        for member in members:
+        for member in list(self._roster.members.values()):
             if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
-        led = any(member.status.led for member in members)
-        if (missing := self._roster.missing_slots) and (self.epoch or not led):
-            self._complain(self._describe_shortage(missing))
+        if self._roster.missing_slots and (self.epoch or not self._roster.has_leader):
+            self._waiting.because(self._now, self._roster.describe_shortage())
         elif self._scribe.idle:
-            self._complaint = None
-
-    def _describe_shortage(self, missing: int) -> str:
-        present = {member.status.machine for member in self._roster.members.values()}
-        absent = ", ".join(sorted(self._homes.keys() - present))
-        text = f"{missing} of {len(self._mission.rank_order)} workers have no machine"
-        return f"{text}; start `meshcut agent` on {absent + ' or on ' if absent else ''}another machine"
-
-    def _complain(self, reason: str) -> None:
-        """Says what the run is waiting for, once it has lasted a while, and once only."""
-        if self._complaint is None or self._complaint[0] != reason:
-            self._complaint = (reason, self._now + COMPLAIN_AFTER_S)
-        elif self._now >= self._complaint[1]:
-            self._complaint = (reason, float("inf"))
-            self._record("waiting", reason=reason)
+            self._waiting.over()
 
     def _record(self, event: str, **fields: object) -> None:
         self._effects.append(s.Record(event, fields))
-
-
-def _cannot_keep_copies(machines: tuple[Machine, ...], copies: int) -> str | None:
-    if len({machine.name for machine in machines}) < len(machines):
-        return "Two agents have the same name, so their disks cannot be told apart. Give each its own --machine."
-    if len(machines) < copies:
-        return f"The mesh is on {len(machines)} machines, too few for {copies} copies of each shard. Lower --copies."
-    return None
 
 
 def _slowest(report: m.SaveReport | None) -> dict[str, float] | None:

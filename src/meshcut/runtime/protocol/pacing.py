@@ -15,8 +15,8 @@ MAX_OPEN_SAVES = 8
 """Training waits, rather than fill the disk, when the log falls this far behind."""
 
 
-class CommitInterval:
-    """Young's rule: the interval that balances the cost of saving against the work that a failure loses."""
+class Cadence:
+    """What a run has measured of itself, over all its epochs."""
 
     ASSUMED_UPTIME_S = 600.0
     SHORTEST_S = 1.0
@@ -25,11 +25,20 @@ class CommitInterval:
         self.cost_s = 0.005
         self.duration_s = 0.0
         """From the end of a step to its commit."""
-        self.step_s: float | None = None
+        self.step_s = 0.0
         self.failures = 0
         self._began_at = now
 
-    def seconds(self, now: float) -> float:
+    def time_step(self, seconds: float) -> None:
+        self.step_s = 0.8 * self.step_s + 0.2 * seconds if self.step_s else seconds
+
+    @property
+    def steps_ahead(self) -> int:
+        steps = math.ceil(TIME_AHEAD_S / self.step_s) if self.step_s else 0
+        return min(max(steps, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
+
+    def interval_s(self, now: float) -> float:
+        """Young's rule, which balances the cost of saving against the work that a failure loses."""
         between_failures_s = (now - self._began_at + self.ASSUMED_UPTIME_S / (1 + self.failures)) / (1 + self.failures)
         return max(math.sqrt(2 * self.cost_s * between_failures_s), 1.5 * self.duration_s, self.SHORTEST_S)
 
@@ -37,14 +46,14 @@ class CommitInterval:
 class Pacer:
     """Lives for one epoch."""
 
-    def __init__(self, committed: int | None, last_step: int, every: int | None, interval: CommitInterval) -> None:
+    def __init__(self, committed: int | None, last_step: int, every: int | None, cadence: Cadence) -> None:
         self.finished = self.run_until = committed or 0
         self.settled = -1 if committed is None else committed
         self.last_step = last_step
         self.saves: list[int] = [0] if last_step == 0 else []
         """Granted, and not settled yet."""
         self._every = every
-        self._interval = interval
+        self._cadence = cadence
         self._wanted: set[int] = set()
         self._last_save = self.finished
         self._finished_at: float | None = None
@@ -69,22 +78,18 @@ class Pacer:
 
     def finish(self, now: float, step: int) -> None:
         if self._finished_at is not None:
-            step_s = (now - self._finished_at) / (step - self.finished)
-            self._interval.step_s = (
-                step_s if self._interval.step_s is None else 0.8 * self._interval.step_s + 0.2 * step_s
-            )
+            self._cadence.time_step((now - self._finished_at) / (step - self.finished))
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
     def settle(self, now: float, step: int) -> None:
-        self._interval.duration_s = now - self._save_began_at.pop(step, now)
+        self._cadence.duration_s = now - self._save_began_at.pop(step, now)
         self.saves.remove(step)
         self.settled = step
 
     def extend(self, now: float) -> bool:
         """Grants more steps once half of the last grant is used. Returns whether it did."""
-        ahead = math.ceil(TIME_AHEAD_S / max(self._interval.step_s, 1e-6)) if self._interval.step_s is not None else 0
-        ahead = min(max(ahead, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
+        ahead = self._cadence.steps_ahead
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until
@@ -100,6 +105,4 @@ class Pacer:
             return True
         if self._every is not None:
             return step % self._every == 0
-        return self._interval.step_s is not None and (
-            step - self._last_save
-        ) * self._interval.step_s >= self._interval.seconds(now)
+        return (step - self._last_save) * self._cadence.step_s >= self._cadence.interval_s(now)

@@ -28,7 +28,10 @@ class Roster:
     def __init__(self, rank_order: tuple[int, ...]) -> None:
         """Ranks that should share a machine are adjacent in `rank_order`."""
         self.members: dict[str, Member] = {}
+        self.homes: dict[str, tuple[int, ...]] = {}
+        """The ranks that each machine had last, by the log."""
         self._rank_order = rank_order
+        self._last_suspect: Member | None = None
 
     @property
     def working(self) -> list[Member]:
@@ -39,6 +42,15 @@ class Roster:
         slots = sum(len(member.ranks) + member.free_slots for member in self.members.values())
         return max(len(self._rank_order) - slots, 0)
 
+    @property
+    def has_leader(self) -> bool:
+        return any(member.status.led for member in self.members.values())
+
+    @property
+    def is_mostly_leaderless(self) -> bool:
+        slots = sum(member.status.slots for member in self.members.values() if not member.status.led)
+        return 2 * slots > len(self._rank_order)
+
     def hear(self, now: float, status: Status) -> Member | None:
         """None for a status that has been overtaken."""
         member = self.members.setdefault(status.agent, Member(status, now))
@@ -47,10 +59,21 @@ class Roster:
         member.status, member.heard_at = status, now
         return member
 
-    def holder_of(self, rank: int | None) -> Member | None:
-        return next((member for member in self.working if rank in member.ranks), None)
+    def forgive(self, now: float, seconds: float) -> None:
+        """The coordinator itself was not running for this long, so it cannot say that others were silent."""
+        for member in self.members.values():
+            member.heard_at = min(member.heard_at + seconds, now)
 
-    def assign(self, homes: dict[str, tuple[int, ...]]) -> list[Member]:
+    def suspect(self, rank: int | None, is_recurring: bool) -> bool:
+        """A machine that is blamed twice running for a recurring fault loses its ranks. Returns whether it did."""
+        member = next((member for member in self.working if rank in member.ranks), None)
+        blamed_before, self._last_suspect = member is self._last_suspect, member
+        if member is None or not (blamed_before and is_recurring):
+            return False
+        member.shunned, member.ranks = True, ()
+        return True
+
+    def assign(self) -> list[Member]:
         """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
         taken = {rank for member in self.working for rank in member.ranks}
         if len(taken) == len(self._rank_order):
@@ -60,7 +83,7 @@ class Roster:
         trusted = [member for member in members if not member.shunned]
         wishes = [(member, member.status.ranks) for member in trusted]
         if not self.missing_slots:
-            wishes += [(member, homes.get(member.status.machine, ())) for member in trusted]
+            wishes += [(member, self.homes.get(member.status.machine, ())) for member in trusted]
             wishes += [(member, self._rank_order) for member in members]
         gained = {}
         for member, wished in wishes:
@@ -86,6 +109,19 @@ class Roster:
     def machines(self) -> tuple[Machine, ...]:
         working = sorted(self.working, key=lambda member: min(member.ranks))
         return tuple(Machine(one.status.machine, one.status.copy_address or Address(), one.ranks) for one in working)
+
+    def describe_shortage(self) -> str:
+        absent = sorted(self.homes.keys() - {member.status.machine for member in self.members.values()})
+        where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
+        return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
+
+    def cannot_keep_copies(self, copies: int) -> str | None:
+        names = [member.status.machine for member in self.working]
+        if len(set(names)) < len(names):
+            return "Two agents have the same name, so their disks cannot be told apart. Give each its own --machine."
+        if len(names) < copies:
+            return f"The mesh is on {len(names)} machines, too few for {copies} copies of each shard. Lower --copies."
+        return None
 
 
 def _preference(member: Member) -> tuple:

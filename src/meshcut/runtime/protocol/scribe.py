@@ -30,6 +30,8 @@ class Scribe:
     def failed(self, now: float) -> float:
         """For how long the log has been failing."""
         self._in_flight, self._retry_at = False, now + RETRY_AFTER_S
+        if not self._queue:
+            return 0.0
         if self._failing_since is None:
             self._failing_since = now
         return now - self._failing_since
