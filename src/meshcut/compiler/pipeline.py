@@ -1,6 +1,8 @@
 """The compiler on one page: trace, plan, partition, build, certify; and again if the result is over the cap."""
 
-from collections.abc import Callable, Mapping, Sequence
+import gc
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
@@ -21,6 +23,19 @@ FIRST_BUDGET_SHARE = 0.85
 """Of the cap, for the planner's estimate. The rest is for what it cannot see: scratch, buffers, XLA's own choices."""
 
 
+@contextmanager
+def _without_garbage_collection() -> Iterator[None]:
+    """A large graph is millions of objects that all live to the end. Scanning them again and again took a third of the time."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@_without_garbage_collection()
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     return _compile(trace_job(job), Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 

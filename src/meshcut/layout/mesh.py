@@ -8,7 +8,7 @@ Users name whole axes. The compiler only ever sees their parts, so "half of `mod
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, NamedTuple
 
 from meshcut.errors import BadInput
@@ -46,6 +46,11 @@ def block_index(parts: Iterable[Part], device: Any) -> Any:
 
 def describe_parts(parts: Iterable[Part]) -> str:
     """Names parts as users do, joining neighbours: "data,model:hi2"."""
+    return _describe_parts(tuple(parts))
+
+
+@lru_cache(maxsize=4096)
+def _describe_parts(parts: Parts) -> str:
     runs: list[Part] = []
     for part in parts:
         if runs and runs[-1].axis == part.axis and runs[-1].stride == part.stride * part.size:

@@ -68,11 +68,14 @@ class Search:
     def avoiding(self, solution: Solution, edge: int) -> Solution:
         return self.evaluate(self._native.avoiding(self._time_only, solution.choice, edge))
 
+    def measure(self, choice: Choice) -> _search.Measurement:
+        return self._native.measure(self._time_only, choice)
+
     def evaluate(self, choice: Choice) -> Solution:
-        measured = self._native.measure(self._time_only, choice)
-        held = np.array([*measured.port_bytes, *measured.copy_bytes])[self._buffers]
-        changes = np.bincount(self._firsts, held, self.lifetimes.ticks + 1)
-        changes -= np.bincount(self._lasts + 1, held, self.lifetimes.ticks + 1)
+        measured = self.measure(choice)
+        held = np.array([*measured.port_bytes, *measured.copy_bytes])[self.buffers]
+        changes = np.bincount(self.first_ticks, held, self.lifetimes.ticks + 1)
+        changes -= np.bincount(self.last_ticks + 1, held, self.lifetimes.ticks + 1)
         return Solution(choice, math.fsum([*measured.site_seconds, *measured.edge_seconds]), np.cumsum(changes)[:-1])
 
     def choice_of(self, strategies: Sequence[Strategy]) -> Choice:
@@ -128,11 +131,11 @@ class Search:
         for param in self.problem.graph.params[: self.problem.boundary.carried]:
             site, port = self.problem.producers[param]
             buffers.append((self._port_starts[self.site_numbers[site]] + port, 0, self.lifetimes.ticks - 1))
-        self._buffers, self._firsts, self._lasts = np.array(buffers, int).reshape(-1, 3).T
+        self.buffers, self.first_ticks, self.last_ticks = np.array(buffers, int).reshape(-1, 3).T
 
     def _prices(self, rent: np.ndarray) -> _search.Prices:
         paid = np.concatenate([[0], np.cumsum(rent)])
-        rents = np.bincount(self._buffers, paid[self._lasts + 1] - paid[self._firsts], len(self._work))
+        rents = np.bincount(self.buffers, paid[self.last_ticks + 1] - paid[self.first_ticks], len(self._work))
         prices = (self._work / self.links.memory_bytes_per_s + rents).tolist()
         ports = [prices[start:stop] for start, stop in zip(self._port_starts, self._port_starts[1:], strict=False)]
         return _search.Prices(ports, prices[self._port_starts[-1] :])

@@ -1,0 +1,87 @@
+"""The planning problem as an integer program, solved exactly by HiGHS. Only small graphs are within its reach."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+import highspy
+import numpy as np
+
+from meshcut.layout import Mesh
+from meshcut.planner.problem import Site
+from meshcut.planner.search import Search, Solution
+from meshcut.planner.strategies import is_valid
+from meshcut.rules import Strategy
+
+
+def all_strategies(site: Site, mesh: Mesh) -> Iterator[Strategy]:
+    """Every way to give parts to slots, in every order. It does not share the search's idea of what is worth trying."""
+    pinned = site.pinned
+    free = [part for part in mesh.parts if not any(part in (parts or ()) for parts in pinned)]
+    open_slots = [slot for slot, parts in enumerate(pinned) if parts is None]
+    for slots in itertools.product([None, *open_slots], repeat=len(free)):
+        orders = []
+        for slot, parts in enumerate(pinned):
+            given = tuple(part for part, chosen in zip(free, slots, strict=True) if chosen == slot)
+            is_sum = slot >= len(site.rule.factors)
+            orders.append([parts] if parts is not None else [given] if is_sum else itertools.permutations(given))
+        yield from (strategy for strategy in itertools.product(*orders) if is_valid(site.rule, strategy))
+
+
+def optimum(search: Search, budget_bytes: float | None = None) -> Solution:
+    options = [list(all_strategies(site, search.problem.mesh)) for site in search.sites]
+    base = search.encode([each[0] for each in options])
+    scale = 1e3 / search.evaluate(search.seeds()[0]).seconds
+    port_starts = np.cumsum([0, *(len(site.values) for site in search.sites)])
+    solver = highspy.Highs()
+    solver.silent()
+    held = defaultdict(list)  # for each buffer, the (bytes, variable) that may fill it
+
+    def measure(changes: dict[int, Strategy]):
+        choice = list(base)
+        for site, strategy in changes.items():
+            choice[site] = search.encode([strategy])[0]
+        return search.measure(choice)
+
+    picks = [[] for _ in options]
+    for site, strategies in enumerate(options):
+        for strategy in strategies:
+            measured = measure({site: strategy})
+            picks[site].append(solver.addBinary(obj=scale * measured.site_seconds[site]))
+            for port in range(port_starts[site], port_starts[site + 1]):
+                held[port].append((measured.port_bytes[port], picks[site][-1]))
+        solver.addConstr(solver.qsum(picks[site]) == 1)
+
+    def by_layout(site: int, port: int) -> list[list[int]]:
+        groups = defaultdict(list)
+        for index, strategy in enumerate(options[site]):
+            groups[search.sites[site].rule.ports[port].layout(strategy)].append(index)
+        return list(groups.values())
+
+    for number, edge in enumerate(search.edges):
+        sources, targets = by_layout(edge.producer, edge.producer_port), by_layout(edge.consumer, edge.consumer_port)
+        pairs = np.empty((len(sources), len(targets)), object)
+        for (i, source), (j, target) in itertools.product(enumerate(sources), enumerate(targets)):
+            measured = measure(
+                {edge.producer: options[edge.producer][source[0]], edge.consumer: options[edge.consumer][target[0]]}
+            )
+            pairs[i, j] = solver.addVariable(obj=scale * measured.edge_seconds[number])
+            held[port_starts[-1] + number].append((measured.copy_bytes[number], pairs[i, j]))
+        for site, groups, rows in ((edge.producer, sources, pairs), (edge.consumer, targets, pairs.T)):
+            for group, row in zip(groups, rows, strict=True):
+                solver.addConstr(solver.qsum(row) == solver.qsum([picks[site][index] for index in group]))
+
+    for tick in range(search.lifetimes.ticks if budget_bytes else 0):
+        live = search.buffers[(search.first_ticks <= tick) & (tick <= search.last_ticks)]
+        solver.addConstr(
+            solver.qsum([size / budget_bytes * used for buffer in live for size, used in held[buffer]]) <= 1
+        )
+
+    solver.setOptionValue("mip_rel_gap", 1e-3)
+    solver.run()
+    assert solver.getModelStatus() == highspy.HighsModelStatus.kOptimal
+    values = solver.getSolution().col_value
+    chosen = [
+        each[int(np.argmax([values[pick.index] for pick in row]))] for each, row in zip(options, picks, strict=True)
+    ]
+    return search.evaluate(search.encode(chosen))
