@@ -3,17 +3,21 @@
 import atexit
 import functools
 import random
+from typing import Any
 from unittest import mock
 
+import jax
 import numpy as np
 
 from meshcut.compiler import Options, compile_function
+from meshcut.engines.jax.virtual import poison_padding
 from meshcut.ir.keys import to_stored
-from meshcut.layout import Link, Links
-from meshcut.partition import Program
+from meshcut.layout import Combiner, Link, Links
+from meshcut.partition import Array, Program
 from meshcut.planner import Problem, reuse
 from meshcut.runtime import Workers
 from tests.fuzz.cases import Case, precision
+from tests.fuzz.draws import FLOATS, NUMBERS
 from tests.support import native, partitioned
 
 
@@ -24,18 +28,18 @@ class NoReference(Exception):
 def forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Any valid strategies must give the right answer, however bad they are."""
     program = partitioned.forced_program(_problem(case), case.seed, _links(case))
-    return partitioned.run_poisoned(program, case.arguments()), program
+    return partitioned.run_poisoned(program, case.arguments(), _disturb), program
 
 
 def planned(case: Case) -> tuple[list[np.ndarray], Program]:
     """The real search, with no cap, or with a tight or an impossible one."""
     program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3])
-    return partitioned.run_poisoned(program, case.arguments()), program
+    return partitioned.run_poisoned(program, case.arguments(), _disturb), program
 
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
     program = partitioned.forced_program(_problem(case), case.seed, _links(case))
-    return native.run_on_workers(program, case.arguments(), _links(case), _workers()), program
+    return native.run_on_workers(program, case.arguments(), _links(case), _workers(), _disturb), program
 
 
 def compiled_native(case: Case) -> tuple[list[np.ndarray], Program]:
@@ -57,6 +61,19 @@ def check(case: Case, way: str) -> None:
             raise NoReference from error
         got, program = WAYS[way](case)
         case.assert_right(got, wanted, partitioned.outline(program))
+
+
+def _disturb(backend: Any, array: Array, block: jax.Array) -> jax.Array:
+    """Also moves a little between the terms of a pending sum, which only a truly linear operation does not notice.
+
+    Narrow floats have too few whole numbers to spare.
+    """
+    is_narrow_float = array.type.dtype in FLOATS and array.type.dtype.itemsize < 4
+    if array.layout.combiner is Combiner.SUM and array.type.dtype in NUMBERS and not is_narrow_float:
+        for part in array.layout.partial:
+            place = part.coordinate(backend.rank())
+            block += (place == 0).astype(block.dtype) - (place == 1).astype(block.dtype)
+    return poison_padding(backend, array, block)
 
 
 def _problem(case: Case) -> Problem:

@@ -8,7 +8,7 @@ import numpy as np
 
 from meshcut.engines.bundle import Bundle, Leaf
 from meshcut.engines.emit import emit
-from meshcut.engines.jax.virtual import poison_padding
+from meshcut.engines.jax.virtual import Disturb, poison_padding
 from meshcut.engines.native import build, numerics
 from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.layout import Links
@@ -16,9 +16,11 @@ from meshcut.partition import Array, Program
 from meshcut.runtime import Workers
 
 
-def run_on_workers(program: Program, arguments: Sequence[Any], links: Links, workers: Workers) -> list[np.ndarray]:
+def run_on_workers(
+    program: Program, arguments: Sequence[Any], links: Links, workers: Workers, disturb: Disturb = poison_padding
+) -> list[np.ndarray]:
     def trace(backend: Any) -> Any:
-        poison = functools.partial(poison_padding, backend)
+        poison = functools.partial(disturb, backend)
 
         def function(*blocks: Any) -> Any:
             pairs = zip(program.main.params, blocks, strict=True)

@@ -16,7 +16,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.engines.jax.virtual import VirtualMesh
+from meshcut.engines.jax.virtual import Disturb, VirtualMesh, poison_padding
 from meshcut.ir import Spec
 from meshcut.ir.importer import import_jaxpr
 from meshcut.ir.keys import to_stored
@@ -85,8 +85,8 @@ def _program(problem: Problem, strategies: Sequence[Strategy], links: Links) -> 
     return program
 
 
-def run_poisoned(program: Program, arguments: Sequence[Any]) -> list[np.ndarray]:
-    return VirtualMesh(program, poison=True, compiler_options=QUICK_COMPILE)(*map(to_stored, arguments))
+def run_poisoned(program: Program, arguments: Sequence[Any], disturb: Disturb = poison_padding) -> list[np.ndarray]:
+    return VirtualMesh(program, disturb, QUICK_COMPILE)(*map(to_stored, arguments))
 
 
 def run_on_one_device(function: Callable[..., Any], arguments: Sequence[Any]) -> list[np.ndarray]:

@@ -14,7 +14,7 @@ from meshcut.api.comparison import Comparison, compare, default_rtol
 from meshcut.api.reference import Reference
 from meshcut.compiler import Compiled, Options, compile_job
 from meshcut.engines.bundle import Bundle, Leaf
-from meshcut.engines.jax.virtual import VirtualMesh, virtual_devices
+from meshcut.engines.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.errors import BadInput
 from meshcut.job import Job, named_leaves, user_code
 from meshcut.runtime import Workers
@@ -106,7 +106,7 @@ def _on_workers(compiled: Compiled) -> Iterator[Call]:
 
 @contextlib.contextmanager
 def _on_virtual_devices(compiled: Compiled) -> Iterator[Call]:
-    meshes = {name: VirtualMesh(lowered.program, poison=True) for name, lowered in compiled.functions.items()}
+    meshes = {name: VirtualMesh(lowered.program, poison_padding) for name, lowered in compiled.functions.items()}
     yield lambda inputs, function: meshes[function](*inputs)
 
 

@@ -212,7 +212,9 @@ def pool_derivative(d: Draws) -> None:
 
 @generator("reduce_window", "select_and_scatter", differentiable=False)
 def pool_with_functions(d: Draws) -> None:
-    x, scatters = d.array((np.int32,), rank=(1, 3)), d.flag()
+    scatters, shape = d.flag(), d.shape((1, 3))
+    # No ties: in a padded window, XLA's choice among equals changes with its optimisation level.
+    x = d.given(d.numpy().permutation(math.prod(shape)).reshape(shape).astype(np.int32))
     windows = _windows(d, x, dilated=not scatters)
     starts = (np.int32(0), np.int32(-1))
 

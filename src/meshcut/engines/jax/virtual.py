@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import jax
@@ -13,9 +14,12 @@ from meshcut.engines.emit import emit
 from meshcut.engines.jax import axes
 from meshcut.engines.jax.backend import Backend
 from meshcut.errors import BadInput
-from meshcut.layout import Layout, ways
+from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.partition.program import Array, Program
 from meshcut.rules import Placed
+
+Disturb = Callable[[Any, Array, jax.Array], jax.Array]
+"""(backend, array, block) -> the block to go on with, after each instruction."""
 
 
 def virtual_devices(count: int) -> list[Any]:
@@ -35,48 +39,39 @@ def virtual_devices(count: int) -> list[Any]:
 class VirtualMesh:
     """Call it with the program's arguments as NumPy arrays. Typed keys go in and come out as key data.
 
-    With `poison`, all padding is overwritten with NaN or wild integers, in the arguments and after every instruction.
+    Padding in the arguments is NaN or wild integers. `disturb` may spoil that of every other array too.
     """
 
-    def __init__(self, program: Program, poison: bool = False, compiler_options: dict[str, Any] | None = None):
-        self.program, self.poison = program, poison
+    def __init__(
+        self, program: Program, disturb: Disturb | None = None, compiler_options: dict[str, Any] | None = None
+    ):
+        self.program = program
         self.sharding = axes.stacked(program.mesh, virtual_devices(program.mesh.size))
         backend = Backend(program.mesh)
-        observe = functools.partial(poison_padding, backend) if poison else None
+        observe = functools.partial(disturb, backend) if disturb else None
         on_stacks = axes.on_stacks(emit(program, backend, observe), self.sharding)
         self.function = jax.jit(on_stacks, compiler_options=compiler_options)
 
     def __call__(self, *arguments: Any) -> list[np.ndarray]:
         main, mesh = self.program.main, self.program.mesh
-        wholes = [np.asarray(argument) for argument in arguments]
         stacks = [
-            blocks.split(whole, _with_rank(param.layout, whole.ndim), mesh, self.poison)
-            for whole, param in zip(wholes, main.params, strict=True)
+            blocks.split(np.asarray(whole), stored_layout(param.layout, param.type), mesh, poison=True)
+            for whole, param in zip(arguments, main.params, strict=True)
         ]
         results = jax.device_get(self.function(*jax.device_put(stacks, self.sharding)))
         return [
-            blocks.join(
-                stack,
-                result.type.shape + stack.shape[1 + result.type.rank :],
-                _with_rank(result.layout, stack.ndim - 1),
-            )
+            blocks.join(stack, stored_type(result.type).shape, stored_layout(result.layout, result.type))
             for stack, result in zip(results, main.results, strict=True)
         ]
 
 
 def poison_padding(backend: Any, array: Array, block: jax.Array) -> jax.Array:
-    """An observer for `emit`, on any engine."""
+    """Overwrites a block's padding, on any engine. A right answer cannot depend on it."""
     if array.layout.is_even(array.type.shape):
         return block
-    data = jax.random.key_data(block) if array.type.is_key else block
-    shape = array.type.shape + data.shape[array.type.rank :]
-    placed = Placed(shape, _with_rank(array.layout, len(shape)), backend.rank())
-    for dim, parts in enumerate(array.layout.dims):
-        if shape[dim] % ways(parts):
-            data = lax.select(placed.positions(dim) < shape[dim], data, blocks.poisonous(data.shape, data.dtype))
-    return jax.random.wrap_key_data(data, dtype=block.dtype) if array.type.is_key else data
-
-
-def _with_rank(layout: Layout, rank: int) -> Layout:
-    """Key data has trailing dimensions that its keys lack."""
-    return Layout(layout.dims + ((),) * (rank - len(layout.dims)))
+    data = to_stored(block)
+    placed = Placed(stored_type(array.type).shape, stored_layout(array.layout, array.type), backend.rank())
+    for dim, size in enumerate(array.type.shape):
+        if size % placed.ways(dim):
+            data = lax.select(placed.positions(dim) < size, data, blocks.poisonous(data.shape, data.dtype))
+    return from_stored(data, array.type)
