@@ -9,7 +9,7 @@ import pytest
 from jax import lax
 
 from meshcut import layout
-from meshcut.engines.jax.virtual import VirtualMesh
+from meshcut.engines.jax.virtual import VirtualMesh, poison_padding
 from meshcut.partition import partition
 from meshcut.partition.verifier import verify
 from tests.support import partitioned
@@ -38,7 +38,7 @@ def split_where_it_acts(function, arguments, ways):
     assert any(map(any, strategies))
     program = partition(problem.plan(strategies, layout.Links()))
     verify(program)
-    return VirtualMesh(program, poison=True, compiler_options=partitioned.QUICK_COMPILE)
+    return VirtualMesh(program, poison_padding, partitioned.QUICK_COMPILE)
 
 
 def with_gradients(function):
