@@ -131,6 +131,29 @@ def test_token_files_resume_at_the_right_batch_and_each_machine_loads_its_own_ro
 
 
 @needs_etcd
+def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped_member(tmp_path):
+    first, tls = free_ports(6), tmp_path / "tls"
+    members = [f"127.0.0.1:{first + port}" for port in (0, 2, 4)]
+    common = ("--members", ",".join(members), "--tls", tls)
+    meshcut("etcd", tmp_path, *common, "--make-tls")
+
+    def member(index, *flags):
+        return background("etcd", tmp_path / str(index), *common, "--me", members[index], *flags)
+
+    def log_at(index):
+        etcd = store.Etcd.of([members[index]], "run", tls)
+        EtcdCluster(etcd, patience_s=120).call("/kv/range", {"key": "AA=="})
+        return store.open_log(tmp_path / "run", etcd)
+
+    with member(0, "--new"), member(1, "--new"):
+        with member(2, "--new"):
+            log_at(2).begin_epoch("before the loss")
+        shutil.rmtree(tmp_path / "2")
+        with member(2):
+            assert log_at(2).leader == "before the loss"
+
+
+@needs_etcd
 def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the_run(tmp_path):
     first, secret, hurry = free_ports(7), tmp_path / "secret", tmp_path / "hurry"
     members, address = ",".join(f"127.0.0.1:{first + port}" for port in (0, 2, 4)), f"127.0.0.1:{first + 6}"

@@ -70,7 +70,7 @@ def test_a_minority_neither_writes_nor_answers(cluster, tmp_path):
 def test_a_member_that_lost_data_rejoins_as_new_and_catches_up(cluster, tmp_path, disk):
     def member_ids():
         listed = etcd.EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {})
-        return {member["ID"] for member in listed["members"]}
+        return {member.id for member in listed.members}
 
     log, before = start_run(tmp_path, small_schema(), etcd=cluster.settings(1, 2)), member_ids()
     shutil.copytree(cluster.data_dir(0), tmp_path / "old")

@@ -12,7 +12,7 @@ import typer
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.store import Etcd
 from meshcut.store.etcd_members import Members, make_certificates
-from meshcut.wire import Address
+from meshcut.wire import LOOPBACK, Address
 
 _PANEL = "Machines with only local disks"
 _PR_SET_PDEATHSIG = 1
@@ -23,7 +23,7 @@ EtcdEndpoints = Annotated[
 EtcdName = Annotated[
     str,
     typer.Option(
-        "--etcd-name", help="The run's name in etcd. By default the last part of DIR.", rich_help_panel=_PANEL
+        "--etcd-name", help="The run's name in etcd. By default from your uid and DIR's name.", rich_help_panel=_PANEL
     ),
 ]
 EtcdTls = Annotated[
@@ -35,7 +35,7 @@ EtcdTls = Annotated[
 def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None) -> Etcd | None:
     if not endpoints:
         return None
-    return Etcd.of(endpoints.split(","), name or run_dir.resolve().name, tls_dir)
+    return Etcd.of(endpoints.split(","), name or f"{os.getuid()}-{run_dir.resolve().name}", tls_dir)
 
 
 def etcd(
@@ -59,6 +59,8 @@ def etcd(
     if me and Address.parse(me) not in cluster.addresses:
         raise BadInput(f"--me {me} is not among --members {members}. Write it as it is there.")
     typer.echo(f"Train with: --etcd {','.join(cluster.endpoints)}{f' --etcd-tls {tls}' if tls else ''}")
+    if tls is None and any(address.host not in (LOOPBACK, "localhost") for address in cluster.addresses):
+        typer.echo("Without --tls, anyone who can reach these ports can rewrite the commit log.", err=True)
     if me:
         command = cluster.prepare(Address.parse(me), data_dir, new, typer.echo)
         os.execv(command[0], command)

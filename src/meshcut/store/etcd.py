@@ -37,6 +37,28 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
         return Etcd(tuple(endpoints), name, *(str(file) if file.exists() else None for file in files))
 
 
+class _Stored(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
+    id: str
+    peer_urls: list[str]
+    client_urls: list[str] = []
+    """Empty until the member has run."""
+
+
+class Reply(msgspec.Struct):
+    """The fields of all the replies that we use. etcd leaves out those that are false, zero or empty."""
+
+    header: dict[str, Any]
+    succeeded: bool = False
+    count: int = 0
+    kvs: list[_Stored] = []
+    members: list[Member] = []
+
+
 class EtcdCluster:
     """Sends each request to the member that last answered, and to the others when that one fails."""
 
@@ -46,7 +68,7 @@ class EtcdCluster:
             raise BadInput("No etcd endpoint was given. Name each member, such as --etcd http://node1:2379,...")
         self._members = [(endpoint, _client(endpoint, etcd)) for endpoint in etcd.endpoints]
 
-    def call(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
+    def call(self, path: str, request: dict[str, Any]) -> Reply:
         """The request may be carried out more than once."""
         from etcd3gw.exceptions import Etcd3Exception
 
@@ -56,8 +78,8 @@ class EtcdCluster:
             for _ in self._members:
                 endpoint, client = self._members[0]
                 try:
-                    return client.post(client.get_url(path), json=request)
-                except (Etcd3Exception, OSError, ValueError) as error:
+                    return msgspec.convert(client.post(client.get_url(path), json=request), Reply, strict=False)
+                except (Etcd3Exception, OSError, ValueError, msgspec.ValidationError) as error:
                     problems.append(f"  {endpoint}: {_explain(error)}\n")
                     self._members.append(self._members.pop(0))
             if time.monotonic() > deadline:
@@ -76,18 +98,18 @@ class EtcdLog:
         key = _text(self._key(index))
         absent = {"key": key, "target": "CREATE", "result": "EQUAL", "create_revision": 0}
         put = {"request_put": {"key": key, "value": _text(data)}}
-        return bool(self._cluster.call("/kv/txn", {"compare": [absent], "success": [put]}).get("succeeded"))
+        return self._cluster.call("/kv/txn", {"compare": [absent], "success": [put]}).succeeded
 
     def read(self, index: int) -> bytes | None:
-        found = self._cluster.call("/kv/range", {"key": _text(self._key(index))}).get("kvs")
-        return base64.b64decode(found[0].get("value", "")) if found else None
+        found = self._cluster.call("/kv/range", {"key": _text(self._key(index))}).kvs
+        return found[0].value if found else None
 
     def last(self) -> int:
         # Counting uses only etcd's index, whereas asking for the highest key loads and sorts every value.
-        count = int(self._from(0, count_only=True).get("count", 0))
+        count = self._from(0, count_only=True).count
         if not count:
             return -1
-        keys = [base64.b64decode(found["key"]) for found in self._from(count - 1, keys_only=True).get("kvs", [])]
+        keys = [found.key for found in self._from(count - 1, keys_only=True).kvs]
         return max((int(key[-9:]) for key in keys if key[-9:].isdigit()), default=count - 1)
 
     def place(self, index: int) -> str:
@@ -96,7 +118,7 @@ class EtcdLog:
     def _key(self, index: int) -> bytes:
         return f"{self._prefix}{index:09}".encode()
 
-    def _from(self, index: int, **options: bool) -> dict[str, Any]:
+    def _from(self, index: int, **options: bool) -> Reply:
         after_digits = f"{self._prefix}:".encode()
         return self._cluster.call(
             "/kv/range", {"key": _text(self._key(index)), "range_end": _text(after_digits), **options}

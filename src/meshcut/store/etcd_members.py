@@ -80,15 +80,15 @@ class Members:
     def _rejoin(
         self, cluster: EtcdCluster, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]
     ) -> list[str]:
-        listed = cluster.call("/cluster/member/list", {})["members"]
-        former = next((member for member in listed if self._peer_url(me) in member["peerURLs"]), None)
-        if new and former and not former.get("clientURLs") and not self._left(data_dir).exists():
+        listed = cluster.call("/cluster/member/list", {}).members
+        former = next((member for member in listed if self._peer_url(me) in member.peer_urls), None)
+        if new and former and not former.client_urls and not self._left(data_dir).exists():
             return self.command(me, data_dir)  # The last of the founders, which has never run.
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
         data_dir.mkdir(parents=True, exist_ok=True)
         self._left(data_dir).touch()
         if former:
-            cluster.call("/cluster/member/remove", {"ID": former["ID"]})
+            cluster.call("/cluster/member/remove", {"ID": former.id})
         shutil.rmtree(data_dir / "member", ignore_errors=True)
         for _ in range(20):  # etcd refuses until the others have been connected for five seconds.
             with contextlib.suppress(LogUnavailable):

@@ -219,7 +219,13 @@ class CommitLog:
                 part = self._entry(part_at).body
                 assert isinstance(part, RunPart)
                 data, part_at = part.data + data, part.previous_at
-            self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
+            try:
+                self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
+            except (zlib.error, msgspec.DecodeError) as error:
+                raise Damaged(
+                    f"Cannot read the run's record, {self._backend.place(index)}: {error}. "
+                    "Use the version of Meshcut that wrote it."
+                ) from None
         return self._runs[index]
 
     def _entry(self, index: int) -> Entry:

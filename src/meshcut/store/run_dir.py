@@ -77,9 +77,7 @@ def read_saved(
         log = open_log(run_dir, etcd, skip_damaged=step is not None)
         placement = Placement(tuple(Machine(str(at), at, ()) for at in servers)) if servers else log.placement
         peers = None
-        if placement:
-            if secret is None:
-                raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
+        if placement and secret:
             peers = stack.enter_context(contextlib.closing(Peers(secret, open_connections=sys.maxsize)))
             peers.hold(placement.machines, None)
             log.refresh()
@@ -87,9 +85,12 @@ def read_saved(
         if checkpoint is None:
             raise BadInput(f"No step has been committed in {run_dir}. Name the --run-dir of `meshcut train`.")
         pin.narrow(checkpoint.commit.save)
+        shards, commit = Shards(run_dir), checkpoint.commit
         if placement and peers:
-            peers.hold(placement.machines, checkpoint.commit.save)
+            peers.hold(placement.machines, commit.save)
+        elif placement and not all(shards.path(commit.save, rank).exists() for rank in commit.shards):
+            raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
         if servers:
-            checkpoint = Checkpoint(checkpoint.commit, checkpoint.schema, current=placement)
-        sources = functools.partial(Shards(run_dir).sources, checkpoint, peers)
+            checkpoint = Checkpoint(commit, checkpoint.schema, current=placement)
+        sources = functools.partial(shards.sources, checkpoint, peers)
         yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)

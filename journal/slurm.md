@@ -1,0 +1,25 @@
+# What Slurm really does
+
+We meant to write a plain shell script: `srun --no-kill`, then act on its exit code. First we tried each event on a real
+Slurm 22.05, with a task that takes three seconds to "save" after SIGTERM.
+
+| event | what we saw |
+|---|---|
+| `scancel`, or preemption | every task gets SIGTERM and has time to save, although srun prints "forcing job termination". The job is `COMPLETING` meanwhile |
+| preemption with `GraceTime` | tasks get SIGTERM while the job is `RUNNING`. A job that then exits promptly is `COMPLETED`, **and is not requeued** |
+| a node goes down | **srun exits with 0** |
+
+So the obvious script would have reported a lost node as success, and ended a run for good because it yielded politely.
+The logic moved to Python, in `runtime/slurm.py`. There is one job step for each node, success is a result printed by a
+coordinator, and the job requeues itself exactly when it is unfinished, has reported no error, and is still `RUNNING`.
+The last condition keeps a cancelled job cancelled.
+
+Coordinators need ports that agents know in advance. Deriving them from the job's number collides sooner or later with
+something else on the node, so a short first step asks each of the two nodes for a free one. It takes about 0.2 s.
+
+`meshcut submit` has no checks of its own for what `train` would refuse. It runs `train --dry-run`, so the two cannot drift.
+
+**A test that was wrong.** To save time, the first version lifted the hold that Slurm puts on a requeued job. The job then
+sometimes failed with no output. Plain shell jobs did too, 6 times in 12, with "Job credential revoked": that is what the
+hold is for. The test now waits for it. Two other set-up commands were sent in states where Slurm refuses them, and were
+moved. No assertion was loosened.
