@@ -42,7 +42,7 @@ class Worker:
         self._busy_s = 0.0
         """Of a step, not counting waits for other workers. Older steps count for less and less."""
         engine.load(bundle)
-        processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+        self._is_limited = False
         self._snapshot = Snapshot(store.Schema.of(bundle.mesh, bundle.state), store.Shards(setup.run_dir), self._saved)
 
     def serve(self) -> None:
@@ -67,6 +67,9 @@ class Worker:
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         with self._tether.patience():
             self._engine.connect(self._program.id, epoch, rank, start.endpoints)
+        if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
+            processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+            self._is_limited = True
         if start.checkpoint:
             self._restore(epoch, rank, start.checkpoint)
         else:
