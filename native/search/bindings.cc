@@ -34,21 +34,21 @@ PlainSolution encode(const Search& search, const Solution& solution) {
 
 void bind_costs(nb::module_& module) {
   nb::class_<Hardware>(module, "Hardware")
-      .def("__init__", [](Hardware* self, std::vector<int> sizes, std::vector<bool> is_inside, PlainLink inside, PlainLink between) {
+      .def("__init__", [](Hardware* self, std::vector<int> sizes, std::vector<bool> is_inside, PlainLink inside,
+                          PlainLink between) {
         if (sizes.size() > kMaxParts) throw std::invalid_argument("the mesh has too many prime factors");
         PartSet inside_parts = 0;
         for (int part = 0; part < std::ssize(sizes); ++part) inside_parts |= is_inside[part] ? bit(part) : 0;
         new (self) Hardware{sizes, inside_parts, {inside.first, inside.second}, {between.first, between.second}};
       });
-  module.def(
-      "transfer_seconds",
-      [](const Hardware& hardware, Shape shape, int item_bytes, PlainLayout from, PlainLayout to, bool pooled) {
-        return transfer_seconds(hardware, {shape, item_bytes}, decode(from), decode(to), pooled);
-      },
-      "hardware"_a, "shape"_a, "item_bytes"_a, "source"_a, "target"_a, "pooled"_a);
-  module.def("reshard_seconds", [](const Hardware& hardware, Shape shape, int item_bytes, PlainLayout from, PlainLayout to) {
-    return reshard_seconds(hardware, {shape, item_bytes}, decode(from), decode(to));
-  });
+  module.def("transfer_seconds",
+             [](const Hardware& hardware, Shape shape, int item_bytes, PlainLayout from, PlainLayout to) {
+               return transfer_seconds(hardware, {shape, item_bytes}, decode(from), decode(to));
+             });
+  module.def("reshard_seconds",
+             [](const Hardware& hardware, Shape shape, int item_bytes, PlainLayout from, PlainLayout to) {
+               return reshard_seconds(hardware, {shape, item_bytes}, decode(from), decode(to));
+             });
 }
 
 void bind_model(nb::module_& module) {
@@ -68,7 +68,8 @@ void bind_search(nb::module_& module) {
       .def(nb::init<Model>())
       .def(
           "solve",
-          [](const Search& search, const Prices& prices, const std::vector<PlainSolution>& plain, int fresh_starts, int sweeps) {
+          [](const Search& search, const Prices& prices, const std::vector<PlainSolution>& plain, int fresh_starts,
+             int sweeps) {
             std::vector<Solution> starts;
             for (const PlainSolution& start : plain) starts.push_back(decode(start));
             return encode(search, search.solve(prices, starts, {fresh_starts, sweeps}));

@@ -81,14 +81,10 @@ double latency_seconds(const Hardware& hardware, const Tiling& from, const Tilin
          messages * kMessageShareOfRound * slowest.latency_s;
 }
 
-double seconds(const Hardware& hardware, const Tiling& from, const Tiling& to, bool pooled) {
+double seconds(const Hardware& hardware, const Tiling& from, const Tiling& to) {
   const double received = bytes_from_outside(hardware, from, to, ~PartSet{0});
   if (received <= 0) return 0;
-  double crossing = bytes_from_outside(hardware, from, to, ~hardware.inside_parts);
-  if (!pooled)
-    crossing *= static_cast<double>(hardware.ways(hardware.inside_parts & ~to.split & ~to.partial) *
-                                    hardware.ways(hardware.inside_parts & from.partial & ~to.partial));
-  crossing = std::min(crossing, received);
+  const double crossing = std::min(received, bytes_from_outside(hardware, from, to, ~hardware.inside_parts));
   // Where some blocks are empty, the devices that have data do all of the sending.
   const double skew = std::max(1.0, from.block_bytes * static_cast<double>(hardware.ways(from.split)) /
                                         (to.block_bytes * static_cast<double>(hardware.ways(to.split))));
@@ -132,9 +128,8 @@ double block_bytes(const Hardware& hardware, const ArrayType& type, const Layout
   return tile(hardware, type, layout).block_bytes;
 }
 
-double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to,
-                        bool pooled) {
-  return seconds(hardware, tile(hardware, type, from), tile(hardware, type, to), pooled);
+double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to) {
+  return seconds(hardware, tile(hardware, type, from), tile(hardware, type, to));
 }
 
 double reshard_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to) {
@@ -142,10 +137,10 @@ double reshard_seconds(const Hardware& hardware, const ArrayType& type, const La
   Tiling target = tile(hardware, type, to);
   // Becoming partial is free, and only terms of the same kind can stay apart.
   target.partial &= from.combiner == to.combiner ? source.partial : 0;
-  const double direct = seconds(hardware, source, target, true);
+  const double direct = seconds(hardware, source, target);
   if (source.partial == target.partial) return direct;
   const Tiling middle = scattered(hardware, type, from, to, target.partial);
-  return std::min(direct, seconds(hardware, source, middle, true) + seconds(hardware, middle, target, true));
+  return std::min(direct, seconds(hardware, source, middle) + seconds(hardware, middle, target));
 }
 
 }  // namespace meshcut::search

@@ -40,9 +40,8 @@ struct Layout {
 
 double block_bytes(const Hardware& hardware, const ArrayType& type, const Layout& layout);
 
-// One direct transfer. It is `pooled` if the devices of a machine cross the slow link once between them.
-double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to,
-                        bool pooled);
+// One direct transfer. The devices of a machine cross the slow link once between them.
+double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to);
 
 // What the best route would take, estimated without finding it.
 double reshard_seconds(const Hardware& hardware, const ArrayType& type, const Layout& from, const Layout& to);

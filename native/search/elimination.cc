@@ -14,7 +14,11 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 class Eliminator {
  public:
   Eliminator(const std::vector<int>& choices, const std::vector<int>& order, std::size_t table_limit, Arena& arena)
-      : choices_(choices), order_(order), table_limit_(table_limit), arena_(arena), turn_(order.size()),
+      : choices_(choices),
+        order_(order),
+        table_limit_(table_limit),
+        arena_(arena),
+        turn_(order.size()),
         buckets_(order.size(), &arena) {
     for (std::size_t turn = 0; turn < order.size(); ++turn) turn_[order[turn]] = turn;
   }
@@ -24,7 +28,8 @@ class Eliminator {
     if (table.variables.empty()) return;
     const int first = std::ranges::min(table.variables, {}, [&](int variable) { return turn_[variable]; });
     auto& bucket = buckets_[first];  // largest first
-    auto smaller = std::ranges::find_if(bucket, [&](const Table& other) { return other.costs.size() < table.costs.size(); });
+    auto smaller =
+        std::ranges::find_if(bucket, [&](const Table& other) { return other.costs.size() < table.costs.size(); });
     bucket.insert(smaller, std::move(table));
   }
 
@@ -84,7 +89,8 @@ class Eliminator {
       starts_[0] = 0;
       for (auto other = piece.others.rbegin(); other != piece.others.rend(); known *= choices_[*other++]) {
         const std::size_t stride = stride_of(*other, *table);
-        for (std::size_t row = known; row < known * choices_[*other]; ++row) starts_[row] = starts_[row - known] + stride;
+        for (std::size_t row = known; row < known * choices_[*other]; ++row)
+          starts_[row] = starts_[row - known] + stride;
       }
       const std::size_t step = stride_of(variable, *table);
       for (int choice = 0; choice < choices_[variable]; ++choice) {
@@ -114,7 +120,8 @@ class Eliminator {
       for (int choice = 0; choice < choices_[variable]; ++choice) {
         const double shift = mean_[choice] - piece.best[choice];
         const double* sum = piece.sum.data() + choice * piece.rows;
-        for (std::size_t row = 0; row < piece.rows; ++row) rest.costs[row] = std::min(rest.costs[row], sum[row] + shift);
+        for (std::size_t row = 0; row < piece.rows; ++row)
+          rest.costs[row] = std::min(rest.costs[row], sum[row] + shift);
       }
       add(std::move(rest));
     }

@@ -31,7 +31,8 @@ Label Costs::evaluate(int index, const Assignment& strategy) {
     const ArrayType& type = site.ports[port].type;
     const Layout layout = layout_of(site.ports[port], strategy);
     const auto [entry, is_new] = array_numbers_[type].try_emplace(layout, static_cast<int>(arrays_.size()));
-    if (is_new) arrays_.push_back({&type, layout, search::block_bytes(model_.hardware, type, layout)}), reshards_.emplace_back();
+    if (is_new)
+      arrays_.push_back({&type, layout, search::block_bytes(model_.hardware, type, layout)}), reshards_.emplace_back();
     label.arrays.push_back(entry->second);
     label.seconds += arrays_[entry->second].block_bytes * prices_.ports[index][port];
   }
@@ -56,7 +57,8 @@ double Costs::own_traffic_seconds(const Site& site, const Label& label, int slot
   for (std::size_t port = 0; share > 0 && port < site.ports.size(); ++port) {
     const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
     if (site.ports[port].is_operand && std::ranges::any_of(site.ports[port].dims, has_slot))
-      seconds += share * arrays_[label.arrays[port]].block_bytes / link.bytes_per_s + std::popcount(parts) * link.latency_s;
+      seconds +=
+          share * arrays_[label.arrays[port]].block_bytes / link.bytes_per_s + std::popcount(parts) * link.latency_s;
   }
   return seconds;
 }
@@ -67,7 +69,8 @@ double Costs::reshard_seconds(int index, const Label& producer, const Label& con
   if (from == to) return 0;
   const auto [entry, is_new] = reshards_[from].try_emplace(to);
   if (is_new)
-    entry->second = search::reshard_seconds(model_.hardware, *arrays_[from].type, arrays_[from].layout, arrays_[to].layout);
+    entry->second =
+        search::reshard_seconds(model_.hardware, *arrays_[from].type, arrays_[from].layout, arrays_[to].layout);
   return edge.trips * entry->second;
 }
 

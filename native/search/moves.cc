@@ -14,7 +14,8 @@ PartSet pinned_parts(const Site& site) {
 }
 
 // Deals the parts of a dimension that is a product of factors out again, filling each factor before the next.
-Assignment refilled(const Hardware& hardware, const Site& site, const Assignment& strategy, const std::vector<int>& dim) {
+Assignment refilled(const Hardware& hardware, const Site& site, const Assignment& strategy,
+                    const std::vector<int>& dim) {
   std::vector<int> parts;
   Assignment result = strategy;
   for (int slot : dim) {
@@ -29,7 +30,8 @@ Assignment refilled(const Hardware& hardware, const Site& site, const Assignment
   return result;
 }
 
-bool fills_in_order(const Hardware& hardware, const Site& site, const Assignment& strategy, const std::vector<int>& dim) {
+bool fills_in_order(const Hardware& hardware, const Site& site, const Assignment& strategy,
+                    const std::vector<int>& dim) {
   bool all_full = true;
   for (int slot : dim) {
     if (!all_full && strategy.parts_in(slot)) return false;
@@ -77,7 +79,11 @@ Offers reassign(const Hardware& hardware, const Site& site, const Assignment& cu
       if (!(moving & bit(part))) continue;
       const auto held = offer.in(slot);
       const std::size_t earlier = std::ranges::count_if(held, [&](auto entry) { return entry.part < part; });
-      offer.insert(slot, place == Place::kMeshOrder || is_sum ? earlier : place == Place::kMajor ? placed++ : held.size(), part);
+      offer.insert(slot,
+                   place == Place::kMeshOrder || is_sum ? earlier
+                   : place == Place::kMajor             ? placed++
+                                                        : held.size(),
+                   part);
     }
     offers.push_back(offer);
   }
@@ -103,7 +109,8 @@ Assignment adopt(const Site& site, const Assignment& current, const Port& port, 
   Assignment result = current.without((layout_of(port, current).slots.parts() | layout.slots.parts()) & ~pinned);
   for (auto [dim, part] : layout.slots.entries()) {
     const auto& slots = dim < port.type.rank() ? port.dims[dim] : port.partial;
-    if (!slots.empty() && !site.slots[slots.front()].pinned && !(pinned & bit(part))) result.append(slots.front(), part);
+    if (!slots.empty() && !site.slots[slots.front()].pinned && !(pinned & bit(part)))
+      result.append(slots.front(), part);
   }
   return result;
 }

@@ -7,8 +7,8 @@
 #include <stdexcept>
 #include <thread>
 
-#include "labels.h"
 #include "elimination.h"
+#include "labels.h"
 #include "moves.h"
 
 namespace meshcut::search {
@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kTableLimit = 2048;
 constexpr std::size_t kArenaBytesPerSite = 4096;  // the arena grows if a move needs more
 constexpr std::size_t kMostOffers = 8;
-constexpr double kNegligible = 1e-11;  // relative to what a change replaces
+constexpr double kNegligible = 1e-11;        // relative to what a change replaces
 constexpr double kWorthAnotherSweep = 2e-3;  // relative to the time spent communicating
 
 // A solution that moves improve.
@@ -53,7 +53,9 @@ class Descent {
   void discourage(int edge, double weight) { edge_weights_[edge] = weight; }
 
   void reassign_parts(const std::vector<int>& parts, Place place) {
-    move([&](int site, const Assignment& now) { return reassign(model_.hardware, model_.sites[site], now, parts, place); });
+    move([&](int site, const Assignment& now) {
+      return reassign(model_.hardware, model_.sites[site], now, parts, place);
+    });
   }
 
   void trade_parts(int one, int other) {
@@ -73,7 +75,8 @@ class Descent {
     std::vector<Offers> offers(current_.size());
     auto offer = [&](int site, int port, int neighbour, int neighbour_port) {
       const Layout layout = layout_of(model_.sites[neighbour].ports[neighbour_port], current_[neighbour]->strategy);
-      offers[site].push_back(adopt(model_.sites[site], current_[site]->strategy, model_.sites[site].ports[port], layout));
+      offers[site].push_back(
+          adopt(model_.sites[site], current_[site]->strategy, model_.sites[site].ports[port], layout));
     };
     for (const Edge& edge : model_.edges) {
       offer(edge.consumer, edge.consumer_port, edge.producer, edge.producer_port);
@@ -93,7 +96,8 @@ class Descent {
       for (int part = parts - 1; part >= 0; --part) reassign_parts({part}, place);
       for (const auto& axis : axes)
         if (axis.size() > 1) reassign_parts(axis, place);
-      for (int part = 0; part + 1 < parts; ++part) trade_parts(part, part + 1 + static_cast<int>(random() % (parts - part - 1)));
+      for (int part = 0; part + 1 < parts; ++part)
+        trade_parts(part, part + 1 + static_cast<int>(random() % (parts - part - 1)));
       follow_neighbours();
       if (sweep > 0 && seconds() >= before - enough) return;
     }

@@ -118,7 +118,8 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
         "def build(mesh, rules='yes'):\n"
         "    def step(w, x): return w + x.T @ jnp.tanh(x @ w), {}\n"
         "    tables = [{'': P(None, 'columns')}, {'': P('rows')}] if rules == 'yes' else []\n"
-        "    return meshcut.Job(mesh, lambda _: jnp.ones((4096, 65536)), lambda _: np.ones((8, 4096), 'f4'), step, *tables)\n"
+        "    init, batch = lambda _: jnp.ones((4096, 65536)), lambda _: np.ones((8, 4096), 'f4')\n"
+        "    return meshcut.Job(mesh, init, batch, step, *tables)\n"
     )
     spec = JobSpec(str(tmp_path / "wide.py"))
     assert choose_mesh(spec, 24) == {"rows": 1, "columns": 24}

@@ -35,7 +35,7 @@ def unrolled_gradient(x, weights):
         y = x
         for w in weights:
             y = jax.checkpoint(layer)(y, w)
-        return y.sum()
+        return jnp.square(y).sum()
 
     return jax.grad(loss)(weights)
 
@@ -93,15 +93,15 @@ def test_unrolled_layers_are_solved_once(monkeypatch):
 
 
 def test_heavy_traffic_stays_inside_machines():
-    """Weights that must be summed over one axis of two. Whichever is inside the machine should be the one."""
+    """At this size the best plan splits the hidden units over one axis. It should be the one inside machines."""
 
     def mlp(x, up, down):
         return jnp.tanh(x @ up) @ down
 
-    mesh, arguments = {"x": 4, "y": 4}, [array(4096, 1024), array(1024, 8192), array(8192, 1024)]
-    for inner in mesh:
+    mesh, arguments = {"x": 4, "y": 4}, [array(16384, 1024), array(1024, 8192), array(8192, 1024)]
+    for outer, inner in ("xy", "yx"):
         links = Links.for_machines(4)
         links = Links(4, links.inside, links.between, inner_axis=inner)
-        problem = problem_of(mlp, arguments, mesh, [P(("x", "y")), P(("x", "y")), P(("x", "y"))], [P(("x", "y"))])
+        problem = problem_of(mlp, arguments, mesh, [P((outer, inner))] * 3, [P((outer, inner))])
         reduced = {part for each in sendings(planned_program(problem, links), links) for part in each.transfer.reduced}
         assert reduced and reduced <= set(Mesh.of(mesh).parts_of(inner))

@@ -50,5 +50,8 @@ def test_no_route_at_512_devices_holds_or_sends_much_more_than_its_ends(shape, l
         found = steps(source, target, links, shape)
         assert all(math.prod(step.target_shape) <= larger for step in found)
         sent = sum(sent_elements(step, MESH, links) for step in found)
-        # An all-reduce sends a block twice, and nothing should need more.
-        assert not found or sent.max() <= 2.2 * larger, f"{source.describe(shape)} -> {target.describe(shape)}"
+        # An all-reduce sends a block twice. One more pass inside machines may spare the slow links.
+        passes = (2 if source.partial else 1) + (links.devices_per_machine > 1)
+        assert not found or sent.max() <= 1.05 * passes * larger, (
+            f"{source.describe(shape)} -> {target.describe(shape)}"
+        )

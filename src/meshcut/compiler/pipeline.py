@@ -25,7 +25,7 @@ FIRST_BUDGET_SHARE = 0.85
 
 @contextmanager
 def _without_garbage_collection() -> Iterator[None]:
-    """A large graph is millions of objects that all live to the end. Scanning them again and again took a third of the time."""
+    """A large graph is millions of objects that all live to the end, so scanning them again and again is wasted."""
     was_enabled = gc.isenabled()
     gc.disable()
     try:

@@ -28,6 +28,5 @@ def transfer_seconds(transfer: Transfer, item_bytes: int, mesh: Mesh, links: Lin
     if kind is Kind.SLICE:
         return 0.0
     arguments = (hardware(mesh, links), transfer.shape, item_bytes, encoded(transfer.source), encoded(transfer.target))
-    if kind is Kind.ALL_REDUCE:
-        return _search.reshard_seconds(*arguments)
-    return _search.transfer_seconds(*arguments, pooled=kind in (Kind.ALL_GATHER, Kind.REDUCE_SCATTER))
+    # An all-reduce is two phases, which the estimate for a whole route models already.
+    return (_search.reshard_seconds if kind is Kind.ALL_REDUCE else _search.transfer_seconds)(*arguments)

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from functools import lru_cache
 
-from meshcut.layout import Kind, Layout, Links, Mesh, Parts, Transfer, ways
+from meshcut.layout import Kind, Layout, Links, Mesh, Parts, Transfer
 from meshcut.planner.cost import transfer_seconds
 
 
@@ -33,7 +33,7 @@ def route(
         if layout in settled:
             continue
         settled.add(layout)
-        for following in dict.fromkeys(_next_layouts(layout, target, mesh, links)):
+        for following in dict.fromkeys(_next_layouts(layout, target, mesh)):
             if following not in settled and math.prod(following.block_shape(shape)) <= limit:
                 step = Transfer(shape, layout, following)
                 total = seconds + transfer_seconds(step, item_bytes, mesh, links) * _PREFERENCE.get(step.kind, 1)
@@ -44,7 +44,7 @@ _PREFERENCE = {Kind.EXCHANGE: 1.02}
 """Accelerators have tuned versions of the classic collectives, so an exchange must be clearly cheaper."""
 
 
-def _next_layouts(layout: Layout, target: Layout, mesh: Mesh, links: Links) -> Iterator[Layout]:
+def _next_layouts(layout: Layout, target: Layout, mesh: Mesh) -> Iterator[Layout]:
     """Only steps that lead towards the target are offered, which keeps the search small on any mesh."""
     owed = tuple(part for part in layout.partial if part not in target.partial)
     free = {*mesh.parts} - {*layout.split_parts, *layout.partial}
@@ -64,10 +64,6 @@ def _next_layouts(layout: Layout, target: Layout, mesh: Mesh, links: Links) -> I
             moved = _extended(shortened, target, set(parts[count:]))
             if len(moved.split_parts) == len(layout.split_parts) or not {*parts[count:]} & {*target.split_parts}:
                 yield moved
-    # Each device of a machine fetches a piece of the block that they all want, and then they pool the pieces.
-    pooled = tuple(part for part in links.inside_parts(mesh) if part not in (*target.split_parts, *target.partial))
-    for dim in range(len(layout.dims) if ways(pooled) > 1 else 0):
-        yield _appended(target, dim, pooled)
 
 
 def _shared_prefix(one: Parts, other: Parts) -> Parts:
