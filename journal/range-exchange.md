@@ -11,7 +11,7 @@ neighbours are involved, and fills what lies outside the array. Then the operati
 
 `Sweep` (low padding, stride, extent, dilation) computes the windows for most of them. A slice is a sweep with a
 stride, a pad is one with a dilation, and each piece of a concatenation is one with only an offset. The planner's
-estimate is counted from the same windows (`traffic`), so for these operations it cannot disagree with the code.
+estimate is counted from the same windows (`traffic`).
 
 If no device needs anything from another, `read` emits no transfer, and any offset that all devices share stays a
 Python integer. An aligned reshape, a patch embedding or a 2x2 pool is therefore the bare operation
@@ -85,7 +85,9 @@ array has a large dimension that is not sliced, the planner can move the split t
   never pass it to XLA. With no cropping at the low end in two dimensions, 438 of 438 cases agreed, so the fuzzer
   draws only those, and a separate test covers the rest against an explicit crop.
 - **Ties in a max pool's tangent** (`select_and_gather_add`) go to different elements depending on the padding, even
-  on one device. Any of them is a valid derivative, but a split run may choose another. Gradients are not affected.
+  on one device. Any of them is a valid derivative, but a split run may choose another. A padded `select_and_scatter`
+  even chooses by XLA's optimisation level. The fuzzer gives these two no ties. Ordinary gradients are tested with
+  ties, and match: JAX pads those explicitly.
 
 ## Known limits
 

@@ -104,7 +104,8 @@ def cut(block: jax.Array, dim: int, start: Any, size: int) -> jax.Array:
     if start >= 0 and after <= 0:
         return lax.slice_in_dim(block, start, start + size, axis=dim)
     if jax.dtypes.issubdtype(block.dtype, jax.dtypes.prng_key):  # JAX cannot pad typed keys.
-        return jax.random.wrap_key_data(cut(jax.random.key_data(block), dim, start, size), dtype=block.dtype)
+        words = cut(jax.random.key_data(block), dim, start, size)
+        return jax.random.wrap_key_data(words, impl=jax.random.key_impl(block))
     edges = [(-start, after, 0) if other == dim else (0, 0, 0) for other in range(block.ndim)]
     return lax.pad(block, filled((), 0, block.dtype), edges)
 
