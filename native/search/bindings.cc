@@ -69,10 +69,10 @@ void bind_search(nb::module_& module) {
       .def(
           "solve",
           [](const Search& search, const Prices& prices, const std::vector<PlainSolution>& plain, int fresh_starts,
-             int sweeps) {
+             int sweeps, bool keep_arithmetic) {
             std::vector<Solution> starts;
             for (const PlainSolution& start : plain) starts.push_back(decode(start));
-            return encode(search, search.solve(prices, starts, {fresh_starts, sweeps}));
+            return encode(search, search.solve(prices, starts, {fresh_starts, sweeps, keep_arithmetic}));
           },
           Unlocked())
       .def(
@@ -97,6 +97,7 @@ void bind_search(nb::module_& module) {
 }  // namespace
 
 NB_MODULE(_search, module) {
+  nb::set_leak_warnings(false);  // Python caches some of these objects until it exits.
   bind_costs(module);
   bind_model(module);
   bind_search(module);

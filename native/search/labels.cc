@@ -9,6 +9,15 @@ namespace {
 
 // Between equal plans, prefer the one that completes its sums sooner.
 constexpr double kDeferralSeconds = 1e-10;
+// And the one whose layouts are easier to read: whole axes, in the mesh's order.
+constexpr double kBrokenRunSeconds = 2e-8;
+
+int broken_runs(std::span<const Assignment::Entry> entries) {
+  int count = 0;
+  for (std::size_t index = 1; index < entries.size(); ++index)
+    count += entries[index].slot == entries[index - 1].slot && entries[index].part != entries[index - 1].part + 1;
+  return count;
+}
 
 }  // namespace
 
@@ -26,7 +35,7 @@ const Label* Costs::label(int site, const Assignment& strategy) {
 
 Label Costs::evaluate(int index, const Assignment& strategy) {
   const Site& site = model_.sites[index];
-  Label label{strategy, 0, {}};
+  Label label{strategy, kBrokenRunSeconds * broken_runs(strategy.entries()), {}};
   for (std::size_t port = 0; port < site.ports.size(); ++port) {
     const ArrayType& type = site.ports[port].type;
     const Layout layout = layout_of(site.ports[port], strategy);

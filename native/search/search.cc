@@ -50,6 +50,8 @@ class Descent {
     return total;
   }
 
+  void keep_arithmetic() { keeps_arithmetic_ = true; }
+
   void discourage(int edge, double weight) { edge_weights_[edge] = weight; }
 
   void reassign_parts(const std::vector<int>& parts, Place place) {
@@ -121,7 +123,8 @@ class Descent {
       Labels& offered = labels.emplace_back();
       offered.reserve(kMostOffers);
       offered.push_back(current_[site]);
-      for (const Assignment& offer : offers_for(site, current_[site]->strategy))
+      const bool is_kept = keeps_arithmetic_ && model_.sites[site].arithmetic_s > 0;
+      for (const Assignment& offer : is_kept ? Offers{} : offers_for(site, current_[site]->strategy))
         if (const Label* label = costs_.label(site, offer); label && std::ranges::find(offered, label) == offered.end())
           offered.push_back(label);
       offered.resize(std::min(offered.size(), std::max(kMostOffers, model_.sites[site].slots.size() + 2)));
@@ -175,6 +178,7 @@ class Descent {
   const std::vector<int>& order_;
   Costs costs_;
   std::vector<double> edge_weights_;
+  bool keeps_arithmetic_ = false;
   Labels current_;
   std::vector<std::byte> arena_memory_ = std::vector<std::byte>(kArenaBytesPerSite * model_.sites.size() + 1);
 };
@@ -221,6 +225,7 @@ Solution Search::solve(const Prices& prices, const std::vector<Solution>& starts
   in_parallel(found.size(), [&](std::size_t index) {
     std::mt19937 random(index);
     Descent descent(model_, prices, order_, index < starts.size() ? starts[index] : Solution{});
+    if (effort.keep_arithmetic) descent.keep_arithmetic();
     if (index >= starts.size()) build_up(descent, model_.axes, static_cast<int>(index - starts.size()), random);
     descent.descend(model_.axes, effort.sweeps, random);
     found[index] = {descent.seconds(), descent.solution()};

@@ -13,8 +13,9 @@
 namespace meshcut::search {
 
 struct Effort {
-  int fresh_starts;  // descents that begin with nothing split, besides those from the given starts
-  int sweeps;        // of all moves, at most, in each descent
+  int fresh_starts;              // descents that begin with nothing split, besides those from the given starts
+  int sweeps;                    // of all moves, at most, in each descent
+  bool keep_arithmetic = false;  // whether sites that do real work must keep the strategies that they start with
 };
 
 struct Measurement {

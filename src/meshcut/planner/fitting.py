@@ -6,6 +6,7 @@ room is left is filled with independent pieces of the faster solutions that did 
 """
 
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,10 +20,11 @@ class Effort:
 
     fresh_starts: int = 8
     sweeps: int = 6
-    bisections: int = 3
+    bisections: int = 2
+    shortlist: int = 4
 
 
-QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1)
+QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1, shortlist=2)
 
 FIRST_RENT = 0.05
 """What the fastest solution's peak costs at first, as a share of its time."""
@@ -51,10 +53,27 @@ class Fitter:
                 enough = rent
             else:
                 too_low = rent
-        for rent in (enough, too_low, too_low / 2, None)[: self.effort.bisections + 1]:
-            best = self._best(budget_bytes)
-            self.found.append(self._filled(best, self.search.solve([best.choice], rent, 0, 1), budget_bytes))
+        with ThreadPoolExecutor() as pool:
+            self.found += pool.map(
+                lambda each: self._refitted(each, enough, budget_bytes), self._shortlist(budget_bytes)
+            )
         return self._best(budget_bytes)
+
+    def _shortlist(self, budget_bytes: float) -> list[Solution]:
+        """The best that fits, and the fastest with other splits of the arithmetic, whether or not they fit."""
+        working = [index for index, site in enumerate(self.search.sites) if site.rule.flops]
+        distinct: dict[str, Solution] = {}
+        for solution in (self._best(budget_bytes), *sorted(self.found, key=lambda each: each.seconds)):
+            distinct.setdefault(repr([solution.choice[index] for index in working]), solution)
+        return list(distinct.values())[: self.effort.shortlist]
+
+    def _refitted(self, solution: Solution, rent: np.ndarray, budget_bytes: float) -> Solution:
+        """Gives up held copies until it fits, and then takes back the most useful ones."""
+        if solution.peak_bytes > budget_bytes:
+            solution = self.search.rearranged(solution, rent * RENT_GROWTH)
+        for lower_rent in (None, rent / 2) if solution.peak_bytes <= budget_bytes else ():
+            solution = self._filled(solution, self.search.rearranged(solution, lower_rent), budget_bytes)
+        return solution
 
     def _best(self, budget_bytes: float) -> Solution:
         return min(self.found, key=lambda solution: (max(solution.peak_bytes, budget_bytes), solution.seconds))

@@ -63,7 +63,12 @@ class Search:
     def solve(self, starts: Sequence[Choice], rent: np.ndarray | None, fresh_starts: int, sweeps: int) -> Solution:
         """`rent` charges so many seconds for each byte that is held at each tick."""
         prices = self._time_only if rent is None else self._prices(rent)
-        return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps))
+        return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps, False))
+
+    def rearranged(self, solution: Solution, rent: np.ndarray | None) -> Solution:
+        """The same split of the arithmetic, with the best choice of what to hold and what to fetch again."""
+        prices = self._time_only if rent is None else self._prices(rent)
+        return self.evaluate(self._native.solve(prices, [solution.choice], 0, 2, True))
 
     def avoiding(self, solution: Solution, edge: int) -> Solution:
         return self.evaluate(self._native.avoiding(self._time_only, solution.choice, edge))
