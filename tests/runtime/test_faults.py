@@ -70,6 +70,25 @@ def test_short_pauses_only_delay(run):
     assert not run.events("abort")
 
 
+def test_a_long_pause_of_the_whole_run_costs_one_abort(run):
+    family = run.family()
+    for process in family:
+        process.suspend()
+    time.sleep(7)
+    woken_at = time.time()
+    for process in family:
+        process.resume()
+    run.await_aborts(RANKS, woken_at)
+    run.await_recovery(woken_at)
+    assert not run.events("worker_started", woken_at)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_losing_the_workers_parent_restarts_the_machine(run, number):
+    server = psutil.Process(run.pid("worker_started", rank=0)).parent()
+    run.await_recovery(strike(server.pid, number))
+
+
 def test_a_worker_that_hangs_while_its_heartbeats_go_on(run):
     victim, struck_at = run.pid("worker_started", rank=1), time.time()
     libc = ctypes.CDLL(None)

@@ -5,6 +5,7 @@ import signal
 
 import jax
 import numpy as np
+import psutil
 import pytest
 import safetensors.numpy
 
@@ -135,3 +136,11 @@ def test_damaged_shards_are_named_and_going_back_is_explicit(tmp_path, undisturb
         assert run.events("step")[-1]["step"] == 10
     with train(tmp_path, "--from-step", 5) as run:
         assert run.result()["state_digest"] == undisturbed["state_digest"]
+
+
+def test_the_system_limits_each_workers_memory(tmp_path, slowly):
+    with train(tmp_path / "run", *slowly) as run:
+        run.await_event("step")
+        worker = psutil.Process(run.pid("worker_started", rank=0))
+        limit_bytes, _ = worker.rlimit(psutil.RLIMIT_DATA)
+        assert 0 < limit_bytes - worker.memory_info().data < 300 << 20

@@ -1,5 +1,6 @@
 """The `meshcut` command. Each subcommand imports what it needs when it runs, so that all of them start quickly."""
 
+import gc
 import importlib
 import json
 import os
@@ -40,3 +41,5 @@ def main() -> None:
         if isinstance(error, DoesNotFit) and "--json" in sys.argv:
             print(json.dumps({"fits": False}))
         sys.exit(error.exit_code)
+    finally:
+        gc.freeze()  # Spares the exit a quarter of a second of collecting JAX.

@@ -82,7 +82,8 @@ class Server:
             os.set_inheritable(fd, False)
             importlib.import_module(f"meshcut.runtime.{role}").main(socket.socket(fileno=fd), self._setup)
         except BaseException:
-            traceback.print_exc()
+            if not _has_hung_up(fd):  # Otherwise it only tripped over what its agent took along.
+                traceback.print_exc()
             os._exit(1)
         os._exit(0)
 
@@ -103,7 +104,14 @@ class Server:
             self._reap()
 
 
+def _has_hung_up(fd: int) -> bool:
+    poller = select.poll()
+    poller.register(fd, select.POLLRDHUP)
+    return any(events & select.POLLRDHUP for _, events in poller.poll(100))
+
+
 def main() -> None:
+    processes.wake_when_orphaned()
     sock = socket.socket(fileno=int(sys.argv[1]))
     if not (packet := sock.recv(PACKET_BYTES)):
         return

@@ -1,6 +1,8 @@
 """The client's side of the fork server, which turns the second that importing JAX takes into milliseconds."""
 
 import asyncio
+import contextlib
+import signal
 import socket
 import subprocess
 from collections import deque
@@ -13,6 +15,8 @@ from meshcut.runtime import processes
 from meshcut.runtime.program import ChildSetup
 
 PACKET_BYTES = 1 << 17
+WATCH_EVERY_S = 1.0
+MAX_PAUSE_S = 10.0
 
 
 class Fork(msgspec.Struct, tag=True):
@@ -56,10 +60,13 @@ class ForkServer:
             self._process = processes.start_module("meshcut.runtime.fork_server", [theirs.fileno()], environment)
         self._socket.setblocking(False)
         self._notify = notify
+        self._is_serving = False
+        self._paused_s = 0.0
         self._unsent: deque[tuple[Request, socket.socket | None]] = deque()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._socket, self._receive)
         self._send(setup)
+        self._watchdog = self._loop.call_later(WATCH_EVERY_S, self._kill_if_paused)
 
     def fork(self, child: int, role: str) -> socket.socket:
         ours, theirs = socket.socketpair()
@@ -73,13 +80,22 @@ class ForkServer:
         """Returns when the server and all its children are gone."""
         self._loop.remove_reader(self._socket)
         self._loop.remove_writer(self._socket)
-        try:
-            self._socket.send(msgspec.msgpack.encode(KillAll()))
-            self._process.wait(10)
-        except (OSError, subprocess.TimeoutExpired):
-            self._process.kill()
-            self._process.wait()
+        self._watchdog.cancel()
+        if self._is_serving:
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                self._socket.send(msgspec.msgpack.encode(KillAll()))
+                self._process.send_signal(signal.SIGCONT)
+                self._process.wait(10)
+        self._process.kill()
+        self._process.wait()
         self._socket.close()
+
+    def _kill_if_paused(self) -> None:
+        """While it is paused, nobody can be replaced."""
+        self._paused_s = self._paused_s + WATCH_EVERY_S if processes.is_paused(self._process.pid) else 0.0
+        if self._paused_s > MAX_PAUSE_S:
+            self._process.kill()
+        self._watchdog = self._loop.call_later(WATCH_EVERY_S, self._kill_if_paused)
 
     def _send(self, request: Request, sock: socket.socket | None = None) -> None:
         self._unsent.append((request, sock))
@@ -107,6 +123,7 @@ class ForkServer:
             return
         except OSError:
             packet = b""
+        self._is_serving = bool(packet)
         if not packet:
             self._loop.remove_reader(self._socket)
         self._notify(msgspec.msgpack.decode(packet, type=Notice) if packet else None)

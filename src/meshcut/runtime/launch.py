@@ -81,10 +81,7 @@ def run_agent(
     signals = Signals()
     with contextlib.suppress(Interrupted), signals.caught(), contextlib.closing(Supervised("agent")) as agent:
         agent.begin(msgspec.structs.replace(setup, engine=engine, patience_s=patience_s))
-        for _ in supervise([agent], signals, Timing()):
-            if agent.done:
-                _raise_if_failed(agent.done)
-                break
+        _raise_if_failed(_see_out(agent, signals))
     return signals.received
 
 
@@ -117,7 +114,12 @@ class _Launch:
         # Both start now, so that their imports and their forking overlap the compiler's work.
         agent = self._start_agent(secret, listener) if self._slots else None
         coordinator = self._stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
-        candidate, log = self._admit()
+        try:
+            candidate, log = self._admit()
+        except Interrupted:
+            if agent and self._has_standbys:  # Its workers may be training already, under another coordinator.
+                _see_out(agent, signals)
+            raise
         self._notify("compiled", plan_hash=candidate.run.plan_hash, peak_bytes=candidate.program.bundle.peak_bytes)
         if (latest := log.latest) and latest.step >= self._training.steps and self._slots >= self._mesh.size:
             self._verify(log)
@@ -249,6 +251,10 @@ def _agent_setup(
 ) -> AgentSetup:
     run_dir = os.path.abspath(run_dir)
     return AgentSetup(coordinators, secret, cluster.machine, slots, run_dir, host=cluster.host, ports=cluster.ports)
+
+
+def _see_out(agent: Supervised, signals: Signals) -> Done:
+    return next(agent.done for _ in supervise([agent], signals, Timing()) if agent.done)
 
 
 def _raise_if_failed(done: Done) -> None:

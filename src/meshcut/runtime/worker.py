@@ -25,6 +25,8 @@ from meshcut.runtime.snapshot import Snapshot
 from meshcut.runtime.tether import EpochOver, Tether
 
 CROWDED_NICENESS = 10
+MAX_METRIC_SIZE = 1 << 14
+"""As Python numbers, more elements than this would strain the memory bound and the history."""
 BACKSTOP_SLACK_BYTES = 256 << 20
 """The limit counts address space that is never touched, such as thread stacks and kernels' reserves."""
 
@@ -103,17 +105,21 @@ class Worker:
         self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-        evaluation = None
+        metrics, evaluation = self._plain(rank, self._bundle.metrics, results[count:]), None
+        del results
         if self._program.evaluates_after(step):
             values = engine.call("evaluate", [*self._state, *map(engine.put, batches.read(step, "evaluate"))])
-            evaluation = self._plain(self._bundle.functions["evaluate"].outputs, values)
-        return (
-            m.StepMetrics(step, self._plain(self._bundle.metrics, results[count:]), evaluation) if rank == 0 else None
-        )
+            evaluation = self._plain(rank, self._bundle.functions["evaluate"].outputs, values)
+        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
 
-    def _plain(self, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> m.Metrics:
-        values = (_jsonable(self._engine.view(block).tolist()) for block in blocks)
-        return {leaf.name or "value": value for leaf, value in zip(leaves, values, strict=True)}
+    def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> m.Metrics:
+        """Metrics are replicated, so only rank 0 reports them."""
+        plain = {}
+        for leaf, block in zip(leaves, blocks, strict=True) if rank == 0 else ():
+            array = self._engine.view(block)
+            too_large = f"{leaf.dtype}{list(leaf.shape)} is too large to report"
+            plain[leaf.name or "value"] = _jsonable(array.tolist()) if array.size <= MAX_METRIC_SIZE else too_large
+        return plain
 
     def _initialise(self, epoch: int, rank: int) -> None:
         (key,) = self._bundle.functions["init"].inputs

@@ -7,8 +7,10 @@ from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.crew import Child, Crew, State
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.shift import Shift
+from meshcut.runtime.protocol.waiting import Waiting
 from meshcut.store import Save
 
+SLOW_BATCH_S = 10.0
 MAX_FRUITLESS_DEATHS = 10
 """Rounds of deaths, with no child getting its job done in between, after which the machine gives up."""
 
@@ -17,6 +19,7 @@ class Agent:
     def __init__(self, name: str, machine: str, slots: int, timing: m.Timing) -> None:
         self._effects: list[s.Effect] = []
         self._crew = Crew(machine, slots, timing, self._effects)
+        self._waiting = Waiting(self._effects)
         self._timing = timing
         self._status = m.Status(name, machine, slots)
         self._coordinators: set[int] = set()
@@ -208,9 +211,18 @@ class Agent:
         for child, fault in self._crew.inspect(self._now):
             self._lost(child, fault)
             self._crew.dismiss(self._now, child)
-        if (shift := self._running) and self._now - shift.moved_at > self._step_deadline_s:
-            reason = f"step {shift.finished + 1}, or the save before it, took over {self._step_deadline_s:g} s"
-            self._abort(Fault(Cause.DEADLINE, reason))
+        if shift := self._running:
+            self._watch_progress(shift)
+
+    def _watch_progress(self, shift: Shift) -> None:
+        step, stuck_s = shift.finished + 1, self._now - shift.moved_at
+        if shift.awaits_batch and stuck_s > SLOW_BATCH_S:
+            self._waiting.because(self._now, f"the batch of step {step} is still being made on {self._status.machine}")
+        if stuck_s > self._step_deadline_s:
+            what = f"the batch of step {step}" if shift.awaits_batch else f"step {step}, or the save before it,"
+            if shift.awaits_batch and self._crew.feeder:
+                self._crew.dismiss(self._now, self._crew.feeder)
+            self._abort(Fault(Cause.DEADLINE, f"{what} took over {self._step_deadline_s:g} s"))
 
     # Whatever happened, bring everyone up to date.
 
@@ -220,9 +232,8 @@ class Agent:
             self._abort(Fault(Cause.MACHINE, f"the agent on {self._status.machine} was told to stop"))
             self._effects.append(s.Quit())
             return
-        # The standby waits for the first step, so that its start-up does not delay that step.
-        has_run = self._shift is not None and self._shift.finished > self._shift.start.step
-        self._crew.staff(self._now, with_standby=has_run)
+        # The standby's start-up must not delay a first step or a recovery, and a very short job can do without.
+        self._crew.staff(self._now, with_standby=shift is not None and shift.has_settled_in(self._now))
         if orders and not shift:
             self._crew.assign(orders.ranks)
         if shift:

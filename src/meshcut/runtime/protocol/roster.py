@@ -125,6 +125,6 @@ class Roster:
 
 
 def _preference(member: Member) -> tuple:
-    # Numbers in names count as numbers, so that node2 comes before node10.
+    # Numbers in names count as numbers, so that host2 comes before host10.
     name = re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.status.machine)
     return member.shunned, member.status.program is None, name, member.status.agent

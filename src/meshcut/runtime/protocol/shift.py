@@ -4,6 +4,8 @@ from collections import Counter
 
 from meshcut.runtime.protocol.messages import Fault, Fed, Feed, Pace, Permit, SaveReport, Start, StepDone, StepMetrics
 
+SETTLING_S = 0.5
+
 
 def merge_reports(reports: list[SaveReport]) -> SaveReport:
     return SaveReport(
@@ -29,11 +31,18 @@ class Shift:
         self.metrics: list[StepMetrics] = []
         self.copying: dict[int, SaveReport] = {}
         self.saves: dict[int, SaveReport] = {}
-        self.moved_at = now
+        self.moved_at = self._began_at = now
         self._done: Counter[int] = Counter()
         self._written: dict[int, list[SaveReport]] = {}
         self._ordered = start.step
         self._fed = Fed(epoch, start.step)
+
+    @property
+    def awaits_batch(self) -> bool:
+        return self.finished == self._fed.step < self.pace.run_until
+
+    def has_settled_in(self, now: float) -> bool:
+        return self.finished > self.start.step and now - self._began_at >= SETTLING_S
 
     def permit(self, lease_until: float) -> Permit:
         return Permit(self.epoch, lease_until, min(self.pace.run_until, self._fed.step), self.pace.saves)
@@ -78,5 +87,5 @@ class Shift:
     def starved(self) -> str | None:
         """Why the next step has no batch, once there is nothing else left to do."""
         saves_pending = any(self.pace.settled < step <= self.finished for step in self.pace.saves)
-        due = self.finished == self._fed.step == self.pace.finished < self.pace.run_until
+        due = self.awaits_batch and self.finished == self.pace.finished
         return self._fed.error if due and not saves_pending else None
