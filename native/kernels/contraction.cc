@@ -20,6 +20,7 @@ namespace ffi = xla::ffi;
 
 using Gemm = void (*)(const Product&, const Workspace&);
 using Result = ffi::Result<ffi::AnyBuffer>;
+using Start = ffi::BufferR0<ffi::S64>;
 using Axes = ffi::Span<const int64_t>;
 
 std::vector<std::pair<std::string, Gemm>> supported_gemms() {
@@ -91,11 +92,28 @@ void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
 }
 
 // To accumulate, a further operand shares its memory with the result. The stamps only put calls in order.
-ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch,
-                    Axes rows, Axes columns, Axes depth, bool accumulate) {
+ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, Start lhs_start, Start rhs_start, Start out_start,
+                    ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth,
+                    bool accumulate) {
   Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
+  advance(product.lhs, *lhs_start.typed_data(), lhs);
+  advance(product.rhs, *rhs_start.typed_data(), rhs);
+  advance(product.out, *out_start.typed_data(), *out);
   product.accumulate = accumulate;
   run(product);
+  return ffi::Error::Success();
+}
+
+ffi::Error transpose(ffi::AnyBuffer source, ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows,
+                     Axes columns) {
+  Product copy{};
+  copy.operand_type = copy.out_type = ffi::ByteWidth(source.element_type()) == 4 ? Element::kInt32 : Element::kInt64;
+  copy.lhs = source.untyped_data();
+  copy.out = out->untyped_data();
+  copy.batch = nest_of(batch);
+  copy.rows = nest_of(rows);
+  copy.columns = nest_of(columns);
+  run(copy);
   return ffi::Error::Success();
 }
 
@@ -128,6 +146,9 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
                               ffi::Ffi::Bind()
                                   .Arg<ffi::AnyBuffer>()
                                   .Arg<ffi::AnyBuffer>()
+                                  .Arg<Start>()
+                                  .Arg<Start>()
+                                  .Arg<Start>()
                                   .RemainingArgs()
                                   .Ret<ffi::AnyBuffer>()
                                   .Ret<ffi::AnyBuffer>()
@@ -151,6 +172,16 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
                                   .Attr<Axes>("depth")
                                   .Attr<Axes>("groups")
                                   .Attr<bool>("ragged_depth"));
+
+XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutTranspose, transpose,
+                              ffi::Ffi::Bind()
+                                  .Arg<ffi::AnyBuffer>()
+                                  .RemainingArgs()
+                                  .Ret<ffi::AnyBuffer>()
+                                  .Ret<ffi::AnyBuffer>()
+                                  .Attr<Axes>("batch")
+                                  .Attr<Axes>("rows")
+                                  .Attr<Axes>("columns"));
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutFence, fence, ffi::Ffi::Bind().RemainingArgs().RemainingRets());
 

@@ -10,6 +10,7 @@ namespace meshcut {
 
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutRaggedContract);
+XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutTranspose);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
 
 // Those that this machine can run, slowest first. The last is used unless another is chosen.

@@ -6,6 +6,7 @@
 #include "packing.h"
 #include "simd.h"
 #include "tile.h"
+#include "transpose.h"
 
 namespace meshcut {
 namespace {
@@ -187,6 +188,10 @@ void multiply(const Product& product, const Workspace& workspace) {
 }  // namespace
 
 void MESHCUT_GEMM(const Product& product, const Workspace& workspace) {
+  if (!product.depth.rank) {
+    if (product.operand_type == Element::kInt32) return copy_transposed<uint32_t>(product);
+    return copy_transposed<uint64_t>(product);
+  }
   switch (product.operand_type) {
     case Element::kF16: return multiply<Float16>(product, workspace);
     case Element::kBF16: return multiply<BFloat16>(product, workspace);

@@ -32,7 +32,7 @@ struct Product {
   const void* lhs;
   const void* rhs;
   void* out;
-  Nest batch, rows, columns, depth;
+  Nest batch, rows, columns, depth;  // With no depth at all, it is the copy of transpose.h.
   bool accumulate;  // Add to what `out` holds. Not for 16-bit results.
 };
 

@@ -1,6 +1,6 @@
-// Products in which nothing is reused, so that packing would only cost: depthwise convolutions, sums of columns, and
-// a vector times a matrix. There is one row, and one axis of columns, along which the left operand and the result are
-// dense, and the right operand is dense or constant.
+// Products that packing would only slow: depthwise convolutions, sums of columns, a vector times a matrix, and batches
+// that lie innermost in memory. There is one row, and one axis of columns, along which the left operand and the
+// result are dense, and the right operand is dense or constant.
 #pragma once
 
 #include "gemm.h"

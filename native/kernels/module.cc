@@ -17,6 +17,7 @@ NB_MODULE(_kernels, module) {
     nb::dict handlers;
     handlers["meshcut_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutContract));
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
+    handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
     return handlers;
   });

@@ -76,7 +76,7 @@ def test_transposes_and_sums_of_products_are_folded():
     def function(a, b, c):
         return [jnp.einsum("bshk,bthk->shtb", a, b.transpose(1, 0, 2, 3)) + jnp.einsum("bshk,bthk->shtb", a, c)]
 
-    shapes = (2, 3, 4, 5), (6, 2, 4, 5), (2, 6, 4, 5)
+    shapes = (2, 9, 4, 15), (6, 2, 4, 15), (2, 6, 4, 15)
     arrays = [np.random.default_rng(0).integers(-3, 4, shape).astype(np.float32) for shape in shapes]
     text = lowered(function, *arrays)
     assert "stablehlo.add" not in text
@@ -92,3 +92,55 @@ def test_an_addend_that_is_still_needed_survives():
     a, b = np.random.default_rng(0).integers(-3, 4, (2, 20, 20)).astype(np.float32)
     for got, want in zip(run(function, a, b), function(a, b), strict=True):
         np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int32", "complex64"])
+def test_large_transposes_keep_every_bit(dtype):
+    bits = np.random.default_rng(0).integers(0, 256, (3, 70, 17, 33, np.dtype(dtype).itemsize), np.uint8)
+    x, orders = bits.view(dtype)[..., 0], list(itertools.permutations(range(4)))
+
+    def function(x):
+        return [x.transpose(order) for order in orders]
+
+    assert "meshcut_transpose" in lowered(function, x)
+    for got, want in zip(run(function, x), function(x), strict=True):
+        assert got.tobytes() == want.tobytes()
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+def test_a_scan_neither_copies_its_weights_nor_fills_its_results_first(reverse):
+    def function(x, weights):
+        return list(lax.scan(lambda h, w: ((h @ w) % 3,) * 2, x, weights, reverse=reverse))
+
+    rng = np.random.default_rng(0)
+    arrays = [rng.integers(0, 3, shape).astype(np.float32) for shape in ((400, 40), (5, 40, 40))]
+    text = lowered(function, *arrays)
+    assert "dynamic_slice" not in text
+    assert "meshcut_fence" in text
+    for got, want in zip(run(function, *arrays), function(*arrays), strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize(("trips", "row"), [(4, lambda i: i), (5, lambda i: i + 1), (5, lambda i: i - i)])
+def test_a_stack_that_is_only_partly_overwritten_keeps_its_fill(trips, row):
+    def function(x):
+        def body(state):
+            i, stack = state
+            return i + 1, lax.dynamic_update_slice(stack, x[None], (row(i), 0), allow_negative_indices=False)
+
+        return [lax.while_loop(lambda state: state[0] < trips, body, (0, jnp.full((5, x.size), 7.0)))[1]]
+
+    x = np.ones(20_000, np.float32)
+    np.testing.assert_array_equal(run(function, x)[0], function(x)[0])
+
+
+@pytest.mark.parametrize("index", [-3, 2, 99])
+def test_a_folded_slice_is_clamped(index):
+    def function(a, b, i):
+        return [lax.dynamic_slice(a, (i, i), (20, 30), allow_negative_indices=False) @ b]
+
+    rng = np.random.default_rng(0)
+    arrays = [rng.integers(0, 3, shape).astype(np.float32) for shape in ((27, 35), (30, 20))] + [
+        np.array(index, np.int32)
+    ]
+    np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])

@@ -50,14 +50,14 @@ def start(
         raise
     bytecode, targets = io.BytesIO(), ffi_targets(module)
     module.operation.write_bytecode(bytecode)
-    demands = memory.Demands.of(module)
+    scratch_bytes = memory.scratch_bytes(module)
 
     def finish() -> Executable:
         try:
             code = compiler.compile(bytecode.getvalue(), targets)
         finally:
             compiler.give_back()
-        peak_bytes, loaded_bytes = memory.certify(code, demands, len(inputs) + len(outputs), buckets, mesh, links)
+        peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), buckets, mesh, links)
         return Executable(code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes)
 
     return in_background(finish)

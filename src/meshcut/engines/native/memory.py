@@ -4,8 +4,8 @@ XLA's buffer assignment covers arrays and temporaries. The rest is here; docs/me
 """
 
 import math
+import re
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
 
 from jax.extend.mlir import ir
 
@@ -18,7 +18,7 @@ from meshcut.layout.mesh import prime_factors
 
 MIB = 1 << 20
 
-IDLE_BYTES = 150 * MIB
+IDLE_BYTES = 136 * MIB
 """A forked worker with nothing loaded: Python, JAX, and the pages of their libraries that it comes to touch."""
 
 LAPACK_BYTES = 40 * MIB
@@ -30,35 +30,26 @@ CALL_OVERHEAD_BYTES = 256 << 10
 ARRAY_OVERHEAD_BYTES = 10 << 10
 """Rounding up to a page, and the objects that describe an array."""
 
-INSTRUCTION_BYTES = 5 << 10
+INSTRUCTION_BYTES = 6 << 10
 """A loaded executable keeps its HLO and its buffer assignment, and gives each kernel pages of its own."""
 
-CODE_COPIES = 3
-"""Of the serialised code, and so of the constants in it: the bundle's, the HLO's and the runtime's."""
+CONSTANT_COPIES = 3
+"""The bundle's, the HLO's and the runtime's. As many again exist while the code is being loaded."""
 
 
-class Demands(NamedTuple):
-    """What a module needs that XLA's figures leave out."""
-
-    scratch_bytes: int
-    constant_bytes: int
-
-    @staticmethod
-    def of(module: ir.Module) -> "Demands":
-        # One kernel runs at a time, and frees its scratch when it ends.
-        scratch = max((_SCRATCH[op.name](op) for op in hlo.operations(module, *_SCRATCH)), default=0)
-        constants = [op for op in hlo.operations(module, "stablehlo.constant") if hlo.size(op.result) > 1]
-        return Demands(scratch, sum(hlo.size_bytes(op.result) for op in constants))
+def scratch_bytes(module: ir.Module) -> int:
+    """What kernels allocate behind XLA's back. One runs at a time, and frees its scratch when it ends."""
+    return max((_SCRATCH[op.name](op) for op in hlo.operations(module, *_SCRATCH)), default=0)
 
 
 def certify(
-    code: xla.Code, demands: Demands, arrays: int, buckets: Sequence[Bucket], mesh: Mesh, links: Links
+    code: xla.Code, scratch_bytes: int, arrays: int, buckets: Sequence[Bucket], mesh: Mesh, links: Links
 ) -> tuple[int, int]:
     """An executable's `peak_bytes` and `loaded_bytes`."""
-    running = code.array_bytes + code.temp_bytes + demands.scratch_bytes
-    running += CALL_OVERHEAD_BYTES + arrays * ARRAY_OVERHEAD_BYTES
-    peak = running + CODE_COPIES * demands.constant_bytes + _shared_bytes([code.serialized], buckets, mesh, links)
-    return peak, INSTRUCTION_BYTES * code.instructions + CODE_COPIES * len(code.serialized)
+    constants = CONSTANT_COPIES * code.constant_bytes
+    running = code.array_bytes + code.temp_bytes + scratch_bytes + CALL_OVERHEAD_BYTES + arrays * ARRAY_OVERHEAD_BYTES
+    peak = running + constants + _shared_bytes([code.serialized], buckets, mesh, links)
+    return peak, INSTRUCTION_BYTES * code.instructions + constants
 
 
 def peak_bytes(functions: Mapping[str, Executable], mesh: Mesh, links: Links) -> int:
@@ -79,7 +70,7 @@ def process_bytes(peak_bytes: int, functions: Mapping[str, Executable]) -> int:
 
 def _shared_bytes(codes: Iterable[bytes], buckets: Sequence[Bucket], mesh: Mesh, links: Links) -> int:
     """The buffers for messages and for packing, which outlast a call and serve every function."""
-    multiplies = any(b"meshcut_contract" in code or b"meshcut_ragged_contract" in code for code in codes)
+    multiplies = any(re.search(rb"meshcut_(contract|ragged_contract|transpose)", code) for code in codes)
     return schedule.buffer_bytes(buckets, mesh, links) + (_kernels.WORKSPACE_BYTES if multiplies else 0)
 
 

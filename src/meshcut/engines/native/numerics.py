@@ -15,7 +15,7 @@ from pathlib import Path
 
 from meshcut.errors import BadInput
 
-KERNELS_VERSION = "1"
+KERNELS_VERSION = "2"
 """To be raised by any change to the rewrites, the kernels or XLA's options that changes a result's bits."""
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}

@@ -1,5 +1,6 @@
 """Dots and convolutions as the one strided product that the C++ kernel computes (native/kernels/gemm.h)."""
 
+import itertools
 import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -36,12 +37,21 @@ class Product(NamedTuple):
         return _least_out_stride(self.rows) < _least_out_stride(self.columns)
 
     def lanewise(self) -> "Product | None":
-        """The form that native/kernels/lanewise.h takes, if no element of `lhs` is reused and it can be streamed."""
-        others = _merged(sorted([*self.batch, *self.rows], key=lambda axis: -axis.out))
-        *outer, lanes = others
-        if count(self.columns) > 1 or lanes.size < 8 or (lanes.lhs, lanes.out) != (1, 1) or lanes.rhs > 1:
+        """The form that native/kernels/lanewise.h takes, if packing would gain nothing and memory can be streamed."""
+        *outer, lanes = _merged(sorted([*self.batch, *self.rows, *self.columns], key=lambda axis: -axis.out))
+        is_streamed = lanes.size >= 8 and (lanes.lhs, lanes.out) == (1, 1)
+        if is_streamed and (lanes.rhs == 1 or (lanes.rhs == 0 and count(self.columns) == 1)):
+            return Product(batch=outer, rows=[], columns=[lanes], depth=self.depth)
+        return None
+
+    @staticmethod
+    def transposing(axes: list[Axis]) -> "Product | None":
+        """The form that native/kernels/transpose.h takes, if the two arrays have long runs in different directions."""
+        *outer, columns = _merged(axes)
+        rows = [axis for axis in outer if axis.lhs == 1]
+        if not rows or min(rows[0].size, columns.size) < 16:
             return None
-        return Product(batch=outer, rows=[], columns=[lanes], depth=self.depth)
+        return Product(batch=[axis for axis in outer if axis.lhs != 1], rows=rows, columns=[columns], depth=[])
 
     def attributes(self) -> dict[str, np.ndarray]:
         """For the kernel: in each nest, the axis that is adjacent in memory comes last."""
@@ -73,6 +83,22 @@ class Strided(NamedTuple):
     def transposed(self, permutation: Sequence[int]) -> "Strided":
         return Strided([self.shape[dim] for dim in permutation], [self.strides[dim] for dim in permutation])
 
+    def reshaped(self, shape: Sequence[int]) -> "Strided | None":
+        """If strides can express it, which they can unless it joins dimensions that are not adjacent in memory."""
+        runs = _merged([Axis(size, stride) for size, stride in zip(self.shape, self.strides, strict=True)])
+        strides, (left, stride, _, _) = [], runs.pop()
+        for size in reversed(shape):
+            if left == 1 and runs:
+                left, stride, _, _ = runs.pop()
+            if size == 0 or left % size:
+                return None
+            strides.append(stride)
+            left, stride = left // size, stride * size
+        return Strided(shape, strides[::-1])
+
+    def offset(self, position: Sequence[int]) -> int:
+        return sum(index * stride for index, stride in zip(position, self.strides, strict=True))
+
 
 Pair = tuple[Sequence[int], Sequence[int]]
 
@@ -90,16 +116,45 @@ def dot_product(lhs: Strided, rhs: Strided, out_strides: Sequence[int], contract
     )
 
 
+class Phase(NamedTuple):
+    """Along one dimension of a convolution, the outputs whose windows meet the image's elements at the same taps.
+
+    Output i of the phase sums, over its taps j, the input at first_input + i * input_step + j * input_tap_step.
+    """
+
+    first_output: int
+    outputs: int
+    output_step: int
+    first_tap: int
+    taps: int
+    tap_step: int
+    first_input: int
+    input_step: int
+    input_tap_step: int
+
+    @property
+    def last_input(self) -> int:
+        return self.first_input + (self.outputs - 1) * self.input_step + (self.taps - 1) * self.input_tap_step
+
+
+def phases(outputs: int, taps: int, step: int, padding: int, image_dilation: int, tap_dilation: int) -> list[Phase]:
+    """Just one, unless the image is dilated. Going by phases never multiplies the zeros that dilation would insert."""
+    output_step, tap_step = (image_dilation // math.gcd(image_dilation, other) for other in (step, tap_dilation))
+    found = []
+    for output, tap in itertools.product(range(min(output_step, outputs)), range(min(tap_step, taps))):
+        first_input, between = divmod(output * step + tap * tap_dilation - padding, image_dilation)
+        if not between:
+            its_outputs = output, len(range(output, outputs, output_step)), output_step
+            its_taps = tap, len(range(tap, taps, tap_step)), tap_step
+            input_steps = output_step * step // image_dilation, tap_step * tap_dilation // image_dilation
+            found.append(Phase(*its_outputs, *its_taps, first_input, *input_steps))
+    return found
+
+
 def convolution_product(
-    image: Strided,
-    kernel: Strided,
-    out: Strided,
-    steps: Sequence[int],
-    dilations: Sequence[int],
-    feature_groups: int,
-    batch_groups: int,
+    image: Strided, kernel: Strided, out: Strided, phase: Sequence[Phase], feature_groups: int, batch_groups: int
 ) -> Product:
-    """Of an image that is already padded. Dimensions are in the order NC..., OI... and NC... ."""
+    """For one phase of each spatial dimension. Dimensions are in the order NC..., OI... and NC... ."""
     groups = feature_groups * batch_groups
     examples, inputs, outputs = out.shape[0], kernel.shape[1], out.shape[1] // groups
     group_stride = image.strides[0] * examples if batch_groups > 1 else image.strides[1] * inputs
@@ -109,9 +164,9 @@ def convolution_product(
         columns=[Axis(outputs, rhs=kernel.strides[0], out=out.strides[1])],
         depth=[Axis(inputs, image.strides[1], kernel.strides[1])],
     )
-    for dim, (step, dilation) in enumerate(zip(steps, dilations, strict=True), start=2):
-        product.rows.append(Axis(out.shape[dim], lhs=image.strides[dim] * step, out=out.strides[dim]))
-        product.depth.append(Axis(kernel.shape[dim], image.strides[dim] * dilation, kernel.strides[dim]))
+    for each, pixel, tap, result in zip(phase, image.strides[2:], kernel.strides[2:], out.strides[2:], strict=True):
+        product.rows.append(Axis(each.outputs, lhs=pixel * each.input_step, out=result * each.output_step))
+        product.depth.append(Axis(each.taps, lhs=pixel * each.input_tap_step, rhs=tap * each.tap_step))
     return product
 
 

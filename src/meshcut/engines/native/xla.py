@@ -29,6 +29,7 @@ class Code(NamedTuple):
     """Arguments and results, counting once those that share memory."""
     temp_bytes: int
     instructions: int
+    constant_bytes: int
 
 
 class Compiler:

@@ -4,7 +4,9 @@ It is run as a script, and imports neither Meshcut nor JAX, so that it starts qu
 """
 
 import json
+import math
 import os
+import re
 import signal
 import sys
 import threading
@@ -39,12 +41,20 @@ def compile_module(module: bytes, ffi_targets: list[str], devices: int) -> tuple
     client = client_with(devices)
     executable = client.compile_and_load(module, client.local_devices(), options_for(devices))
     stats = executable.get_compiled_memory_stats()
+    text = executable.hlo_modules()[0].to_string()
     reply = {
         "array_bytes": stats.argument_size_in_bytes + stats.output_size_in_bytes - stats.alias_size_in_bytes,
         "temp_bytes": stats.temp_size_in_bytes,
-        "instructions": executable.hlo_modules()[0].to_string().count(" = "),
+        "instructions": text.count(" = "),
+        "constant_bytes": constant_bytes(text),
     }
     return reply, client.serialize_executable(executable)
+
+
+def constant_bytes(hlo_text: str) -> int:
+    """From lines such as `%c = f32[4,1000]{1,0} constant({...})`. This includes what XLA has folded."""
+    found = re.findall(r" = [a-z]+(\d*)\w*\[([\d,]+)\]\S* constant\(", hlo_text)
+    return sum(-(-int(bits or 8) // 8) * math.prod(map(int, dims.split(","))) for bits, dims in found)
 
 
 def answer(connection: Connection, module: bytes, request: dict) -> None:

@@ -4,16 +4,22 @@ Working here, and not on primitives, catches every product, including those that
 something else.
 """
 
-from jax.extend.mlir import ir
+from jax.extend.mlir import ir, passmanager
 
-from meshcut.engines.native.rewrite import contract, hlo, narrow, order, reduce
+from meshcut.engines.native.rewrite import convolutions, copies, dots, hlo, narrow, order, reduce
 
 
 def rewrite(module: ir.Module) -> None:
     with module.context, ir.Location.unknown():
         hlo.inline_calls(module)
-        contract.replace_products(module)
         order.fence_barriers(module)
+        dots.replace_dots(module)
+        convolutions.replace_convolutions(module)
+        hlo.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
+        copies.replace_transposes(module)
+        copies.skip_filling_stacks(module)
         reduce.stage_reductions(module)
         narrow.move_as_integers(module)
         order.chain_calls(module)
+        # Source lines would be shipped and loaded with the code, and nothing reads them.
+        passmanager.PassManager.parse("builtin.module(strip-debuginfo)").run(module.operation)

@@ -1,8 +1,7 @@
 """Small tools for reading and editing StableHLO."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -47,6 +46,11 @@ def is_half(kind: ir.Type) -> bool:
     return isinstance(kind, ir.BF16Type | ir.F16Type)
 
 
+def widened(kind: ir.Type) -> ir.Type:
+    """The type in which to sum these."""
+    return ir.F32Type.get() if isinstance(kind, ir.FloatType) and bits(kind) < 32 else kind
+
+
 def size_bytes(value: ir.Value) -> int:
     return size(value) * element_bytes(element(value))
 
@@ -63,6 +67,29 @@ def producer(value: ir.Value, name: str) -> ir.Operation | None:
     """The operation that makes `value`, if it has this name."""
     owner = value.owner
     return None if isinstance(owner, ir.Block) or owner.operation.name != name else owner.operation
+
+
+def is_in_memory(value: ir.Value) -> bool:
+    """Whether XLA is sure to store it whole, and not to compute its elements where they are used."""
+    return isinstance(value.owner, ir.Block) or value.owner.operation.name in (
+        "stablehlo.custom_call",
+        "stablehlo.while",
+    )
+
+
+def constant(value: ir.Value) -> int | None:
+    """The value of a constant that is one integer."""
+    op = producer(value, "stablehlo.constant")
+    is_number = op and not shape(value) and isinstance(element(value), ir.IntegerType) and bits(element(value)) >= 8
+    return int(np.array(op.attributes["value"])) if op and is_number else None
+
+
+def terminator(block: ir.Block) -> ir.Operation:
+    return block.operations[len(block.operations) - 1].operation
+
+
+def returned(block: ir.Block) -> list[ir.Value]:
+    return list(terminator(block).operands)
 
 
 def users(value: ir.Value) -> list[ir.Operation]:
@@ -84,26 +111,49 @@ def dense(numbers: Any, **options: Any) -> ir.Attribute:
     return ir.DenseElementsAttr.get(array, **options)
 
 
+def index(number: int) -> ir.Value:
+    return stablehlo.constant(dense(np.int64(number)))
+
+
+def broadcast(value: ir.Value, dims: Sequence[int], places: Sequence[int] = ()) -> ir.Value:
+    return stablehlo.broadcast_in_dim(tensor(dims, element(value)), value, ir.DenseI64ArrayAttr.get(list(places)))
+
+
 def full(dims: Sequence[int], kind: ir.Type, number: int) -> ir.Value:
-    scalar = convert(stablehlo.constant(dense(np.float32(number))), kind)
-    return stablehlo.broadcast_in_dim(tensor(dims, kind), scalar, ir.DenseI64ArrayAttr.get([]))
+    return broadcast(convert(stablehlo.constant(dense(np.float32(number))), kind), dims)
 
 
 def zeros(dims: Sequence[int], kind: ir.Type) -> ir.Value:
     return full(dims, kind, 0)
 
 
-@contextmanager
-def before(op: ir.Operation) -> Iterator[None]:
-    """New operations go in front of `op`, and share its source line."""
-    with ir.InsertionPoint(op), op.location:
-        yield
+def plain_sum(array: ir.Value, dims: Sequence[int]) -> ir.Value:
+    kind = element(array)
+    kept = [length for dim, length in enumerate(shape(array)) if dim not in dims]
+    op = stablehlo.ReduceOp([tensor(kept, kind)], [array], [zeros((), kind)], ir.DenseI64ArrayAttr.get(list(dims)))
+    block = op.regions[0].blocks.append(tensor((), kind), tensor((), kind))
+    with ir.InsertionPoint(block):
+        stablehlo.return_([stablehlo.add(*block.arguments)])
+    return op.result
 
 
 def replace(op: ir.Operation, results: Sequence[ir.Value]) -> None:
     for old, new in zip(op.results, results, strict=True):
         old.replace_all_uses_with(new)
     op.erase()
+
+
+def replace_chain(chain: Sequence[ir.Operation], result: ir.Value) -> None:
+    """Each operation of the chain is the only user of the one before."""
+    chain[-1].result.replace_all_uses_with(result)
+    for op in reversed(chain):
+        op.erase()
+
+
+def remove_unused(module: ir.Module, *names: str) -> None:
+    for op in reversed(operations(module, *names)):
+        if not users(op.result):
+            op.erase()
 
 
 def copy_region(source: ir.Operation, target: ir.Operation) -> None:

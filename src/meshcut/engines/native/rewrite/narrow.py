@@ -38,10 +38,10 @@ def move_as_integers(module: ir.Module) -> None:
     for block in blocks:
         for argument in block.arguments:
             _produce_bits(argument, ir.InsertionPoint.at_block_begin(block))
-    for op in (*ops, *(block.operations[len(block.operations) - 1].operation for block in blocks)):
+    for op in (*ops, *(hlo.terminator(block) for block in blocks)):
         for index, operand in enumerate(op.operands):
             if _is_bf16(operand):
-                with hlo.before(op):
+                with ir.InsertionPoint(op):
                     op.operands[index] = _bits_of(operand)
 
 

@@ -13,7 +13,10 @@ from jax.extend.mlir import ir
 
 from meshcut.engines.native.rewrite import hlo
 
-ORDERED = {f"meshcut_{name}" for name in ("contract", "ragged_contract", "fence", "transfer", "begin", "finish")}
+ORDERED = {
+    f"meshcut_{name}" for name in ("contract", "ragged_contract", "transpose", "fence", "transfer", "begin", "finish")
+}
+_NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 
 
 def placeholder() -> np.ndarray:
@@ -49,7 +52,7 @@ def fence_barriers(module: ir.Module) -> None:
         results = list(barrier.operands)
         held = [index for index, result in enumerate(barrier.results) if _could_be_merged(results[index], result)]
         if held:
-            with hlo.before(barrier):
+            with ir.InsertionPoint(barrier):
                 operands = [results[index] for index in held]
                 aliases = {index: index for index in range(len(held))}
                 fenced = ordered_call("meshcut_fence", operands, [value.type for value in operands], {}, aliases)
@@ -62,8 +65,6 @@ def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
     """Fencing may cost a copy, so it is only for arrays that XLA's own operations use on both sides."""
 
     def used_by_xla(value: ir.Value) -> bool:
-        return any(
-            user.name not in ("stablehlo.custom_call", "stablehlo.optimization_barrier") for user in hlo.users(value)
-        )
+        return any(user.name not in _NEVER_MERGED for user in hlo.users(value))
 
     return used_by_xla(before) and used_by_xla(after)

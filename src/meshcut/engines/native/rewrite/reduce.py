@@ -12,6 +12,7 @@ from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.engines.native.product import Axis, Product, dense_strides
 from meshcut.engines.native.rewrite import contract, hlo
+from meshcut.engines.native.rewrite.views import View
 
 LONGEST_SUM = 2048
 """Terms that are added one after another. The rounding error grows with this, and only slowly with the stages."""
@@ -25,11 +26,11 @@ def stage_reductions(module: ir.Module) -> None:
             continue
         array, start = op.operands
         dims = sorted(hlo.integers(op, "dimensions"))
-        with hlo.before(op):
+        with ir.InsertionPoint(op):
             if _is_float_sum(op):
-                wide = hlo.element(array) if hlo.bits(hlo.element(array)) >= 32 else ir.F32Type.get()
+                wide = hlo.widened(hlo.element(array))
                 total = _sum(array, dims, wide)
-                start = stablehlo.broadcast_in_dim(total.type, hlo.convert(start, wide), ir.DenseI64ArrayAttr.get([]))
+                start = hlo.broadcast(hlo.convert(start, wide), hlo.shape(total))
                 hlo.replace(op, [hlo.convert(stablehlo.add(total, start), hlo.element(array))])
             elif _keeps_columns(hlo.shape(array), dims):
                 op.operands[0] = _reduce_windows(op, dims)
@@ -50,29 +51,23 @@ def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
 
 def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
     shape = hlo.shape(array)
-    if _keeps_columns(shape, dims) and not isinstance(wide, ir.ComplexType):
-        return _sum_columns(array, dims, wide)
+    if not isinstance(wide, ir.ComplexType):
+        if rows := _rows_to_sum_at_once(shape, dims):
+            partial_sums = _sum_columns(array, _split(shape, dims[-1], rows), dims, wide)
+            return hlo.plain_sum(partial_sums, [dims[-1] + 1 - len(dims)])
+        if _keeps_columns(shape, dims):
+            return _sum_columns(array, shape, dims, wide)
     array = hlo.convert(array, wide)
     if math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
-        return _plain_sum(array, dims)
+        return hlo.plain_sum(array, dims)
     if shape[dims[-1]] > LONGEST_SUM:
         array, dims = _cut(array, dims[-1]), [*dims, dims[-1] + 1]
     shape, later = hlo.shape(array), len(dims) - 1
     while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
         later -= 1
     # Without the barrier, XLA would join the stages again.
-    partial_sums = stablehlo.optimization_barrier([_plain_sum(array, dims[later:])])
+    partial_sums = stablehlo.optimization_barrier([hlo.plain_sum(array, dims[later:])])
     return _sum(partial_sums, dims[:later], wide)
-
-
-def _plain_sum(array: ir.Value, dims: list[int]) -> ir.Value:
-    kind = hlo.element(array)
-    kept = [size for dim, size in enumerate(hlo.shape(array)) if dim not in dims]
-    op = stablehlo.ReduceOp([hlo.tensor(kept, kind)], [array], [hlo.zeros((), kind)], ir.DenseI64ArrayAttr.get(dims))
-    block = op.regions[0].blocks.append(hlo.tensor((), kind), hlo.tensor((), kind))
-    with ir.InsertionPoint(block):
-        stablehlo.return_([stablehlo.add(*block.arguments)])
-    return op.result
 
 
 def _cut(array: ir.Value, dim: int) -> ir.Value:
@@ -82,21 +77,35 @@ def _cut(array: ir.Value, dim: int) -> ir.Value:
     none = [0] * len(shape)
     high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
     padded = stablehlo.pad(array, hlo.zeros((), kind), none, high, none)
-    return stablehlo.reshape(hlo.tensor([*shape[:dim], -(-shape[dim] // run), run, *shape[dim + 1 :]], kind), padded)
+    return stablehlo.reshape(hlo.tensor(_split(shape, dim, run), kind), padded)
 
 
-def _sum_columns(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
+def _rows_to_sum_at_once(shape: tuple[int, ...], dims: list[int]) -> int | None:
+    """A few columns do not fill the vector units, but several of their rows side by side do."""
+    columns = math.prod(shape[dims[-1] + 1 :]) if dims else 1
+    if columns == 1 or math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+        return None
+    return next((rows for rows in range(256 // columns, 1, -1) if shape[dims[-1]] % rows == 0), None)
+
+
+def _split(shape: tuple[int, ...], dim: int, run: int) -> tuple[int, ...]:
+    return (*shape[:dim], -(-shape[dim] // run), run, *shape[dim + 1 :])
+
+
+def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide: ir.Type) -> ir.Value:
     """As a product with ones, which our kernel streams through."""
     if (widened := hlo.producer(array, "stablehlo.convert")) and hlo.is_half(hlo.element(widened.operands[0])):
         array = widened.operands[0] if wide == hlo.element(array) else array
-    shape, strides = hlo.shape(array), dense_strides(hlo.shape(array))
+    strides = dense_strides(shape)
     kept = [dim for dim in range(len(shape)) if dim not in dims]
     out_shape = [shape[dim] for dim in kept]
     rows = [
         Axis(shape[dim], lhs=strides[dim], out=out) for dim, out in zip(kept, dense_strides(out_shape), strict=True)
     ]
     product = Product([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
-    return contract.multiply(array, hlo.full((), hlo.element(array), 1), product, out_shape, wide)
+    return contract.multiply(
+        View.whole(array), View.whole(hlo.full((), hlo.element(array), 1)), product, out_shape, wide
+    )
 
 
 def _reduce_windows(op: ir.Operation, dims: list[int]) -> ir.Value:
