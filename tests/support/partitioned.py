@@ -35,6 +35,8 @@ Layouts = Sequence[PartitionSpec | None] | None
 """One for each array. None leaves it open."""
 
 AWKWARD_MESH = {"x": 2, "y": 3, "z": 2}
+QUICK = {"mesh": {"x": 3, "y": 2}, "seeds": range(2)}
+"""Options for library calls that become dozens of operations, each of which is then resharded at random."""
 QUICK_COMPILE = {
     "xla_backend_optimization_level": 0,
     "xla_llvm_disable_expensive_passes": True,

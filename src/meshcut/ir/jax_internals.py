@@ -16,6 +16,7 @@ from jax._src.state.discharge import discharge_state
 
 dense_ragged_dot = lax_core._ragged_dot_general_impl
 scaled_dot = _scaled_dot_impl
+sorts_before = lax_core._sort_lt_comparator
 gamma_one = random_core._gamma_one
 iota_2x32_shape = prng.iota_2x32_shape
 philox4x32_p = philox4x32.philox4x32_p

@@ -23,8 +23,10 @@ from meshcut.rules.registry import expansion, rule
 
 _FEW_KEYS = 16
 """A split into no more keys than this stays one operation."""
-_UNROLL_FROM_ELEMENTS = 1 << 12
 _FLOPS_PER_HASH = 120
+_PHILOX_ROUNDS = 10
+_PHILOX_MULTIPLIERS = {1: [0xD256D193], 2: [0xD2511F53, 0xCD9E8D57]}
+_PHILOX_BUMPS = [0x9E3779B9, 0xBB67AE85]
 
 Wide = tuple[Any, Any]
 """A 64-bit number as its high and low words, so that nothing here needs jax_enable_x64."""
@@ -36,9 +38,9 @@ def _over_keys(function: Callable[..., Any], rank: int) -> Callable[..., Any]:
     return function
 
 
-def _mixes_batches(op: Op) -> bool:
-    """Under `vmap`, this generator draws everything from the first key."""
-    return jax_internals.key_implementation(op.operands[0].dtype).name == "unsafe_rbg"
+def _is_default(op: Op) -> bool:
+    """Its small operations stay whole. Others are always opened up: under `vmap`, one draws all from the first key."""
+    return jax_internals.key_implementation(op.operands[0].dtype).name == "threefry2x32"
 
 
 @expansion("random_bits")
@@ -50,11 +52,22 @@ def open_bits(op: Op) -> Callable[..., Any]:
 
 @expansion("random_split")
 def open_split(op: Op) -> Callable[..., Any] | None:
-    if math.prod(op.params["shape"]) <= _FEW_KEYS and not _mixes_batches(op):
+    if math.prod(op.params["shape"]) <= _FEW_KEYS and _is_default(op):
         return None
     generator = jax_internals.key_implementation(op.operands[0].dtype)
     split = _over_keys(lambda words: generator.split(words, op.params["shape"]), op.operands[0].rank)
     return lambda keys: jax.random.wrap_key_data(split(jax.random.key_data(keys)), impl=generator)
+
+
+@expansion("random_fold_in")
+def open_fold_in(op: Op) -> Callable[..., Any] | None:
+    generator = jax_internals.key_implementation(op.operands[0].dtype)
+    fold_in = jnp.vectorize(generator.fold_in, signature="(w),()->(w)")
+
+    def opened(keys: jax.Array, data: jax.Array) -> jax.Array:
+        return jax.random.wrap_key_data(fold_in(jax.random.key_data(keys), data), impl=generator)
+
+    return None if _is_default(op) else opened
 
 
 @expansion("random_gamma")
@@ -76,12 +89,10 @@ def each_key(op: Op) -> Rule:
     return Rule([dims + [None] * (operand.rank - len(dims))], [dims + [None] * (result.rank - len(dims))])
 
 
-@rule("random_fold_in")
-def fold_in(op: Op) -> Rule | None:
-    return None if _mixes_batches(op) and op.operands[1].rank else elementwise(op)
+rule("random_fold_in")(elementwise)
 
 
-@rule("threefry4x32", "philox2x32", "philox4x32")
+@rule("threefry4x32")
 def hash_words(op: Op) -> Rule:
     return replace(elementwise(op), flops=_FLOPS_PER_HASH * op.results[0].type.size)
 
@@ -89,13 +100,36 @@ def hash_words(op: Op) -> Rule:
 @rule("threefry2x32")
 def threefry(op: Op) -> Rule:
     def lower(local: Local, *words: jax.Array) -> Any:
-        # On CPUs JAX emits a loop over the rounds. That compiles faster, but stores several copies of the block.
+        # On CPUs JAX emits a loop over the rounds. That cannot be fused, and stores several copies of the block.
         shape = local.result().block_shape
-        if math.prod(shape) < _UNROLL_FROM_ELEMENTS:
-            return local.apply(*words)
         return jax_internals.threefry2x32(*(jnp.broadcast_to(word, shape) for word in words), use_rolled_loops=False)
 
     return replace(hash_words(op), lower=lower)
+
+
+@rule("philox2x32", "philox4x32")
+def philox(op: Op) -> Rule:
+    """Salmon et al., 2011. Spelled out because JAX's version uses a `mulhi` that it cannot compile for many devices."""
+    pairs = len(op.results) // 2
+    multipliers, bumps = np.array(_PHILOX_MULTIPLIERS[pairs], np.uint32), np.array(_PHILOX_BUMPS[:pairs], np.uint32)
+
+    def lower(local: Local, *operands: jax.Array) -> list[jax.Array]:
+        keys, words = (
+            list(operands[:pairs]),
+            [jnp.broadcast_to(x, local.result().block_shape) for x in operands[pairs:]],
+        )
+        for _ in range(_PHILOX_ROUNDS):
+            products = [(_mulhi(local)(x, by), x * by) for x, by in zip(words[::2], multipliers, strict=True)]
+            mixed = zip(reversed(products), words[1::2], keys, strict=True)
+            words = [word for (high, low), odd, key in mixed for word in (high ^ odd ^ key, low)]
+            keys = [key + bump for key, bump in zip(keys, bumps, strict=True)]
+        return words
+
+    return replace(hash_words(op), lower=lower)
+
+
+def _mulhi(local: Local) -> Callable[..., jax.Array]:
+    return local.kernel("mulhi") or lax.mulhi
 
 
 @rule("iota_2x32_shape")
@@ -112,7 +146,7 @@ def row_major_positions(op: Op) -> Rule:
             if math.prod(shape) <= 1 << 32:
                 low += position * stride_low
             else:
-                product = position * stride_high + lax.mulhi(position, stride_low), position * stride_low
+                product = position * stride_high + _mulhi(local)(position, stride_low), position * stride_low
                 high, low = _add((high, low), product)
         return high, low
 

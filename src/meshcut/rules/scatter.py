@@ -131,6 +131,8 @@ def simpler_scatter(op: Op) -> Callable[..., Any] | None:
         return on_key_data(op)
     if op.name == "scatter" and op.params["update_jaxpr"] is not None:
         return partial(_apply_once_per_hit, op)
+    if addressing.batch and not addressing.indexed:
+        return partial(_with_one_index, op)
 
     def one_window(table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
         (starts, sizes), inside = addressing.only_window(indices)
@@ -139,6 +141,16 @@ def simpler_scatter(op: Op) -> Callable[..., Any] | None:
         return lax.dynamic_update_slice(table, new, starts, allow_negative_indices=False)
 
     return one_window if addressing.is_one_window else None
+
+
+def _with_one_index(op: Op, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
+    """XLA loses updates whose index vector is empty. So the table gets a dimension of size 1 for them to index."""
+    numbers = op.params["dimension_numbers"]
+    numbers = numbers._replace(
+        inserted_window_dims=(*numbers.inserted_window_dims, table.ndim), scatter_dims_to_operand_dims=(table.ndim,)
+    )
+    zeros = jnp.zeros((*indices.shape[:-1], 1), np.int32)
+    return op.primitive.bind(table[..., None], zeros, updates, **op.params | {"dimension_numbers": numbers}).squeeze(-1)
 
 
 def _apply_once_per_hit(op: Op, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:

@@ -17,6 +17,7 @@ from meshcut.rules.registry import expansion, rule
 
 _MOST_CANDIDATES = 1 << 12
 """Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
+_PIECE = 1 << 16
 _FLOPS_PER_CANDIDATE = 100
 
 
@@ -86,21 +87,34 @@ def top_k(op: Op) -> Rule:
     k, axis, operand = op.params["k"], op.params["axis"], op.operands[0]
     dims = _factors(op, [axis], sum(result.type.bytes for result in op.results))
 
-    def best_of(local: Local, candidates: jax.Array) -> Any:
-        return local.apply(candidates, k=min(k, candidates.shape[axis]))
-
     def lower(local: Local, block: jax.Array) -> Any:
         placed = local.operand()
-        values, positions = best_of(local, placed.mask(block, [axis], _lowest(operand.dtype)))
+        values, positions = _best(placed.mask(block, [axis], _lowest(operand.dtype)), k, axis)
         positions += placed.start(axis)
         for stage in _along(local, [axis]).stages():
             values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
-            values, winners = best_of(local, values)
+            values, winners = _best(values, k, axis)
             positions = jnp.take_along_axis(positions, winners, axis, mode="clip")
         return values, positions
 
     result = [None if dim == axis else factor for dim, factor in enumerate(dims)]
     return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
+
+
+def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
+    """At most k. XLA's scratch is many times the length of a line, so a long line goes in pieces."""
+    length = candidates.shape[axis]
+    if length <= 2 * _PIECE:
+        return lax.top_k(candidates, min(k, length), axis=axis)
+    padding = [(0, -length % _PIECE if dim == axis else 0, 0) for dim in range(candidates.ndim)]
+    before, after = candidates.shape[:axis], candidates.shape[axis + 1 :]
+    pieces = lax.pad(candidates, _lowest(candidates.dtype), padding).reshape(
+        *before, -(-length // _PIECE), _PIECE, *after
+    )
+    values, positions = lax.top_k(pieces, k, axis=axis + 1)
+    positions += _PIECE * lax.broadcasted_iota(np.int32, positions.shape, axis)
+    values, winners = _best(lax.collapse(values, axis, axis + 2), k, axis)
+    return values, jnp.take_along_axis(lax.collapse(positions, axis, axis + 2), winners, axis, mode="clip")
 
 
 def _lowest(dtype: Any) -> np.ndarray:

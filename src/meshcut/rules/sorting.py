@@ -6,6 +6,7 @@ No device ever holds more than two blocks, however the keys are distributed.
 
 import math
 from collections.abc import Iterator
+from itertools import chain
 from typing import Any
 
 import jax
@@ -13,7 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op
+from meshcut.ir import Op, jax_internals
 from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.groups import Group
 from meshcut.rules.local import Local
@@ -31,7 +32,7 @@ def sort(op: Op) -> Rule:
 
     def moved(ways: int) -> float:
         depth = math.ceil(math.log2(ways))
-        merge_bytes = 2 * math.log2(2 + length / ways) * _BYTES_PER_COMPARISON
+        merge_bytes = math.log2(2 + length / ways) * _BYTES_PER_COMPARISON
         return depth * (depth + 1) / 2 * (element_bytes + 4 + merge_bytes) / element_bytes
 
     def lower(local: Local, *blocks: jax.Array) -> Any:
@@ -45,17 +46,19 @@ def sort(op: Op) -> Rule:
 def _sort_across_devices(local: Local, blocks: tuple[jax.Array, ...]) -> list[jax.Array]:
     """The original position is the last key, which makes the sort stable. If need be, a first key puts padding last."""
     axis, user_keys, placed = local.op.params["dimension"], local.op.params["num_keys"], local.operand()
-    group, size, positions = Group(local, placed.layout.dims[axis]), placed.block_shape[axis], placed.positions(axis)
+    group, positions = Group(local, placed.layout.dims[axis]), placed.positions(axis)
     is_padding = [positions >= placed.shape[axis]] if placed.shape[axis] % group.size else []
     keys = [*is_padding, *blocks[:user_keys], positions]
 
-    columns = lax.sort([*keys, *blocks[user_keys:]], axis, num_keys=len(keys))
+    columns = lax.sort([*keys, *blocks[user_keys:]], axis, is_stable=False, num_keys=len(keys))
     for partners in merge_exchange(group.size):
         partner = jnp.asarray(partners, np.int32)[group.member]
-        both = [jnp.concatenate([column, group.receive(column, partners)], axis) for column in columns]
-        start = jnp.where(partner < group.member, size, 0)
-        halves = (lax.dynamic_slice_in_dim(x, start, size, axis) for x in lax.sort(both, axis, num_keys=len(keys)))
-        columns = [jnp.where(partner == group.member, old, new) for old, new in zip(columns, halves, strict=True)]
+        # Against the partner's block in reverse, keeping the lesser of each pair keeps the lower half of both.
+        theirs = [jnp.flip(group.receive(column, partners), axis) for column in columns]
+        theirs_is_less = jax_internals.sorts_before(*chain(*zip(theirs, columns, strict=True)), num_keys=len(keys))
+        trade = (theirs_is_less == (group.member < partner)) & (partner != group.member)
+        kept = [lax.select(trade, other, own) for other, own in zip(theirs, columns, strict=True)]
+        columns = lax.sort(kept, axis, is_stable=False, num_keys=len(keys))
     return [*columns[len(is_padding) : len(keys) - 1], *columns[len(keys) :]]
 
 

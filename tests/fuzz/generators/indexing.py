@@ -32,7 +32,9 @@ def draw_lookup(d: Draws, table: Var) -> Lookup:
     chances = {"collapsed": 7, "window": 6, "whole": 1, "paired": 0}
     indexed = d.shuffled(dim for dim, role in enumerate(roles) if d.integer(0, 7) < chances[role])
 
-    batch = [*(table.shape[dim] for dim in paired), *d.shape((0, 2), 4096 // table.size + 8)]
+    # On one device XLA loses all but one of several updates whose index vector is empty, so there is no reference.
+    unpaired = d.shape((0, 2), 4096 // table.size + 8) if indexed else ()
+    batch = [*(table.shape[dim] for dim in paired), *unpaired]
     places = d.shuffled(range(len(batch)))
     batch = [batch[places.index(place)] for place in range(len(batch))]
     windows = [size for dim, size in enumerate(sizes) if dim not in collapsed + paired]

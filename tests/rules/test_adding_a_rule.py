@@ -1,0 +1,44 @@
+"""Runs the examples in docs/adding-a-rule.md."""
+
+import re
+from pathlib import Path
+from unittest import mock
+
+import jax
+import numpy as np
+import pytest
+from jax.sharding import PartitionSpec as P
+
+from meshcut.errors import BadInput
+from meshcut.rules import registry
+from tests.support.at_scale import assert_holds_a_share
+from tests.support.partitioned import assert_matches_one_device, problem_of
+
+PAGE = Path(__file__).parents[2] / "docs" / "adding-a-rule.md"
+POINTS, CENTRES = (np.random.default_rng(0).normal(size=shape).astype(np.float32) for shape in [(3, 7, 5), (4, 5)])
+MANY_POINTS = jax.ShapeDtypeStruct((1 << 24, 64), np.float32)
+
+
+@pytest.fixture
+def page():
+    names = {}
+    with mock.patch.dict(registry.RULES), mock.patch.dict(registry.EXPANSIONS):
+        exec("".join(re.findall(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)), names)
+        yield names
+
+
+def test_the_rules_give_the_right_answers(page):
+    assert_matches_one_device(page["distance_p"].bind, POINTS, CENTRES, seeds=range(6))
+    assert_matches_one_device(page["decayed_sum_p"].bind, POINTS, seeds=range(6))
+    assert_matches_one_device(page["softmax_p"].bind, POINTS)
+
+
+def test_a_rule_splits_the_work(page):
+    assert_holds_a_share(page["decayed_sum_p"].bind, MANY_POINTS, layouts=[P("all")])
+
+
+def test_without_a_rule_only_small_arrays_run(page):
+    unknown = page["define"]("unknown", lambda x: x + 1)
+    assert [op.name for op in problem_of(unknown.bind, [POINTS], {"x": 2}).unsplit] == ["unknown"]
+    with pytest.raises(BadInput, match=r'test_adding_a_rule.py:\d+ uses "unknown"'):
+        problem_of(lambda x: unknown.bind(x), [MANY_POINTS], {"x": 2})

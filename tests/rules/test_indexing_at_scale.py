@@ -1,0 +1,86 @@
+"""On 512 devices each holds about a 512th, whichever dimension is split. Compile only."""
+
+import jax
+import jax.numpy as jnp
+import pytest
+from jax import ShapeDtypeStruct as Array
+from jax import lax
+from jax.sharding import PartitionSpec as P
+
+from tests.support.at_scale import assert_holds_a_share, split_on
+
+ROWS, WIDTH = 1 << 22, 1 << 10
+TABLE, INDICES = Array((ROWS, WIDTH), "float32"), Array((ROWS,), "int32")
+CUBE = Array((2048, 2048, 1024), "float32")
+SIGNAL = Array((1 << 30,), "float32")
+
+PERMUTATIONS = {
+    "gather": lambda table, indices, _: table[indices],
+    "add": lambda table, indices, rows: table.at[indices].add(rows),
+    "max": lambda table, indices, rows: table.at[indices].max(rows),
+    "overwrite": lambda table, indices, rows: table.at[indices].set(rows),
+}
+
+
+@pytest.mark.parametrize("dim", range(2))
+@pytest.mark.parametrize("name", PERMUTATIONS)
+def test_rows_of_a_large_table(name, dim):
+    layouts = [split_on(dim), P("all"), split_on(dim)]
+    assert_holds_a_share(PERMUTATIONS[name], TABLE, INDICES, TABLE, layouts=layouts, out_layouts=split_on(dim))
+
+
+@pytest.mark.parametrize("name", PERMUTATIONS)
+def test_elements_of_a_long_vector(name):
+    """There is no other dimension to move the split to, so points must be routed. Each needs a few indices."""
+    indices = Array(SIGNAL.shape, "int32")
+    assert_holds_a_share(PERMUTATIONS[name], SIGNAL, indices, SIGNAL, layouts=P("all"), out_layouts=P("all"), slack=6)
+
+
+ALONG_THE_LAST_AXIS = {
+    "take_along_axis": lambda x: jnp.take_along_axis(x, x.astype(int), -1),
+    "argmax": lambda x: jnp.argmax(x, -1),
+    "reduce": lambda x: lax.reduce((x, x), (0.0, 1.0), lambda a, b: (a[0] + b[0], a[1] * b[1]), [x.ndim - 1]),
+    "top_k": lambda x: lax.top_k(x, 8),
+    "argsort": jnp.argsort,
+    "fft": lambda x: jnp.fft.rfftn(x),
+    "dropout": lambda x: x * jax.random.bernoulli(jax.random.key(0), 0.9, x.shape),
+}
+
+
+@pytest.mark.parametrize("dim", range(3))
+@pytest.mark.parametrize("name", ALONG_THE_LAST_AXIS)
+def test_a_cube(name, dim):
+    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], CUBE, layouts=[split_on(dim)], slack=4)
+
+
+@pytest.mark.parametrize(("name", "slack"), {"argmax": 2, "reduce": 2, "top_k": 2, "fft": 7, "argsort": 12}.items())
+def test_one_long_vector(name, slack):
+    """The transform works on complex copies. The sort holds two blocks each of keys, positions and payload."""
+    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], SIGNAL, layouts=[P("all")], slack=slack)
+
+
+@pytest.mark.parametrize("dim", range(3))
+@pytest.mark.parametrize("generator", ["threefry2x32", "rbg"])
+def test_more_than_2_to_the_32_random_numbers(generator, dim):
+    def draw(seed):
+        return jax.random.normal(jax.random.key(seed, impl=generator), (4096, 4096, 1024))
+
+    assert_holds_a_share(draw, Array((), "int32"), layouts=None, out_layouts=split_on(dim), slack=2)
+
+
+@pytest.mark.parametrize("dim", range(3))
+@pytest.mark.parametrize("function", [jnp.linalg.cholesky, jnp.linalg.inv, jnp.linalg.eigh], ids=lambda f: f.__name__)
+def test_batched_linear_algebra(function, dim):
+    assert_holds_a_share(function, Array((8192, 512, 512), "float32"), layouts=[split_on(dim)])
+
+
+@pytest.mark.parametrize(("left", "right"), [(0, 0), (1, 1), (0, 2)], ids=["rows and groups", "contraction", "columns"])
+def test_ragged_dot_and_its_gradients(left, right):
+    """A product needs its operands on several devices at once, as a dense one does: 8 ways on each of three sides."""
+
+    def gradients(rows, weights, sizes):
+        return jax.grad(lambda *both: (lax.ragged_dot(*both, sizes) ** 2).sum(), (0, 1))(rows, weights)
+
+    arguments = Array((1 << 20, 4096), "float32"), Array((512, 4096, 2048), "float32"), Array((512,), "int32")
+    layouts = [split_on(left), split_on(right)]
+    assert_holds_a_share(gradients, *arguments, layouts=[*layouts, P()], out_layouts=layouts, slack=16)
