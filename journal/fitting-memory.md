@@ -22,7 +22,7 @@ With the products frozen, only the choices of what to hold remain, and those are
 ## The estimate is not the certificate
 
 The planner's estimate counts blocks over their lifetimes and guesses what XLA fuses. It ranged from 9% above the built
-executable's bound to 15% below it on the decoder's sizes. The first budget is 85% of the cap. Only the built executable
+executable's bound to 13% below it on the decoder's sizes. The first budget is 85% of the cap. Only the built executable
 decides; if it is over, the budget is corrected by the measured ratio and the planner is asked again.
 
 ## Not recomputing
