@@ -19,6 +19,14 @@ something else on the node, so a short first step asks each of the two nodes for
 
 `meshcut submit` has no checks of its own for what `train` would refuse. It runs `train --dry-run`, so the two cannot drift.
 
+**Two bugs that only Slurm showed.** A job was cancelled just after its first step, and that step was not committed. One of
+the two coordinators was still compiling, while its machine's workers were already training under the other. Its command
+took the signal to mean "nothing to save yet", and killed them. It now lets its agent commit and leave first.
+
+A second one: a standby sometimes took over from a healthy coordinator at the start. Standbys wait half a second for each
+place in line, and heard that agents had found a leader only with the next heartbeat, also half a second. Agents now say
+so at once.
+
 **A test that was wrong.** To save time, the first version lifted the hold that Slurm puts on a requeued job. The job then
 sometimes failed with no output. Plain shell jobs did too, 6 times in 12, with "Job credential revoked": that is what the
 hold is for. The test now waits for it. Two other set-up commands were sent in states where Slurm refuses them, and were

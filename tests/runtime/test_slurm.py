@@ -56,11 +56,10 @@ class Submitted:
         eventually(lambda: self.state not in ("PENDING", "RUNNING", "COMPLETING"))
         assert self.state == state, self.output
 
-    def release_when_requeued(self):
-        """Slurm would hold it for a while."""
-        eventually(lambda: self.state != "RUNNING" and self.state != "COMPLETING")
+    def await_requeue(self):
+        """Slurm then holds the job until its old credential has expired. Starting it sooner would make it fail."""
+        eventually(lambda: self.state not in ("RUNNING", "COMPLETING"))
         assert self.state == "PENDING", self.output
-        self.slurm.run("scontrol", "update", f"JobId={self.job}", "StartTime=now")
 
     def result(self):
         self.await_end("COMPLETED")
@@ -112,7 +111,7 @@ def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, 
         crash(slurm, victim)
         assert large.await_event("abort", crashed_at)["time"] < crashed_at + ABORT_BOUND_S
         if losses == 2:
-            large.release_when_requeued()
+            large.await_requeue()
             slurm.run("scontrol", "update", f"NodeName={victim}", "State=RESUME")
         large.await_event("commit", large.await_event("resume", crashed_at)["time"])
         assert slurm.field(large.job, "RestartCnt") == str(losses - 1)
@@ -135,12 +134,12 @@ def test_a_job_commits_when_it_must_yield_and_resumes_later(slurm, tmp_path, hur
         slurm.run("sbatch", "--partition=urgent", "--nodes=4", "--cpus-per-task=4", "-o/dev/null", "--wrap=true")
     commit = job.await_event("commit")
     assert commit["step"] == job.events("step")[-1]["step"] < STEPS
-    eventually(lambda: job.state != "RUNNING")
+    job.await_requeue()
+    requeued_at = time.time()
     hurry.touch()
     slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
-    job.release_when_requeued()
     assert job.result()["state_digest"] == digest
-    assert job.events("resume")[0]["step"] == commit["step"]
+    assert job.events("resume", requeued_at)[0]["step"] == commit["step"]
 
 
 def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_path, hurry):

@@ -201,7 +201,7 @@ def meshcut(*arguments, exit_code=0, environment=None):
     command = [sys.executable, "-m", "meshcut.cli", *map(str, arguments)]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=600)
     assert done.returncode == exit_code and "Traceback" not in done.stderr, done.stdout + done.stderr
-    return done.stderr + done.stdout
+    return f"{done.stderr}\n{done.stdout}"
 
 
 def meshcut_json(*arguments, **options):

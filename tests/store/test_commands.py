@@ -169,24 +169,24 @@ def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the
         endpoints = stack.enter_context(background("etcd", tmp_path / "etcd", "--members", members))
         EtcdCluster(store.Etcd.of(endpoints.split(","), ""), patience_s=120).call("/kv/range", {"key": "AA=="})
         machines = [agent("a"), agent("b")]
-        options = ("--listen", address, "--workers", 0, "--etcd", endpoints, "--keep", 0, "--commit-every", 100)
+        options = ("--listen", address, "--workers", 0, "--etcd", endpoints, "--keep", 0, "--commit-every", 10)
         run = stack.enter_context(train(tmp_path / "run", *common, *options, "--set", f"hurry={hurry}"))
         eventually(lambda: len(run.events("commit")) >= 2)
         assert "--secret-file" in meshcut("export", run.run_dir, tmp_path / "out", exit_code=2)
-        meshcut("export", run.run_dir, tmp_path / "during", "--secret-file", secret, "--step", 100)
+        meshcut("export", run.run_dir, tmp_path / "during", "--secret-file", secret, "--step", 10)
 
         emptied_at = time.time()
         machines[1].kill_all()
         shutil.rmtree(tmp_path / "b")
         agent("b")
-        assert run.await_event("resume", emptied_at)["step"] >= 200
-        eventually(lambda: len(list(tmp_path.glob("b/shards/step-000000100.*/rank*"))) == 4)
+        assert run.await_event("resume", emptied_at)["step"] >= 20
+        eventually(lambda: len(list(tmp_path.glob("b/shards/step-000000010.*/rank*"))) == 4)
         hurry.touch()
         digest = run.result()["state_digest"]
 
         shutil.rmtree(tmp_path / "a")
         server = stack.enter_context(background("serve", tmp_path / "b", "--secret-file", secret, "--listen", ":0"))
-        meshcut("export", run.run_dir, tmp_path / "after", "--secret-file", secret, "--from", server, "--step", 100)
+        meshcut("export", run.run_dir, tmp_path / "after", "--secret-file", secret, "--from", server, "--step", 10)
         assert (tmp_path / "during").read_bytes() == (tmp_path / "after").read_bytes()
     direct = meshcut_json("train", JOB, "--mesh", "data=2,model=2", "--steps", STEPS, "--run-dir", tmp_path / "direct")
     assert direct["state_digest"] == digest

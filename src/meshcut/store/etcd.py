@@ -19,7 +19,7 @@ PATIENCE_S = 8.0
 
 class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
     endpoints: tuple[str, ...]
-    """Such as "http://node1:2379". Name every member."""
+    """Such as "http://host1:2379". Name every member."""
     name: str
     """Tells this run's log from others in the same cluster."""
     ca_file: str | None = None
@@ -65,7 +65,7 @@ class EtcdCluster:
     def __init__(self, etcd: Etcd, patience_s: float = PATIENCE_S) -> None:
         self._patience_s = patience_s
         if not etcd.endpoints:
-            raise BadInput("No etcd endpoint was given. Name each member, such as --etcd http://node1:2379,...")
+            raise BadInput("No etcd endpoint was given. Name each member, such as --etcd http://host1:2379,...")
         self._members = [(endpoint, _client(endpoint, etcd)) for endpoint in etcd.endpoints]
 
     def call(self, path: str, request: dict[str, Any]) -> Reply:

@@ -14,10 +14,10 @@ class Address(NamedTuple):
 
     @staticmethod
     def parse(text: str) -> "Address":
-        """Accepts "node3:7070", "[::1]:7070", and ":7070" for loopback."""
+        """Accepts "host3:7070", "[::1]:7070", and ":7070" for loopback."""
         host, colon, port = text.strip().rpartition(":")
         if not (colon and port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 2**16):
-            raise BadInput(f"{text!r} is not an address. Write it as HOST:PORT, such as node3:7070.")
+            raise BadInput(f"{text!r} is not an address. Write it as HOST:PORT, such as host3:7070.")
         return Address(host.strip("[]") or LOOPBACK, int(port))
 
     def __str__(self) -> str:

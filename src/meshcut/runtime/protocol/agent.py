@@ -98,6 +98,7 @@ class Agent:
             return
         if coordinator != self._leader:
             self._lease_until = float("-inf")
+            self._heartbeat_at = float("-inf")  # The standbys must hear at once, or the next in line takes over.
         self._orders, self._leader = orders, coordinator
         self._lease_until = max(self._lease_until, orders.lease_until)
         shift = self._running

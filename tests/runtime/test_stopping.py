@@ -1,0 +1,33 @@
+"""A scheduler's SIGTERM finds each machine at a different stage."""
+
+import pytest
+
+from tests.runtime.commands import JOB, train
+from tests.store.etcd_cluster import free_ports
+
+pytestmark = pytest.mark.processes
+
+STUCK_COMPILING = """
+import os, runpy, sys, time
+if "STUCK" in os.environ and "train" in sys.argv:
+    time.sleep(3600)
+build = runpy.run_path({job!r})["build"]
+"""
+
+
+def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hurry):
+    job, first = tmp_path / "stuck.py", free_ports(2)
+    job.write_text(STUCK_COMPILING.format(job=str(JOB)))
+    addresses = [f"127.0.0.1:{first + seat}" for seat in (0, 1)]
+
+    def coordinator(seat, *prefix):
+        place = ("--listen", addresses[seat], "--coordinators", ",".join(addresses), "--machine", f"m{seat}")
+        common = ("--secret-file", tmp_path / "secret", "--workers", 2, "--set", f"hurry={hurry}")
+        return train(tmp_path / "run", *place, *common, "--commit-every", 10**6, job=job, prefix=prefix)
+
+    with coordinator(0) as leader, coordinator(1, "env", "STUCK=1") as standby:
+        leader.await_event("step")
+        standby.process.terminate()
+        leader.process.terminate()
+        assert leader.result(exit_code=143)["committed_step"] == leader.events("step")[-1]["step"]
+        assert standby.wait() == 143

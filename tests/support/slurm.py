@@ -1,0 +1,115 @@
+"""A real Slurm on loopback: munged, slurmctld and several slurmd, all private to one directory."""
+
+import contextlib
+import getpass
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.runtime.commands import eventually
+from tests.store.etcd_cluster import free_ports
+
+_PATH = f"{os.environ['PATH']}:/usr/sbin"
+needs_slurm = pytest.mark.skipif(
+    not all(shutil.which(program, path=_PATH) for program in ("munged", "slurmctld", "slurmd", "sbatch")),
+    reason="Slurm is not installed (Debian: slurm-wlm)",
+)
+
+CONFIG = """\
+ClusterName=trial
+SlurmctldHost={host}(127.0.0.1)
+SlurmctldPort={port}
+SlurmUser={user}
+SlurmdUser={user}
+AuthType=auth/munge
+AuthInfo=socket={root}/munge.socket,cred_expire=5
+CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
+StateSaveLocation={root}/state
+SlurmdSpoolDir={root}/spool-%n
+SlurmctldPidFile={root}/slurmctld.pid
+SlurmdPidFile={root}/slurmd-%n.pid
+SlurmctldLogFile={root}/slurmctld.log
+SlurmdLogFile={root}/slurmd-%n.log
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+MailProg=/bin/true
+SlurmdParameters=config_overrides
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+DefMemPerCPU=1000
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=1
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+KillWait=30
+{nodes}
+PartitionName=normal Nodes=ALL Default=YES PriorityTier=1
+PartitionName=urgent Nodes=ALL PriorityTier=2
+"""
+
+
+class TrialSlurm(contextlib.AbstractContextManager):
+    def __init__(self, nodes, cpus):
+        self.root = Path(tempfile.mkdtemp(prefix="slurm"))  # Short, because it holds sockets.
+        self.nodes = [f"cpu{index}" for index in range(nodes)]
+        self.environment = os.environ | {"SLURM_CONF": str(self.root / "slurm.conf"), "PATH": _PATH}
+        self._daemons = []
+        self._configure(cpus)
+        try:
+            self._start()
+        except BaseException:
+            self.__exit__()
+            raise
+
+    def run(self, *command):
+        return subprocess.run(command, env=self.environment, check=True, capture_output=True, text=True).stdout.strip()
+
+    def field(self, job, name):
+        return self.run("squeue", "--noheader", "--states=all", f"--jobs={job}", f"--Format={name}:")
+
+    def processes(self):
+        """Job steps detach from slurmd, so they are recognised by this cluster's own configuration file."""
+        found = psutil.process_iter(["environ"])
+        return [one for one in found if (one.info["environ"] or {}).get("SLURM_CONF") == self.environment["SLURM_CONF"]]
+
+    def _configure(self, cpus):
+        port, host = free_ports(1 + len(self.nodes)), socket.gethostname().partition(".")[0]
+        lines = [
+            f"NodeName={node} NodeHostname={host} NodeAddr=127.0.0.1 Port={port + 1 + index} CPUs={cpus} RealMemory=64000"
+            for index, node in enumerate(self.nodes)
+        ]
+        text = CONFIG.format(host=host, port=port, user=getpass.getuser(), root=self.root, nodes="\n".join(lines))
+        (self.root / "slurm.conf").write_text(text)
+        (self.root / "munge.key").write_bytes(os.urandom(64))
+        for directory in ("state", *(f"spool-{node}" for node in self.nodes)):
+            (self.root / directory).mkdir()
+
+    def _start(self):
+        files = [f"--{kind}-file={self.root}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+        self._daemon("munged", "--foreground", "--force", f"--socket={self.root}/munge.socket", *files)
+        eventually((self.root / "munge.socket").exists)
+        self._daemon("slurmctld", "-D")
+        for node in self.nodes:
+            self._daemon("slurmd", "-D", "-N", node)
+        eventually(lambda: set(self.run("sinfo", "--noheader", "--Node", "--format=%T").split()) == {"idle"})
+
+    def _daemon(self, *command):
+        quiet = subprocess.DEVNULL
+        self._daemons.append(subprocess.Popen(command, env=self.environment, stdout=quiet, stderr=quiet))
+
+    def __exit__(self, *_):
+        for process in self.processes():
+            with contextlib.suppress(psutil.Error):
+                process.kill()
+        for daemon in self._daemons:
+            daemon.kill()
+            daemon.wait()
+        for log in sorted(self.root.glob("slurm*.log")):
+            print(log.name, *[line for line in log.read_text().splitlines() if "mpi" not in line][-25:], sep="\n")
+        shutil.rmtree(self.root, ignore_errors=True)
