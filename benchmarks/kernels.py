@@ -61,6 +61,14 @@ def attention(q, k, v):
     return jax.nn.dot_product_attention(q, k, v, is_causal=True)
 
 
+def rotary(x):
+    angle = jnp.arange(x.shape[1])[:, None, None] * 0.75 ** jnp.arange(x.shape[-1] // 2)
+    low, high = jnp.split(x, 2, -1)
+    return jnp.concatenate(
+        [low * jnp.cos(angle) - high * jnp.sin(angle), high * jnp.cos(angle) + low * jnp.sin(angle)], -1
+    )
+
+
 def recurrence(xs, w):
     return lax.scan(lambda h, x: (jnp.tanh(x + h @ w / 20),) * 2, xs[0], xs)[1]
 
@@ -80,6 +88,7 @@ CASES: dict[str, tuple] = {
     "many matrices times vectors": (einsum("bik,bk->bi"), (4096, 32, 16), (4096, 16)),
     "matmuls, batch last": (einsum("bixy,ioxy->boxy"), (4, 48, 24, 12), (48, 48, 24, 12)),
     "attention": (with_gradients(attention), *[(4, 256, 4, 64)] * 3),
+    "rotary embedding": (with_gradients(rotary), (8, 128, 4, 64)),
     "recurrence": (with_gradients(recurrence), (64, 16, 256), (256, 256)),
     "convolution": (convolution(), (4, 48, 48, 64), (3, 3, 64, 64)),
     "convolution, channels first": (convolution(NCHW), (4, 64, 56, 56), (64, 64, 3, 3)),
@@ -103,7 +112,6 @@ CASES: dict[str, tuple] = {
     "embedding": (with_gradients(lambda table, x: table[(jnp.abs(x) * 999).astype(int)]), (4096, 256), (4096,)),
     "cumulative sum": (lambda x: jnp.cumsum(x, 1), (16, 1024, 64)),
     "argmax": (lambda x: (x.argmax(0), x.argmax(1)), (1024, 1024)),
-    "dropout": (lambda x: jax.random.bernoulli(jax.random.key(0), 0.9, x.shape) * x, (1024, 1024)),
 }
 
 

@@ -19,6 +19,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
+    handlers["meshcut_store"] = handlers["meshcut_fence"];  // Which XLA is free to move and to merge.
     return handlers;
   });
   module.def("instruction_sets", instruction_sets);

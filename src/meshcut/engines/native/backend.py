@@ -28,12 +28,14 @@ class Backend(Collectives):
         return self._rank
 
     def transfer(
-        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()
+        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
     ) -> tuple[jax.Array, list[jax.Array]]:
-        return super().transfer(token, moves, [placeholder()])
+        return super().transfer(token, moves, [placeholder()], when)
 
-    def begin(self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()) -> tuple[jax.Array, Pending]:
-        return super().begin(token, moves, [placeholder()])
+    def begin(
+        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
+    ) -> tuple[jax.Array, Pending]:
+        return super().begin(token, moves, [placeholder()], when)
 
     def finish(
         self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()

@@ -19,7 +19,7 @@ from typing import ClassVar, NamedTuple
 from meshcut.engines.native.numerics import compiler_environment
 from meshcut.errors import MeshcutError
 
-IDLE_S = 3.0
+IDLE_S = 5.0
 """How long a compiler that has finished waits for more work."""
 
 

@@ -17,6 +17,7 @@ def rewrite(module: ir.Module) -> None:
         convolutions.replace_convolutions(module)
         hlo.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
         copies.replace_transposes(module)
+        copies.store_broadcast_sines(module)
         copies.skip_filling_stacks(module)
         reduce.stage_reductions(module)
         narrow.move_as_integers(module)

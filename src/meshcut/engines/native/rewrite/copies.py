@@ -9,6 +9,8 @@ from meshcut.engines.native.rewrite.order import ordered_call
 LEAST_ELEMENTS = 1 << 16
 """Smaller arrays stay in the cache, where XLA's own loops are good enough."""
 
+_KEEPS_VALUES = {f"stablehlo.{name}" for name in ("broadcast_in_dim", "reshape", "convert", "concatenate", "transpose")}
+
 
 def replace_transposes(module: ir.Module) -> None:
     """XLA fuses a transpose into its users, which then read one element from each cache line."""
@@ -23,6 +25,20 @@ def replace_transposes(module: ir.Module) -> None:
             if copy := Product.transposing(axes):
                 attributes = {name: hlo.dense(nest) for name, nest in copy.attributes().items() if name != "depth"}
                 hlo.replace(op, ordered_call("meshcut_transpose", [source.array], [op.result.type], attributes, {}))
+
+
+def store_broadcast_sines(module: ir.Module) -> None:
+    """XLA takes sines for cheap, and would compute a table of them again for every element that it is broadcast to."""
+    for op in hlo.operations(module, "stablehlo.sine", "stablehlo.cosine"):
+        if _is_broadcast(op.result):
+            with ir.InsertionPoint.after(op):
+                (stored,) = hlo.ffi_call("meshcut_store", [op.result], [op.result.type], {}, {0: 0})
+            op.result.replace_all_uses_except(stored, stored.owner.operation)
+
+
+def _is_broadcast(value: ir.Value) -> bool:
+    uses = [user.result for user in hlo.users(value) if user.name in _KEEPS_VALUES]
+    return any(hlo.size(use) > 2 * hlo.size(value) or _is_broadcast(use) for use in uses)
 
 
 def skip_filling_stacks(module: ir.Module) -> None:
