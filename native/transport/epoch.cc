@@ -40,7 +40,7 @@ bool Epoch::transfer(Call call, Buffers buffers) {
   return (schedule && foreground_.run(*schedule, call, buffers)) || stop();
 }
 
-bool Epoch::begin(Call call, Buffers buffers) {
+bool Epoch::begin(Call call, Buffers buffers, bool wanted) {
   const Schedule* schedule = find(call, buffers);
   if (!schedule || alarm_.raised()) return stop();
   std::lock_guard lock(mutex_);
@@ -50,7 +50,7 @@ bool Epoch::begin(Call call, Buffers buffers) {
   job.schedule = schedule;
   job.call = call;
   job.buffers.assign(buffers.begin(), buffers.end());
-  job.done = false;
+  job.done = !wanted;
   jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
   changed_.notify_all();
   return true;

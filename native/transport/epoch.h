@@ -29,7 +29,7 @@ class Epoch {
 
   // Each returns false after a fault. By then no thread uses the buffers of any collective, so they may be freed.
   bool transfer(Call call, Buffers buffers);
-  bool begin(Call call, Buffers buffers);
+  bool begin(Call call, Buffers buffers, bool wanted = true);  // One that is not wanted is done at once.
   bool finish(Buffers buffers);
 
   // From any thread. Nothing is sent once this has returned.

@@ -44,29 +44,35 @@ ffi::Error on_epoch(Token token, Action action) {
   return {ffi::ErrorCode::kAborted, epoch->fault()->reason};
 }
 
+// The operand that follows the sources.
+bool is_wanted(ffi::RemainingArgs operands, size_t moves) {
+  return *operands.get<ffi::Buffer<ffi::PRED>>(moves)->typed_data();
+}
+
+// The results are the targets, then scratch.
 ffi::Error transfer(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                     uint64_t key, uint32_t site) {
-  size_t moves = results.size() - 1;  // The last result is scratch.
+  size_t moves = results.size() - 1;
+  if (!is_wanted(operands, moves)) return ffi::Error::Success();
   return on_epoch(token, [&](Epoch& epoch) { return epoch.transfer({key, site}, buffers(operands, moves, results)); });
 }
 
+// The results are the sources, the targets, then scratch.
 ffi::Error begin(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results, uint64_t key,
                  uint32_t site) {
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.begin({key, site}, buffers(operands, 0, results)); });
+  bool wanted = is_wanted(operands, results.size() / 2);
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.begin({key, site}, buffers(operands, 0, results), wanted); });
 }
 
 ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results) {
   return on_epoch(token, [&](Epoch& epoch) { return epoch.finish(buffers(operands, 0, results)); });
 }
 
-ffi::Error hold(Token, ffi::RemainingArgs, ffi::Result<Token>, ffi::RemainingRets) { return ffi::Error::Success(); }
-
 auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
 
 XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
-XLA_FFI_DEFINE_HANDLER(kHold, hold, signature());
 
 }  // namespace
 
@@ -82,8 +88,7 @@ void bind_token(int32_t token, std::shared_ptr<Epoch> epoch) {
 std::map<std::string, void*> ffi_targets() {
   return {{"meshcut_transfer", reinterpret_cast<void*>(kTransfer)},
           {"meshcut_begin", reinterpret_cast<void*>(kBegin)},
-          {"meshcut_finish", reinterpret_cast<void*>(kFinish)},
-          {"meshcut_hold", reinterpret_cast<void*>(kHold)}};
+          {"meshcut_finish", reinterpret_cast<void*>(kFinish)}};
 }
 
 }  // namespace meshcut

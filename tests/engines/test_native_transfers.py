@@ -198,7 +198,6 @@ def test_traced_collectives_in_a_loop_with_a_transfer_in_the_background(per_mach
     def layer(carry, shard):
         token, state = carry
         token, pending = collectives.begin(token, [(gather, shard), (gather, shard.astype(jnp.bfloat16))])
-        token, [state] = collectives.hold(token, [state])
         token, [state] = collectives.transfer(token, [(total, state % 5)])
         token, [wide, narrow] = collectives.finish(token, pending, after=[state])
         assert narrow.dtype == jnp.bfloat16

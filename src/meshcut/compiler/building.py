@@ -57,7 +57,7 @@ class Builder:
             process_bytes=engine.process_bytes(peak_bytes, executables),
             sent_bytes=sent.sent_bytes,
             collectives=sent.collectives,
-            predicted_step_s=main.predicted_s,
+            predicted_step_s=main.predicted_s - main.overlapped_s,
         )
         return Built(functions, bundle)
 

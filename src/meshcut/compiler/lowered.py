@@ -12,6 +12,7 @@ from meshcut.ir.keys import stored_layout, stored_type
 from meshcut.job.tracing import Annotated, Function
 from meshcut.layout import Layout, Links
 from meshcut.partition import Array, Program, partition
+from meshcut.partition.overlap import overlap
 from meshcut.partition.printer import program_hash
 from meshcut.partition.schedule import schedule
 from meshcut.partition.verifier import verify
@@ -28,17 +29,30 @@ class Lowered:
     kept_bytes: int = 0
     """Of products that the program would recompute and the plan keeps instead, over all devices."""
     predicted_s: float = 0.0
+    """The planner's figure, which knows nothing of overlap."""
+    overlaps: bool = False
 
     @cached_property
     def hash(self) -> str:
         return program_hash(self.program)
 
-    @cached_property
+    @property
     def program(self) -> Program:
-        program = partition(self.problem.plan(self.strategies, self.links))
+        return self._scheduled[0]
+
+    @property
+    def overlapped_s(self) -> float:
+        return self._scheduled[1]
+
+    @cached_property
+    def _scheduled(self) -> tuple[Program, float]:
+        program, saved_s = partition(self.problem.plan(self.strategies, self.links)), 0.0
+        if self.overlaps:
+            verify(program)
+            saved_s = overlap(program, self.links)
         schedule(program)
-        verify(program)
-        return program
+        verify(program, whole_routes=not self.overlaps)
+        return program, saved_s
 
     @property
     def state_layouts(self) -> list[Layout]:

@@ -91,4 +91,6 @@ def _fastest_that_fits(planner: Planner, builder: Builder, cap_bytes: int | None
         # Correct for how far out the estimate was, and leave more slack each time.
         budget_bytes = estimated_bytes * cap_bytes / tried[-1].bundle.peak_bytes * (1 - 0.04 * attempt**2)
         previous_bytes = estimated_bytes
+    if tried[-1].bundle.peak_bytes > cap_bytes and any(each.overlaps for each in tried[-1].functions.values()):
+        tried.append(builder.build({name: replace(each, overlaps=False) for name, each in tried[-1].functions.items()}))
     return min(tried, key=lambda built: built.bundle.peak_bytes)

@@ -30,6 +30,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     strategies: list[list[list[int]]]
     """Each distinct one, as the numbers of the mesh's parts in each slot."""
     sites: list[int]
+    overlaps: bool = False
 
     @staticmethod
     def of(lowered: Lowered) -> "FunctionPlan":
@@ -37,7 +38,9 @@ class FunctionPlan(msgspec.Struct, frozen=True):
         numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(lowered.strategies))}
         distinct = [[[parts.index(part) for part in slot] for slot in strategy] for strategy in numbers]
         sites = [numbers[strategy] for strategy in lowered.strategies]
-        return FunctionPlan(lowered.function.fingerprint, lowered.kept_bytes, lowered.predicted_s, distinct, sites)
+        return FunctionPlan(
+            lowered.function.fingerprint, lowered.kept_bytes, lowered.predicted_s, distinct, sites, lowered.overlaps
+        )
 
     def strategies_for(self, problem: Problem) -> list[Strategy]:
         """Checked against the problem, because any valid choice is correct and an invalid one would not be."""

@@ -42,7 +42,8 @@ class Planner:
             keeping = self._solved(kept_bytes, budget_bytes)
             if keeping[1].peak_bytes <= (budget_bytes or 0) and keeping[1].seconds < best[1].seconds:
                 best = keeping
-        return {self.name: best[0]}, best[1].peak_bytes
+        spans_machines = self.links.between != self.links.inside and self.links.devices_per_machine < self.mesh.size
+        return {self.name: replace(best[0], overlaps=spans_machines)}, best[1].peak_bytes
 
     def _solved(self, kept_bytes: int, budget_bytes: float | None) -> tuple[Lowered, Solution]:
         if kept_bytes not in self.fitters:
@@ -64,8 +65,9 @@ def replayed(functions: Mapping[str, Function], mesh: Mesh, stored: PlanFile) ->
 
     def lowered(name: str, problem: Problem) -> Lowered:
         plan = stored.functions[name]
+        strategies = plan.strategies_for(problem)
         return Lowered(
-            functions[name], problem, plan.strategies_for(problem), stored.links, plan.kept_bytes, plan.predicted_s
+            functions[name], problem, strategies, stored.links, plan.kept_bytes, plan.predicted_s, plan.overlaps
         )
 
     name = main_name(functions)

@@ -1,17 +1,31 @@
 """Turns a per-device program into a JAX function of one device's blocks. Both engines compile its result."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, Protocol
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
+from meshcut.engines.pipeline import emit_pipeline
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.layout import Kind, Transfer, block_index
-from meshcut.partition import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+from meshcut.partition import (
+    Array,
+    Begin,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Finish,
+    Instruction,
+    Program,
+    Reshard,
+    Unreduce,
+)
 from meshcut.rules import Local
 
 Block = jax.Array
@@ -26,8 +40,15 @@ class Backend(Protocol):
     def rank(self) -> jax.Array: ...
 
     def transfer(
-        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block]
-    ) -> tuple[Any, list[Block]]: ...
+        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
+    ) -> tuple[Any, list[Block]]:
+        """If `when` is false, as it must then be on all devices, nothing needs to move: the results are not used."""
+
+    def begin(
+        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
+    ) -> tuple[Any, Any]: ...
+
+    def finish(self, token: Any, pending: Any, after: list[Block]) -> tuple[Any, list[Block]]: ...
 
     def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
 
@@ -55,22 +76,33 @@ class _Emitter:
     def run(self, body: Body, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         blocks = dict(zip(body.params, operands, strict=True))
         for instruction in body.instructions:
-            results = self.execute(instruction, [blocks[operand] for operand in instruction.operands])
-            for array, block in zip(instruction.results, results, strict=True):
-                blocks[array] = self.observe(array, block) if self.observe else block
+            self.step(instruction, blocks)
         return self.token, [blocks[result] for result in body.results]
+
+    def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
+        operands = [blocks[operand] for operand in instruction.operands]
+        if isinstance(instruction, Begin):
+            moves = _stored_moves([transfer for transfer, _ in instruction.transfers], operands)
+            self.token, pending = self.backend.begin(self.token, moves, self.latest_product, when)
+            blocks.update(dict.fromkeys(instruction.results, pending))
+            return
+        for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
+            blocks[array] = self.observe(array, block) if self.observe else block
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         return _Emitter(self.backend, self.observe, self.device, token).run(body, operands)
 
-    def execute(self, instruction: Instruction, blocks: list[Block]) -> Sequence[Block]:
+    def execute(self, instruction: Instruction, blocks: list[Block], when: Block | bool) -> Sequence[Block]:
         match instruction:
             case Compute():
                 return self.compute(instruction, blocks)
             case Constant():
                 return [instruction.results[0].value.constant]
             case Reshard():
-                return self.move([transfer for transfer, _ in instruction.transfers], blocks)
+                return self.move([transfer for transfer, _ in instruction.transfers], blocks, when)
+            case Finish():
+                self.token, moved = self.backend.finish(self.token, blocks[0], self.latest_product)
+                return [from_stored(block, array.type) for block, array in zip(moved, instruction.results, strict=True)]
             case Unreduce():
                 old, new = instruction.operands[0].layout, instruction.results[0].layout
                 is_first = block_index([part for part in new.partial if part not in old.partial], self.device) == 0
@@ -107,15 +139,13 @@ class _Emitter:
         self.token, state = lax.fori_loop(jnp.int32(0), count, step, (self.token, state))
         return state
 
-    def move(self, transfers: Sequence[Transfer], blocks: Sequence[Block]) -> list[Block]:
+    def move(self, transfers: Sequence[Transfer], blocks: Sequence[Block], when: Block | bool = True) -> list[Block]:
         types = [ArrayType(transfer.shape, block.dtype) for transfer, block in zip(transfers, blocks, strict=True)]
-        moves = [
-            (_on_stored(t, type), to_stored(block)) for t, type, block in zip(transfers, types, blocks, strict=True)
-        ]
+        moves = _stored_moves(transfers, blocks)
         if all(transfer.kind is Kind.SLICE for transfer in transfers):
             moved = [self.slice(*move) for move in moves]
         else:
-            self.token, moved = self.backend.transfer(self.token, moves, self.latest_product)
+            self.token, moved = self.backend.transfer(self.token, moves, self.latest_product, when)
             self.latest_product = []
         return [from_stored(block, type) for block, type in zip(moved, types, strict=True)]
 
@@ -145,6 +175,11 @@ class _Emitter:
         (self.token, carried), stacks = lax.scan(step, start, stacked, params["length"], params["reverse"])
         return [*carried, *stacks]
 
+    def control_pipeline(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        new_emitter = partial(_Emitter, self.backend, self.observe, self.device)
+        self.token, results = emit_pipeline(loop, blocks, self.token, new_emitter)
+        return results
+
     def control_while(self, loop: Control, blocks: list[Block]) -> list[Block]:
         consts = blocks[: loop.op.params["num_consts"]]
         test, body = loop.bodies
@@ -166,6 +201,11 @@ class _Emitter:
 
         self.token, results = lax.switch(blocks[0], [runner(body) for body in branch.bodies], self.token, blocks[1:])
         return results
+
+
+def _stored_moves(transfers: Sequence[Transfer], blocks: Sequence[Block]) -> list[tuple[Transfer, Block]]:
+    pairs = zip(transfers, blocks, strict=True)
+    return [(_on_stored(each, ArrayType(each.shape, block.dtype)), to_stored(block)) for each, block in pairs]
 
 
 def _on_stored(transfer: Transfer, type: ArrayType) -> Transfer:

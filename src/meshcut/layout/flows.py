@@ -162,6 +162,11 @@ def staged_elements(transfer: Transfer, mesh: Mesh, links: Links) -> int:
     return total
 
 
+def active_parts(transfer: Transfer) -> Parts:
+    """The source's parts along which data moves."""
+    return (*_moved(transfer), *transfer.reduced)
+
+
 def offsets(parts: Parts) -> Ints:
     """What each block index of `parts` adds to a device's number."""
     result = np.zeros(1, np.int64)

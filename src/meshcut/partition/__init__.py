@@ -1,14 +1,28 @@
 """Rewrites a planned graph as one per-device program with explicit, totally ordered collectives."""
 
 from meshcut.partition.partitioner import partition
-from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+from meshcut.partition.program import (
+    Array,
+    Begin,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Finish,
+    Instruction,
+    Program,
+    Reshard,
+    Unreduce,
+)
 
 __all__ = [
     "Array",
+    "Begin",
     "Body",
     "Compute",
     "Constant",
     "Control",
+    "Finish",
     "Instruction",
     "Program",
     "Reshard",

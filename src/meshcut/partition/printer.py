@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from meshcut.ir.printer import describe_constant, describe_params
 from meshcut.layout import Links
 from meshcut.layout.units import describe_bytes
-from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard
+from meshcut.partition.program import Array, Begin, Body, Compute, Constant, Control, Instruction, Program, Reshard
 from meshcut.partition.traffic import Sending, sendings
 
 
@@ -60,7 +60,8 @@ class _Printer:
 
     def verb(self, instruction: Instruction) -> str:
         if isinstance(instruction, Reshard):
-            return "+".join(dict.fromkeys(transfer.kind.value for transfer, _ in instruction.transfers))
+            kinds = "+".join(dict.fromkeys(transfer.kind.value for transfer, _ in instruction.transfers))
+            return f"begin {kinds}" if isinstance(instruction, Begin) else kinds
         if not isinstance(instruction, Compute | Control):
             return type(instruction).__name__.lower()
         shows_params = self.with_params or isinstance(instruction, Control)

@@ -76,6 +76,20 @@ class Reshard:
 
 
 @dataclass(eq=False, slots=True)
+class Begin(Reshard):
+    """A reshard that travels while later instructions run. Only a Finish may use its results."""
+
+
+@dataclass(eq=False, slots=True)
+class Finish:
+    """Waits for all the results of one Begin, and passes them on."""
+
+    operands: list[Array]
+    results: list[Array]
+    source: Source
+
+
+@dataclass(eq=False, slots=True)
 class Unreduce:
     """Makes a sum partial over more parts, with no communication: the first device keeps it, the rest hold zero."""
 
@@ -86,7 +100,10 @@ class Unreduce:
 
 @dataclass(eq=False, slots=True)
 class Control:
-    """A scan, while, cond or barrier, as described in ir/graph.py. Layouts do not change across its edges."""
+    """A scan, while, cond or barrier, as described in ir/graph.py, or a pipeline (overlap/pipeline.py).
+
+    Layouts do not change across its edges.
+    """
 
     operands: list[Array]
     results: list[Array]
@@ -95,7 +112,7 @@ class Control:
     bodies: list["Body"]
 
 
-Instruction = Constant | Compute | Reshard | Unreduce | Control
+Instruction = Constant | Compute | Reshard | Finish | Unreduce | Control
 
 
 @dataclass(eq=False, slots=True)

@@ -7,7 +7,7 @@ going early both hold memory, so each is limited to a small share of what the pr
 
 from collections import deque
 
-from meshcut.partition.program import Array, Body, Compute, Control, Instruction, Program, Reshard
+from meshcut.partition.program import Array, Begin, Body, Compute, Control, Finish, Instruction, Program, Reshard
 
 MOST_SLACK_BYTES = 4 << 20
 """Beyond this, bandwidth decides and a bucket gains nothing."""
@@ -17,7 +17,7 @@ LOOKAHEAD = 32
 
 
 def schedule(program: Program) -> None:
-    _schedule(program.main, min(MOST_SLACK_BYTES, SLACK_SHARE * _live_bytes(program.main)))
+    _schedule(program.main, min(MOST_SLACK_BYTES, SLACK_SHARE * live_bytes(program.main)))
 
 
 def _schedule(body: Body, slack_bytes: float) -> None:
@@ -32,7 +32,7 @@ class _Scheduler:
         self.body, self.slack_bytes = body, slack_bytes
         self.ordered: list[Instruction] = []
         self.params, self.made = set(body.params), set(body.params)
-        self.upcoming = deque(each for each in body.instructions if isinstance(each, Reshard) and not each.is_local)
+        self.upcoming = deque(filter(_communicates, body.instructions))
         self.early: dict[Instruction, int] = {}
         """Reshards that have gone ahead of their turn, and the bytes that this holds."""
         self.waiting: list[Instruction] = []
@@ -90,27 +90,27 @@ class _Scheduler:
 
 
 def _communicates(instruction: Instruction) -> bool:
-    return isinstance(instruction, Reshard) and not instruction.is_local
+    return type(instruction) is Reshard and not instruction.is_local
 
 
 def _is_light(instruction: Instruction) -> bool:
     if isinstance(instruction, Compute):
         return not instruction.rule.flops and not instruction.transfers
-    return not isinstance(instruction, Control)
+    return not isinstance(instruction, Control | Begin | Finish)
 
 
 def _bytes(arrays: list[Array]) -> int:
     return sum(array.block_type.bytes for array in arrays)
 
 
-def _live_bytes(body: Body) -> int:
+def live_bytes(body: Body) -> int:
     """Roughly the most that the body holds at once."""
     live, held_bytes, peak_bytes = set(body.results), _bytes(body.results), 0
     for instruction in reversed(body.instructions):
         added = [operand for operand in dict.fromkeys(instruction.operands) if operand not in live]
         live.update(added)
         held_bytes += _bytes(added)
-        inside = map(_live_bytes, instruction.bodies) if isinstance(instruction, Control) else ()
+        inside = map(live_bytes, instruction.bodies) if isinstance(instruction, Control) else ()
         peak_bytes = max(peak_bytes, held_bytes + max(inside, default=0))
         held_bytes -= _bytes([result for result in instruction.results if result in live])
     return peak_bytes

@@ -11,7 +11,19 @@ from typing import NamedTuple
 from meshcut.errors import MeshcutError
 from meshcut.ir import Source
 from meshcut.layout import Combiner, Layout, Mesh, Part, Transfer, ways
-from meshcut.partition.program import Array, Body, Compute, Constant, Control, Instruction, Program, Reshard, Unreduce
+from meshcut.partition.program import (
+    Array,
+    Begin,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Finish,
+    Instruction,
+    Program,
+    Reshard,
+    Unreduce,
+)
 from meshcut.rules.factors import AnyOf, Dim, Factor, factors_of
 
 
@@ -19,8 +31,9 @@ class InvalidProgram(MeshcutError):
     """The compiler, or a custom rule, produced a program that could give a wrong answer."""
 
 
-def verify(program: Program) -> None:
-    checker = _Checker(program.mesh)
+def verify(program: Program, whole_routes: bool = True) -> None:
+    """Overlap cuts routes into pieces, so their bound on memory can only be checked before it."""
+    checker = _Checker(program.mesh, whole_routes)
     checker.body(program.main)
     for array in (*program.main.params, *program.main.results):
         checker.require(not array.layout.partial, "an argument or result is left partial", array)
@@ -34,7 +47,8 @@ class _Journey(NamedTuple):
 
 
 class _Checker:
-    def __init__(self, mesh: Mesh):
+    def __init__(self, mesh: Mesh, whole_routes: bool):
+        self.whole_routes = whole_routes
         self.mesh_parts = frozenset(mesh.parts)
         self.defined: set[Array] = set()
         self.sound_layouts: set[Layout] = set()
@@ -50,12 +64,20 @@ class _Checker:
 
     def body(self, body: Body) -> None:
         visible: set[Array] = set()
+        flying: list[list[Array]] = []
         self.define(body.params, visible)
         for instruction in body.instructions:
             self.source = instruction.source
-            self.use(instruction.operands, visible, arrived=not isinstance(instruction, Reshard))
-            self.define(instruction.results, visible)
+            if isinstance(instruction, Finish):
+                self.require(instruction.operands in flying, "a transfer is finished that is not on its way")
+                flying.remove(instruction.operands)
+            else:
+                self.use(instruction.operands, visible, arrived=not isinstance(instruction, Reshard))
+            if isinstance(instruction, Begin):
+                flying.append(instruction.results)
+            self.define(instruction.results, set() if isinstance(instruction, Begin) else visible)
             self.instruction(instruction)
+        self.require(not flying, "a transfer is never finished")
         self.use(body.results, visible, arrived=True)
 
     def define(self, arrays: Sequence[Array], visible: set[Array]) -> None:
@@ -91,6 +113,8 @@ class _Checker:
             case Reshard():
                 for old, new in zip(instruction.operands, instruction.results, strict=True):
                     self.reshard(old, new)
+            case Finish():
+                self.alike(instruction.operands, instruction.results)
             case Unreduce():
                 self.unreduce(instruction.operands[0], instruction.results[0])
             case Control():
@@ -162,7 +186,7 @@ class _Checker:
             del self.journeys[new]
 
     def end_journey(self, array: Array) -> None:
-        if journey := self.journeys.get(array):
+        if self.whole_routes and (journey := self.journeys.get(array)):
             is_bounded = journey.largest <= max(journey.first, array.block_type.size)
             self.require(is_bounded, "a route passes through a block larger than both of its ends", array)
 
@@ -182,6 +206,15 @@ class _Checker:
         self.alike(loop.operands[consts:unstacked], loop.results[:carries])
         self.alike(loop.operands[unstacked:], body.params[unstacked:], stacked=True)
         self.alike(loop.results[carries:], body.results[carries:], stacked=True)
+
+    def control_pipeline(self, loop: Control) -> None:
+        consts, carries, (ahead, main, behind) = loop.op.params["num_consts"], loop.op.params["num_carry"], loop.bodies
+        taken, kept = len(loop.operands), len(main.results) - len(behind.params)
+        self.alike([*main.params[:consts], *main.params[consts + carries : taken]], ahead.params)
+        self.alike(ahead.results, main.params[taken:])
+        self.alike(main.results[kept:], behind.params)
+        whole = Body(main.params[:taken], [], [*main.results[:kept], *behind.results])
+        self.control_scan(Control(loop.operands, loop.results, loop.source, loop.op, [whole]))
 
     def control_while(self, loop: Control) -> None:
         test, body = loop.bodies

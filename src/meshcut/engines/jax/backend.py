@@ -1,5 +1,6 @@
 """What `engines.emit` asks of an engine, answered inside a `shard_map`."""
 
+import functools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -22,7 +23,7 @@ class Backend:
     mesh: Mesh
 
     def start(self) -> jax.Array:
-        return jnp.zeros((), jnp.int32)
+        return jnp.ones((), bool)
 
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
@@ -31,12 +32,36 @@ class Backend:
         return KERNELS.get(primitive)
 
     def transfer(
-        self, token: jax.Array, moves: Sequence[tuple[Transfer, jax.Array]], after: Sequence[jax.Array] = ()
+        self,
+        token: jax.Array,
+        moves: Sequence[tuple[Transfer, jax.Array]],
+        after: Sequence[jax.Array] = (),
+        when: jax.Array | bool = True,
     ) -> tuple[jax.Array, list[jax.Array]]:
-        """The barriers keep the program's order, and stop XLA from merging a second gather with the first."""
+        """The token is always true, but XLA cannot know that, so each bucket has to wait for the one before.
+
+        An optimization barrier would not do. On CPUs it is dropped before the program runs, a loop's collectives
+        then interleave with later ones in an order that differs between devices, and they deadlock.
+        """
+        token = functools.reduce(_once_made, after, token)
+        moved = [self._move(transfer, lax.select(token, block, lax.full_like(block, 0))) for transfer, block in moves]
+        return functools.reduce(_once_made, moved, token), moved
+
+    def begin(
+        self,
+        token: jax.Array,
+        moves: Sequence[tuple[Transfer, jax.Array]],
+        after: Sequence[jax.Array],
+        when: jax.Array | bool,
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        """Nothing waits for the results before `finish`, so XLA is free to run the collectives beside other work."""
         token, blocks, _ = lax.optimization_barrier((token, [block for _, block in moves], list(after)))
-        moved = [self._move(transfer, block) for (transfer, _), block in zip(moves, blocks, strict=True)]
-        return lax.optimization_barrier((token, moved))
+        return token, [self._move(transfer, block) for (transfer, _), block in zip(moves, blocks, strict=True)]
+
+    def finish(
+        self, token: jax.Array, pending: list[jax.Array], after: Sequence[jax.Array]
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        return lax.optimization_barrier((token, pending, list(after)))[:2]
 
     def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.target_shape:
@@ -56,6 +81,13 @@ class Backend:
         if kind is Kind.PERMUTE:
             return collectives.permute(transfer, block, self.mesh)
         return exchange(transfer, block, self.mesh, self.rank())
+
+
+def _once_made(token: jax.Array, block: jax.Array) -> jax.Array:
+    if not block.size:
+        return token
+    corner = lax.reshape(lax.slice(block, [0] * block.ndim, [1] * block.ndim), ())
+    return token & ((corner.real.astype(jnp.uint8) | 1) > 0)
 
 
 def _is_mostly_padding(transfer: Transfer) -> bool:

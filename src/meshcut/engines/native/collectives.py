@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _transport
@@ -32,7 +33,10 @@ class Pending:
 
 
 class Collectives:
-    """Traces the collectives of one function. Each call waits for the arrays in `after`, and does not read them."""
+    """Traces the collectives of one function. Each call waits for the arrays in `after`, and does not read them.
+
+    If `when` is false, which it must then be on all devices, nothing moves and the results may hold anything.
+    """
 
     def __init__(self, mesh: Mesh, links: Links):
         self._mesh, self._links = mesh, links
@@ -44,19 +48,21 @@ class Collectives:
         return tuple(self._buckets)
 
     def transfer(
-        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()
+        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
     ) -> tuple[jax.Array, list[jax.Array]]:
         sources = [block for _, block in moves]
         made, attributes = self._record(moves, background=False)
-        token, *targets, _ = _call("meshcut_transfer", [token], [*sources, *after], made, attributes)
+        token, *targets, _ = _call("meshcut_transfer", [token], [*sources, jnp.asarray(when), *after], made, attributes)
         return token, targets
 
-    def begin(self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = ()) -> tuple[jax.Array, Pending]:
+    def begin(
+        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
+    ) -> tuple[jax.Array, Pending]:
         """Hands a bucket to the background thread. `finish` must follow within the same loop iteration or branch."""
         sources = [block for _, block in moves]
         made, attributes = self._record(moves, background=True)
         # The sources pass through the call, so that XLA neither frees nor overwrites them before `finish`.
-        token, *buffers = _call("meshcut_begin", [token, *sources], after, made, attributes)
+        token, *buffers = _call("meshcut_begin", [token, *sources], [jnp.asarray(when), *after], made, attributes)
         return token, Pending(buffers)
 
     def finish(
@@ -64,12 +70,6 @@ class Collectives:
     ) -> tuple[jax.Array, list[jax.Array]]:
         token, *buffers = _call("meshcut_finish", [token, *pending.buffers], after, [], {})
         return token, buffers[len(buffers) // 2 : -1]
-
-    def hold(self, token: jax.Array, arrays: Sequence[jax.Array]) -> tuple[jax.Array, list[jax.Array]]:
-        """Returns the same arrays, but whatever uses them runs after the calls so far. XLA copies any that are
-        also used without passing through here later on."""
-        token, *held = _call("meshcut_hold", [token, *arrays], (), [], {})
-        return token, held
 
     def _record(self, moves: Moves, background: bool) -> tuple[list[jax.ShapeDtypeStruct], dict[str, np.generic]]:
         """Notes the bucket. Returns the buffers that its call makes, and the attributes that name it."""

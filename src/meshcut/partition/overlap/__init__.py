@@ -1,0 +1,31 @@
+"""Lets transfers between machines travel while devices compute. It changes when data moves, never what moves.
+
+    pipeline.py   across the trips of a scan: the next layer's weights arrive while the last one's gradients leave
+    prefetch.py   within straight-line code: a reshard begins once it can, and is finished when it is needed
+
+Both hold arrays for longer, so each may add only a share of the memory that the program needs anyway.
+"""
+
+from meshcut.layout import Links
+from meshcut.partition.overlap.estimates import Estimates
+from meshcut.partition.overlap.pipeline import pipeline_scans
+from meshcut.partition.overlap.prefetch import prefetch, skip_barriers
+from meshcut.partition.program import Body, Control, Program
+from meshcut.partition.schedule import live_bytes
+
+MEMORY_SHARE = 0.2
+
+
+def overlap(program: Program, links: Links) -> float:
+    """Rewrites a program whose reshards are not yet in buckets. Returns the seconds that this should save."""
+    return _overlap(program.main, Estimates(program.mesh, links, MEMORY_SHARE * live_bytes(program.main)))
+
+
+def _overlap(body: Body, estimates: Estimates) -> float:
+    skip_barriers(body, estimates)
+    saved_s = pipeline_scans(body, estimates)
+    for control in (each for each in body.instructions if isinstance(each, Control)):
+        inner = control.bodies[1:2] if control.op.name == "pipeline" else control.bodies
+        saved = [_overlap(each, estimates) for each in inner]
+        saved_s += estimates.trips(control) * (max(saved) if control.op.name == "cond" else sum(saved))
+    return saved_s + prefetch(body, estimates)

@@ -1,0 +1,55 @@
+"""Rough times and sizes, which decide only whether overlapping is worth it."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from meshcut.layout import Links, Mesh, flows
+from meshcut.partition.program import Array, Compute, Control, Instruction, Reshard
+from meshcut.partition.traffic import trips_of
+from meshcut.planner.cost import transfer_seconds
+
+ROUND_TRIPS_TO_GAIN = 4
+"""A transfer that travels apart from its bucket costs round trips of its own. Less work than this hides nothing."""
+
+
+@dataclass(frozen=True)
+class Estimates:
+    mesh: Mesh
+    links: Links
+    room_bytes: float
+
+    trips = staticmethod(trips_of)
+
+    @property
+    def least_work_s(self) -> float:
+        return ROUND_TRIPS_TO_GAIN * self.links.between.latency_s
+
+    def is_slow(self, instruction: Instruction | None) -> bool:
+        """Whether it is a reshard that crosses between machines."""
+        if type(instruction) is not Reshard or instruction.is_local:
+            return False
+        inside = self.links.inside_parts(self.mesh)
+        return any(part not in inside for transfer, _ in instruction.transfers for part in flows.active_parts(transfer))
+
+    def travel_s(self, instructions: Iterable[Instruction]) -> float:
+        moves = (move for each in instructions if isinstance(each, Reshard) for move in each.transfers)
+        return sum(transfer_seconds(transfer, dtype.itemsize, self.mesh, self.links) for transfer, dtype in moves)
+
+    def work_s(self, instruction: Instruction) -> float:
+        if isinstance(instruction, Control):
+            return trips_of(instruction) * sum(
+                self.work_s(each) for body in instruction.bodies for each in body.instructions
+            )
+        flops = instruction.rule.flops if isinstance(instruction, Compute) else 0
+        return flops / self.mesh.size / self.links.flops_per_s
+
+
+def is_light(instruction: Instruction) -> bool:
+    """Whether it can be moved to another place without moving real work, or a rule's own collectives."""
+    if isinstance(instruction, Compute):
+        return not instruction.rule.flops and not instruction.transfers
+    return not isinstance(instruction, Control)
+
+
+def block_bytes(arrays: Iterable[Array]) -> int:
+    return sum(array.block_type.bytes for array in arrays)

@@ -1,0 +1,117 @@
+"""Overlap changes when data moves between machines, and neither how much moves nor the answer."""
+
+import random
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.sharding import PartitionSpec as P
+
+from meshcut.layout import Link, Links
+from meshcut.partition import Begin, Compute, Control, Finish, Program, overlap, partition
+from meshcut.partition.schedule import schedule
+from meshcut.partition.traffic import traffic
+from meshcut.partition.verifier import InvalidProgram, verify
+from meshcut.planner.fitting import Fitter
+from meshcut.planner.search import Search
+from tests.support.partitioned import assert_all_close, outline, problem_of, run_on_one_device, run_poisoned
+
+MESH = {"data": 3, "model": 2}
+# Arithmetic is so slow that even these tiny programs are worth overlapping.
+LINKS = Links(2, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)
+LAYERS, WIDTH, BATCH = 5, 12, 60
+
+
+def layer(x, weights):
+    up, down = (weight.astype(x.dtype) for weight in weights)
+    return x + jnp.tanh(x @ up) @ down, x.sum(axis=1)
+
+
+def scanned(reverse: bool, wrap=lambda function: function):
+    def loss(weights, x):
+        x, sums = jax.lax.scan(wrap(layer), x, weights, reverse=reverse)
+        return (x**2).mean() + (sums * jnp.arange(LAYERS)[:, None]).mean()
+
+    return lambda up, down, x: jax.value_and_grad(loss)((up, down), x)
+
+
+def unrolled(*arguments):
+    def loss(weights, x):
+        for pair in zip(weights[::2], weights[1::2], strict=True):
+            x, _ = jax.checkpoint(layer)(x, pair)
+        return (x**2).mean()
+
+    return jax.value_and_grad(loss)(arguments[:-1], arguments[-1])
+
+
+def noisy(keys, weights, x):
+    def step(x, each):
+        return x @ each[1] + jax.random.normal(each[0], x.shape), (jax.random.fold_in(each[0], 1), x.T @ x)
+
+    return jax.lax.scan(step, x, (keys, weights))
+
+
+def draw(*shape: int) -> np.ndarray:
+    return np.random.default_rng(shape).standard_normal(shape).astype(np.float32) / 4
+
+
+STACKS = [draw(LAYERS, WIDTH, 14), draw(LAYERS, 14, WIDTH), draw(BATCH, WIDTH)]
+STACK_LAYOUTS = [P(None, "data", "model"), P(None, "model", "data"), P("data")]
+CASES = {
+    "scan": (scanned(False), STACKS, STACK_LAYOUTS),
+    "reversed checkpointed scan": (scanned(True, jax.checkpoint), STACKS, STACK_LAYOUTS),
+    "unrolled": (unrolled, [*(stack[n] for n in range(3) for stack in STACKS[:2]), STACKS[2]], [P("data")] * 7),
+    "keys": (noisy, [jax.random.split(jax.random.key(0), LAYERS), draw(LAYERS, WIDTH, WIDTH), STACKS[2]], None),
+}
+
+
+def programs(case: str, seed: int | None) -> tuple[Program, Program]:
+    """Without and with overlap, as planned or under random strategies."""
+    function, arguments, layouts = CASES[case]
+    problem = problem_of(function, arguments, MESH, layouts, layouts and [P(), *layouts[:-1]])
+    if seed is None:
+        search = Search(problem, LINKS)
+        strategies = search.strategies(Fitter(search).fastest.choice)
+    else:
+        strategies = problem.random_strategies(random.Random(seed))
+    plain, overlapped = (partition(problem.plan(strategies, LINKS)) for _ in range(2))
+    overlap.overlap(overlapped, LINKS)
+    schedule(overlapped)
+    verify(overlapped, whole_routes=False)
+    return plain, overlapped
+
+
+@pytest.mark.parametrize("seed", [None, *range(5)])
+@pytest.mark.parametrize("case", CASES)
+def test_the_answer_is_the_same(case, seed):
+    function, arguments, _ = CASES[case]
+    plain, overlapped = programs(case, seed)
+    assert_all_close(run_poisoned(overlapped, arguments), run_on_one_device(function, arguments), 1e-4, outline(plain))
+
+
+@pytest.mark.parametrize("case", ["scan", "reversed checkpointed scan"])
+def test_weights_come_ahead_and_gradients_go_behind(case):
+    plain, overlapped = programs(case, None)
+    forward, backward = (each for each in overlapped.main.instructions if isinstance(each, Control) and each.bodies)
+    assert any(isinstance(each, Begin) for each in forward.bodies[0].instructions)
+    assert any(isinstance(each, Begin) for each in backward.bodies[2].instructions)
+    assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
+
+
+def test_products_run_while_an_unrolled_programs_transfers_travel():
+    flying, products_in_flight = 0, []
+    for instruction in programs("unrolled", None)[1].main.instructions:
+        flying += isinstance(instruction, Begin) - isinstance(instruction, Finish)
+        if isinstance(instruction, Compute) and instruction.rule.flops:
+            products_in_flight.append(flying > 0)
+    assert np.mean(products_in_flight) > 0.5
+
+
+def test_the_verifier_rejects_a_result_that_is_used_before_it_has_arrived():
+    program = programs("unrolled", None)[1]
+    finish = next(each for each in program.main.instructions if isinstance(each, Finish))
+    user = next(each for each in program.main.instructions if finish.results[0] in each.operands)
+    user.operands[user.operands.index(finish.results[0])] = finish.operands[0]
+    with pytest.raises(InvalidProgram, match="before it is defined"):
+        verify(program, whole_routes=False)
