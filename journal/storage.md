@@ -61,6 +61,13 @@ the oldest and the latest save), and its verdict never changes from garbage to n
 After a write with an unknown outcome we do not sync again and call it done, since a second `fsync` can falsely succeed.
 The commit is written as a new entry, and readers ignore the repeat.
 
+## Does the crash test see anything?
+
+`tests/store/test_log.py` cuts the power, or fails one operation, at every write and sync of three commits. We planted
+nine bugs in turn: each of six syncs removed, a rename in place of the link, and two wrong rules for garbage. Eight were
+caught. The ninth needs a writer to die between its link and its sync at the end of a directory, a successor, and then a
+power cut. It has a test of its own now.
+
 ## Exports against collection
 
 With a commit every step and `--keep 1`, a reader that reads the log and then pins what it found can lose that race for

@@ -51,8 +51,8 @@ def test_any_note_of_where_etcd_is(tmp_path_factory, content):
         etcd.EtcdLog(remembered_etcd(tmp_path_factory.getbasetemp() / "note"))
 
 
-KINDS = st.sampled_from(["step", "commit", "failure", "waiting", "worker_started"])
-FIELDS = "step", "metrics", "reason", "slowest", "rank", "host", "busy_s", "fastest_busy_s"
+KINDS = st.sampled_from(["step", "commit", "failure", "waiting", "worker_started", "abort"])
+FIELDS = "step", "epoch", "metrics", "reason", "slowest", "rank", "host", "busy_s", "fastest_busy_s"
 
 
 @settings(max_examples=300, deadline=None)

@@ -272,3 +272,16 @@ def test_any_bytes_are_the_entry_or_an_error(start, length, noise, reseal):
     with contextlib.suppress(ValueError):
         decoded = entries.decode(entries._sealed(data.partition(b"\n")[0]) if reseal else bytes(data), 7)
         assert reseal or decoded == entry
+
+
+def test_a_new_directory_of_entries_makes_the_entry_before_it_durable(monkeypatch):
+    """Its writer may have died after linking it, and the next writer builds on what it says."""
+    monkeypatch.setattr(file_log, "ENTRIES_PER_DIRECTORY", 3)
+    disk = FragileDisk()
+    log = start_run("/run", small_schema(), disk=disk)
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "sync_directory", lambda _: None)
+        log.commit(1, CHECKSUMS)
+    store.open_log("/run", disk=disk).begin_epoch("successor")
+    disk.restart(lambda: False)
+    assert store.open_log("/run", disk=disk).latest.step == 1

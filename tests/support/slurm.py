@@ -80,10 +80,8 @@ class TrialSlurm(contextlib.AbstractContextManager):
 
     def _configure(self, cpus):
         port, host = free_ports(1 + len(self.nodes)), socket.gethostname().partition(".")[0]
-        lines = [
-            f"NodeName={node} NodeHostname={host} NodeAddr=127.0.0.1 Port={port + 1 + index} CPUs={cpus} RealMemory=64000"
-            for index, node in enumerate(self.nodes)
-        ]
+        common = f"NodeHostname={host} NodeAddr=127.0.0.1 CPUs={cpus} RealMemory=64000"
+        lines = [f"NodeName={node} Port={port + 1 + index} {common}" for index, node in enumerate(self.nodes)]
         text = CONFIG.format(host=host, port=port, user=getpass.getuser(), root=self.root, nodes="\n".join(lines))
         (self.root / "slurm.conf").write_text(text)
         (self.root / "munge.key").write_bytes(os.urandom(64))

@@ -72,7 +72,7 @@ def run_status(run_dir: Path, etcd: store.Etcd | None = None) -> RunStatus:
     live, jobs = store.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
     if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
-    steps, failures = _of_kind(events, "step", _Step), _of_kind(events, "failure", Failure)
+    steps, failures = _of_kind(events, "step", _Step), _failures(events)
     committed = commits[-1].step if commits else None
     step_s = _median_step_s(steps[-RECENT_STEPS:])
     times = [event["time"] for event in events]
@@ -124,6 +124,23 @@ def _as(value: object, shape: type) -> Any:
         return msgspec.convert(value, shape)
     except msgspec.ValidationError:
         return None
+
+
+def _failures(events: Sequence[Event]) -> list[Failure]:
+    """A `failure` event is the verdict, and comes once the mesh is whole again. Until then, aborts stand in for it."""
+    found: list[Failure] = []
+    aborted_epoch, awaits_verdict = 0, False
+    for event in sorted(events, key=lambda event: event["time"]):
+        failure, epoch = _as(event, Failure) if "reason" in event else None, event.get("epoch")
+        if failure and event["event"] == "abort" and isinstance(epoch, int) and epoch > aborted_epoch:
+            found.append(failure)
+            aborted_epoch, awaits_verdict = epoch, True
+        elif failure and event["event"] == "failure":
+            if awaits_verdict:
+                failure = msgspec.structs.replace(failure, time=found.pop().time)
+            found.append(failure)
+            awaits_verdict = False
+    return found
 
 
 def _median_step_s(steps: Sequence[_Step]) -> float | None:
