@@ -76,3 +76,24 @@ def test_a_dimension_smaller_than_its_axis_is_not_padded_out():
     assert transfer.kind is Kind.ALL_TO_ALL
     compiled = run_one(transfer).lower(jax.ShapeDtypeStruct((MESH.size, 1, 1, 50_000), np.float32)).compile()
     assert compiled.memory_analysis().temp_size_in_bytes < 3 * 4 * 50_000
+
+
+def test_loops_that_share_no_data_still_take_turns():
+    """Left to itself, XLA runs them at once, and mixes up their collectives. The process then aborts."""
+    backend, swap = Backend(MESH), Transfer((2, 2), Layout(((X,), (Z,))), Layout(((Z,), (X,))))
+
+    def trip(_, carry):
+        token, (block,) = backend.transfer(carry[0], [(swap, carry[1])])
+        return token, block + 1
+
+    def loops(*blocks):
+        token, results = backend.start(), []
+        for block in blocks:
+            token, block = jax.lax.fori_loop(0, 20, trip, (token, block))
+            results.append(block)
+        return results
+
+    stacks = list(np.arange(16 * MESH.size, dtype=np.int32).reshape(16, MESH.size, 1, 1))
+    function = jax.jit(axes.on_stacks(loops, axes.stacked(MESH, jax.devices()[: MESH.size])))
+    for _ in range(5):
+        np.testing.assert_array_equal(function(*stacks), np.add(stacks, 20))

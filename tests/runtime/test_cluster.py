@@ -22,9 +22,9 @@ PORTS = "9000-9019"
 class Lab(contextlib.ExitStack):
     """Hosts with two workers each. Their run directories are one and the same, unless there is etcd."""
 
-    def __init__(self, root, hosts: int, seats: int, job_flags: tuple) -> None:
+    def __init__(self, root, hosts: int, seats: int, job_flags: tuple, engine: str = "native") -> None:
         super().__init__()
-        self.root, self.job_flags = root, job_flags
+        self.root, self.job_flags, self.engine = root, job_flags, engine
         self.hosts = self.enter_context(Hosts(hosts))
         self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(seats)]
         self.etcd_flags: tuple = ()
@@ -43,7 +43,7 @@ class Lab(contextlib.ExitStack):
 
     def start(self, index: int) -> Command:
         flags = "--coordinators", ",".join(self.coordinators), "--secret-file", self.root / "secret"
-        flags += "--workers", 2, "--machine", f"host{index}", "--ports", PORTS
+        flags += "--workers", 2, "--machine", f"host{index}", "--ports", PORTS, "--engine", self.engine
         prefix = self.hosts[index].prefix
         if index >= len(self.coordinators):
             return self.enter_context(Command("agent", *flags, run_dir=self.run_dir(index), prefix=prefix))

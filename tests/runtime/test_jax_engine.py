@@ -83,7 +83,7 @@ def test_it_listens_only_on_loopback(tmp_path, slowly):
 
 @needs_namespaces
 def test_cut_links_and_an_unplugged_machine(tmp_path, slowly, hurry, on_jax):
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=(*JAX, *slowly)) as lab:
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=slowly, engine="jax") as lab:
         run, _ = lab.start(0), lab.start(1)
         run.await_event("commit")
         assert len(ranks_on(run, 1)) == 2

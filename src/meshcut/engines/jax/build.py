@@ -36,7 +36,7 @@ def start(
     """Traces now and compiles in the background, so that several functions can compile at once."""
     module, bytecode = lower(trace, inputs, outputs, donated, mesh), io.BytesIO()
     module.operation.write_bytecode(bytecode)
-    demands, targets = memory.Demands.of(module), native_build.ffi_targets(module)
+    scratch_bytes, targets = memory.scratch_bytes(module), native_build.ffi_targets(module)
     messages = hlo.operations(module, *(f"stablehlo.{name}" for name in COLLECTIVES))
     gloo_bytes = GLOO_COPIES * max((hlo.size_bytes(op.operands[0]) for op in messages), default=0)
 
@@ -46,7 +46,7 @@ def start(
             code = compiler.compile(bytecode.getvalue(), targets, mesh.size)
         finally:
             compiler.give_back()
-        peak_bytes, loaded_bytes = memory.certify(code, demands, len(inputs) + len(outputs), (), mesh, links)
+        peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), (), mesh, links)
         return Executable(
             code.serialized, tuple(inputs), tuple(outputs), donated, (), peak_bytes + gloo_bytes, loaded_bytes
         )
