@@ -93,6 +93,10 @@ Python reads TLS 16 kB at a time, and the threads mostly pass the interpreter lo
 that remains; on faster links, this path should move to the native transport. The time spent copying counts as a cost of
 saving when the commit interval is chosen, because it shares links with training.
 
+Through the real commands, with 430 MB a worker and two agents of two workers on one machine (load 50), a commit with its
+second copies took about 5 s. We then deleted one agent's directory and resumed on another mesh, 1x4 after 2x2. The first
+step came after 12 s, the exported array that we checked was exact, and workers peaked at 975 MB of a 1,010 MB bound.
+
 ## etcd members and their disks
 
 An empty disk is easy to notice, and an old one is not. So `meshcut etcd` does not try: a member that finds the other two
