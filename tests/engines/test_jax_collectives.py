@@ -1,5 +1,6 @@
 """The jax engine's collectives, against NumPy."""
 
+import re
 from dataclasses import replace
 
 import jax
@@ -78,22 +79,23 @@ def test_a_dimension_smaller_than_its_axis_is_not_padded_out():
     assert compiled.memory_analysis().temp_size_in_bytes < 3 * 4 * 50_000
 
 
-def test_loops_that_share_no_data_still_take_turns():
-    """Left to itself, XLA runs them at once, and mixes up their collectives. The process then aborts."""
-    backend, swap = Backend(MESH), Transfer((2, 2), Layout(((X,), (Z,))), Layout(((Z,), (X,))))
+def test_collectives_that_share_no_data_still_wait_for_each_other():
+    """In the optimised code. Otherwise XLA may run them in a different order on each device, and deadlock."""
+    backend, swap = Backend(MESH), Transfer((8, 8), Layout(((X,), (Z,))), Layout(((Z,), (X,))))
 
     def trip(_, carry):
         token, (block,) = backend.transfer(carry[0], [(swap, carry[1])])
         return token, block + 1
 
-    def loops(*blocks):
-        token, results = backend.start(), []
-        for block in blocks:
-            token, block = jax.lax.fori_loop(0, 20, trip, (token, block))
-            results.append(block)
-        return results
+    def function(first, second, third):
+        token, first = jax.lax.fori_loop(0, 4, trip, (backend.start(), first))
+        token, second = trip(0, (token, second))
+        return first, second, jax.lax.fori_loop(0, 5, trip, (token, third))[1]
 
-    stacks = list(np.arange(16 * MESH.size, dtype=np.int32).reshape(16, MESH.size, 1, 1))
-    function = jax.jit(axes.on_stacks(loops, axes.stacked(MESH, jax.devices()[: MESH.size])))
-    for _ in range(5):
-        np.testing.assert_array_equal(function(*stacks), np.add(stacks, 20))
+    jitted = jax.jit(axes.on_stacks(function, axes.stacked(MESH, jax.devices()[: MESH.size])))
+    code = jitted.lower(*np.zeros((3, MESH.size, 4, 4), np.int32)).compile().as_text().partition("ENTRY")[2]
+    longest_chain: dict[str, int] = {}
+    for name, definition in re.findall(r"(%\S+) = (.*)", code):
+        before = max((longest_chain.get(used, 0) for used in re.findall(r"%[\w.-]+", definition)), default=0)
+        longest_chain[name] = before + bool(re.search(r" (while|collective-permute)\(", definition))
+    assert max(longest_chain.values()) == 3

@@ -91,7 +91,8 @@ def check_routes_on_jax(routes: list[tuple[Transfer, Sequence[Transfer], np.dtyp
 
 def _bits(array: np.ndarray) -> bytes:
     """Combining the bits of floats can make a NaN, whose payload XLA need not keep."""
-    return np.isnan(array).tobytes() + np.asarray(array)[~np.isnan(array)].tobytes()
+    with np.errstate(invalid="ignore"):
+        return np.isnan(array).tobytes() + np.asarray(array)[~np.isnan(array)].tobytes()
 
 
 def _combine(terms: np.ndarray, combiner: Combiner) -> np.ndarray:
