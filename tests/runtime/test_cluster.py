@@ -95,6 +95,30 @@ def test_cut_links_a_paused_machine_and_a_lost_one_on_a_shared_file_system(tmp_p
         assert second.wait() == 0
 
 
+def test_a_link_that_is_cut_before_workers_connect_aborts_in_time_and_a_spare_steps_in(tmp_path, undisturbed):
+    with Lab(tmp_path, hosts=3, seats=1, job_flags=()) as lab:
+        lab.hosts[1].drop("tcp sport != 7000")
+        run, _ = lab.start(0), lab.start(1)
+        eventually(lambda: working(run).keys() == RANKS)
+        lab.start(2)
+        run.await_aborts(RANKS, run.events("worker_started")[-1]["time"])
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+        assert set(working(run).values()) == {"host0", "host2"}
+
+
+def test_a_standby_that_is_stopped_leaves_and_one_that_missed_the_end_finds_it(tmp_path, slowly, hurry, undisturbed):
+    with Lab(tmp_path, hosts=3, seats=2, job_flags=slowly) as lab:
+        commands = [lab.start(0), lab.start(1)]
+        commands[0].await_event("commit")
+        lab.start(2)
+        led = int(commands[0].events("leading")[-1]["host"][-1])
+        commands[1 - led].process.terminate()
+        assert commands[1 - led].wait() == 143
+        hurry.touch()
+        for command in (commands[led].result(), lab.start(1 - led).result()):
+            assert command["state_digest"] == undisturbed["state_digest"]
+
+
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
     with Lab(tmp_path, hosts=2, seats=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
         run, agent = lab.start(0), lab.start(1)

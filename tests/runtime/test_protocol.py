@@ -133,6 +133,18 @@ def test_a_standby_takes_over_and_the_old_leader_stands_by():
     assert_goes_on(world)
 
 
+def test_a_leader_that_was_replaced_cannot_end_the_run():
+    world = running(seats=2)
+    old = world.seats[0]
+    old.paused = True
+    world.run(7)
+    old.paused = False
+    old.feed(s.LogFailed("damaged", permanent=True))
+    world.run(1)
+    assert old.outcome.error and not any(host.gone for host in world.hosts.values())
+    assert_goes_on(world)
+
+
 def test_standbys_learn_the_outcome():
     world = World(seats=2, last_step=20)
     world.run(5)

@@ -107,7 +107,7 @@ class AgentShell(Shell):
             run_dir=setup.run_dir,
             program_path=self._program_file.path,
             batches_path=self._batch_file.path,
-            crowded=setup.slots > len(os.sched_getaffinity(0)),
+            workers_per_core=setup.slots / len(os.sched_getaffinity(0)),
             likely_job=setup.likely_job,
         )
 

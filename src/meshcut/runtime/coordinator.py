@@ -15,11 +15,13 @@ from meshcut.runtime.events import EventWriter
 from meshcut.runtime.program import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, PackedProgram
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import signals as s
-from meshcut.runtime.protocol.messages import Finish, StandingBy, Status
+from meshcut.runtime.protocol.coordinator import Phase
+from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
 from meshcut.runtime.shell import MIRROR_EVERY_S, Shell, connections, mirror_events
 from meshcut.runtime.supervisor import Done, run_supervised
 
 LINGER_S = 2.0
+READ_LOG_EVERY_S = 10.0
 
 
 def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
@@ -48,7 +50,8 @@ def _state_of(log: store.CommitLog) -> s.LogState:
 
 class CoordinatorShell(Shell):
     def __init__(self, setup: CoordinatorSetup, listener: socket.socket) -> None:
-        super().__init__(Coordinator(time.monotonic(), setup.mission).handle)
+        self._coordinator = Coordinator(time.monotonic(), setup.mission)
+        super().__init__(self._coordinator.handle)
         self._setup = setup
         self._events = EventWriter(setup.run_dir)
         self._shards = store.Shards(setup.run_dir)
@@ -63,6 +66,7 @@ class CoordinatorShell(Shell):
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
             self.spawn(self._mirror_to(standby))
+        self.spawn(self._notice_the_end())
 
     def perform(self, effect: s.Effect) -> None:
         match effect:
@@ -124,6 +128,17 @@ class CoordinatorShell(Shell):
                     await asyncio.wait_for(channel.receive(), 2 * self._setup.mission.timing.silence_s)
                     await asyncio.sleep(self._setup.mission.timing.heartbeat_s)
             sending.cancel()
+
+    async def _notice_the_end(self) -> None:
+        """A standby that was away when the run ended has no agent left to tell it so."""
+        setup, mission = self._setup, self._setup.mission
+        while True:
+            await asyncio.sleep(READ_LOG_EVERY_S)
+            if self._coordinator.phase is Phase.STANDBY:
+                with contextlib.suppress(MeshcutError, OSError):
+                    latest = await asyncio.to_thread(lambda: store.open_log(setup.run_dir, setup.etcd).latest)
+                    if latest and latest.step >= mission.last_step:
+                        self.feed(Finish(mission.program, Outcome(latest.step, latest.digest)))
 
     async def _ask_log(self, request: s.LogRequest) -> None:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)

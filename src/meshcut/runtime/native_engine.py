@@ -13,8 +13,10 @@ from meshcut.runtime.engine import Block
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 
-CONNECT_TIMEOUT_S = 30.0
-CROWDED_CONNECT_TIMEOUT_S = 300.0
+CONNECT_TIMEOUT_S = 8.0
+"""So that a link which is cut during a recovery also aborts in time. Failures double it, so a slow mesh gets there."""
+MAX_CONNECT_DOUBLINGS = 3
+COMFORTABLE_WORKERS_PER_CORE = 4
 
 
 class NativeEngine:
@@ -34,7 +36,8 @@ class NativeEngine:
         except OSError as error:
             raise BadInput(f"A worker cannot listen on {network.bind}: {error}. Give --ports a wider range.") from None
         self.endpoint = msgspec.msgpack.encode(self.transport.address)
-        self._connect_timeout_s = CROWDED_CONNECT_TIMEOUT_S if setup.crowded else CONNECT_TIMEOUT_S
+        self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
+        self._failed_connects = 0
         self._scheduled_rank: int | None = None
         self._connected_epoch = 0
         device.warm()
@@ -49,8 +52,11 @@ class NativeEngine:
             self.transport.load(self._bundle, rank)
             self._device.rank = self._scheduled_rank = rank
         peers = [msgspec.msgpack.decode(endpoint, type=Address) for endpoint in endpoints]
+        timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
+        self._failed_connects += 1
         try:
-            self.transport.connect(run, epoch, peers, self._connect_timeout_s)
+            self.transport.connect(run, epoch, peers, timeout_s)
+            self._failed_connects = 0
         finally:
             self._connected_epoch = epoch  # Until now, the transport's fault was that of the epoch before.
 

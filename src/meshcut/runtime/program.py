@@ -74,8 +74,7 @@ class ChildSetup(Message, frozen=True):
     run_dir: str = ""
     program_path: str = ""
     batches_path: str = ""
-    crowded: bool = False
-    """There are more workers than cores."""
+    workers_per_core: float = 1.0
     likely_job: JobSource | None = None
     """The feeder builds it while the compiler is still at work."""
 

@@ -55,8 +55,8 @@ class Snapshot:
             checksums, error = {}, None
             try:
                 checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
-            except (SaveFailed, MemoryError) as failure:
-                error = str(failure) or "out of memory while saving"
+            except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
+                error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             cost_s, process_bytes = so_far.cost_s + time.thread_time() - cpu_began_s, processes.memory_bytes("VmHWM")
             report = replace(so_far, checksums=checksums, error=error, cost_s=cost_s, process_bytes=process_bytes)
             self.in_use = False

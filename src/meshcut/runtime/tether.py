@@ -133,5 +133,6 @@ class Tether:
         permit = self.lease.permit
         if permit and self.engine and (fault := self.engine.fault(permit.epoch)):
             self.apply(Failed(permit.epoch, fault))
-        self._pulse += self._blocked
+        if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
+            self._pulse += 1
         self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0)))

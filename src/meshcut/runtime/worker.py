@@ -171,7 +171,7 @@ def _jsonable(value: Any) -> Any:
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     tether = Tether(sock, setup)
-    if setup.crowded:
+    if setup.workers_per_core > 1:
         os.nice(CROWDED_NICENESS)  # For this thread and those that it starts: heartbeats and the agent come first.
     try:
         tether.engine = engine = start_engine(setup)

@@ -65,7 +65,7 @@ class Agent:
                 self._bury(children[child], how)
             case s.CoordinatorSaid(coordinator, m.Orders() as orders):
                 self._obey(coordinator, orders)
-            case s.CoordinatorSaid(_, m.Finish() as finish):
+            case s.CoordinatorSaid(_, m.Finish() as finish) if finish.epoch >= self._status.epoch:
                 self._effects += [s.ToCoordinator(other, finish) for other in sorted(self._coordinators)]
                 self._effects.append(s.Quit(finish))
                 return False

@@ -202,7 +202,8 @@ class Coordinator:
     def _log_failed(self, reason: str) -> None:
         failing_s = self._scribe.failed(self._now)
         self._waiting.because(self._now, f"cannot write to the commit log: {reason}")
-        if self._mission.seats > 1 and failing_s > 2 * self._timing.silence_s:
+        is_forestalled = not self.epoch and not self._roster.is_mostly_leaderless
+        if self._mission.seats > 1 and (is_forestalled or failing_s > 2 * self._timing.silence_s):
             self._step_down("this coordinator cannot reach the log, and another might")
         elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
             self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
@@ -345,7 +346,7 @@ class Coordinator:
             measured_process_bytes=save.process_bytes if save else None,
             error=error,
         )
-        finish = m.Finish(self._mission.program, outcome, log.retained if log else None)
+        finish = m.Finish(self._mission.program, outcome, log.retained if log else None, self.epoch)
         self._effects += [s.ToAgent(agent, finish) for agent in self._roster.members]
         self._conclude(outcome)
 

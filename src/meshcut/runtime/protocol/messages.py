@@ -165,6 +165,8 @@ class Finish(Message, frozen=True):
     program: str
     outcome: Outcome
     retained: Retained | None = None
+    epoch: int = 0
+    """A coordinator that has been replaced cannot end the run."""
 
 
 # From an agent to its workers and its feeder.

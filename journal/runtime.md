@@ -1,0 +1,102 @@
+# The runtime
+
+All figures are from one machine of 32 cores that was shared with other work, at the load given. Compare only within a
+row. Variants were one-line changes to a copy of the tree, run alternately with it.
+
+## Say everything, every time
+
+The first sketch had a message for each thing that happens: start, step done, saved, abort. Each needed a rule for
+being lost or repeated across a reconnect, and a new coordinator needed a way to ask what it had missed. We did not
+build it. An agent's `Status` and a coordinator's `Orders` instead state all that is not yet acknowledged. Takeover then
+needs no code of its own: the first status tells the new leader which ranks are loaded where.
+
+That is also where the first real bug was. A restarted coordinator answered that status before it had adopted the
+ranks, so agents released them and were given them back a moment later. The scripted tests missed it, because their
+standby had heard every agent beforehand. The test that kills a real coordinator found it.
+
+## Timeouts that cannot add up
+
+A paused worker is noticed by its agent after 5 s. If the agent is cut off just before it can say so, the coordinator
+needs 5 s more, and if that is then paused, the leases need another 5. Plain leases give 15 s against a promise of 10.
+Timeouts of 3 s would fit, but turn every 3 s stall into an abort. So each status carries the age of its machine's
+oldest sign of life, and no lease reaches more than 9 s past the oldest anywhere. It costs one field and one `min`.
+
+Reading the code against the promise later showed one hole: connecting had its own timeout of 30 s, so a link that was
+cut during a recovery aborted late. It is now 8 s, and doubles after each failure so that a slow mesh still connects.
+
+## Hung, or only slow?
+
+Heartbeats come from a thread of their own, so they prove little. Each carries a pulse that only the working thread
+advances, by finishing a collective or by waking to find that it must wait on. When a pulse stands still for a second,
+the agent asks the kernel. We first meant to compare processor time with a threshold, but with 16 workers to a core a
+healthy worker's share is too near an idle one's. A thread that is *runnable* is never hung, whatever it gets, and that
+needs no threshold. With more workers than cores, their arithmetic also runs at niceness 10, below all heartbeats.
+
+Decoder "deep" on 512 workers here, at a load of 360, had no false abort in 170 s. After a kill, all 511 survivors had
+reported within 0.31 s, and the next epoch began at 0.33 s. The agent used 11% of a core, and the coordinator 0.6%.
+
+## No round trip between steps
+
+Workers are granted a quarter of a second of steps at a time, or two steps, with the save points among them. On decoder
+"tiny", 4x2, on loopback (load 30, four alternating pairs), granting one step at a time gave median steps of 3.1 to
+4.0 ms, against 2.0 to 2.5: **1.5 times** as long. Between machines a round trip is 1.4 to 3.2 ms, so it would be worse.
+
+The price is in stopping, which must wait for what was granted. At first a save point could only go on a step that was
+not granted yet, which cost one more. Now a worker looks for save points after its step instead of before, so the last
+step granted can still be saved.
+
+## Recovery
+
+Workers load the program without a rank, so a standby is simply one more worker. Decoder "small", 4x4, from SIGKILL to
+the start of the next epoch, six kills each at a load of 40 to 55:
+
+| | median | worst |
+|---|---|---|
+| with a standby worker | 0.04 s | 0.10 s |
+| without | 0.33 s | 0.42 s |
+
+The standby costs one idle process on each machine. It starts only after half a second of steps, so that it delays no
+first step and no recovery.
+
+Restoring survivors from their snapshot is there for machines with slow disks or links. The load changed too much
+between runs to measure it here, and the replaced worker has to read the disk in any case.
+
+Two things that we got wrong, both found by killing a worker every five seconds:
+
+- Every repeated failure backed off by a further 0.25 s, and the fifth recovery took 0.77 s. Waiting mends no crash.
+  Now only disks and networks are waited for.
+- The step time was forgotten at each epoch, so the automatic interval could place no save in an epoch's first four
+  steps, and the run went back to step 4 five times. The estimate now lasts for the run. After three failures with no
+  progress, the step before the failure is saved, whatever the interval.
+
+An abort that came 1.5 ms after a resume once left a worker connecting for 30 s. We did not reproduce it. In Python 3.11
+`asyncio.wait_for` can swallow a cancellation, which fits, so dialing uses `asyncio.timeout` instead.
+
+## Starting
+
+The agent, the fork server, the blank workers and the feeder's import of the job all overlap the compiler. Still, a warm
+"tiny" job on 8 workers took 4.2 s to its first step. We suspected JAX's import. It was `ml_dtypes` 0.7.0, which takes
+0.7 s to import where 0.6.0 takes 0.008 s, three times over in the chain from command to agent to fork server. NumPy also
+started a spinning BLAS thread for every core. With both mended (load 24):
+
+| | first step | processor time |
+|---|---|---|
+| before | 4.1 to 4.4 s | 12.0 to 12.6 s |
+| after | 1.95 s | 7.0 s |
+
+Of what is left, 1.45 s is the command importing JAX, tracing and finding its cached program, and 0.19 s is each worker
+loading the executables.
+
+## Pinning workers to cores: not done
+
+On "small", 4x4, beside other jobs (load 42 to 55, three alternating pairs), pinned workers had median steps of 1.70,
+1.86 and 3.15 s, and free ones 2.28, 1.38 and 1.33 s. A step waits for its slowest worker, and a pinned one cannot leave
+a core that someone else wants. We did not measure it on an idle machine. Launchers that own their cores can confine a
+job with a cpuset.
+
+## The command is not the coordinator
+
+Running the coordinator inside the command would save a process. But then losing it would need a person, or a second
+machine. The command only compiles and supervises; it owns the listening socket and hands it to each coordinator in
+turn. An agent is replaced together with its workers. Keeping those would mean passing their sockets to the new agent,
+for a fault that nearly always takes the whole machine.
