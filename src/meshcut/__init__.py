@@ -13,6 +13,8 @@ _HOMES = {
     "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
     "meshcut.job": ["Job"],
     "meshcut.api.partitioned": ["jit"],
+    "meshcut.api.planning": ["plan"],
+    "meshcut.report.plan": ["Plan"],
     "meshcut.api.check": ["check"],
 }
 

@@ -1,32 +1,84 @@
 """`meshcut.jit`: like `jax.jit`, for a mesh of workers."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
-from typing import Any
+import weakref
+from collections.abc import Callable, Hashable, Mapping
+from typing import TYPE_CHECKING, Any
 
-from meshcut.compiler import Compiled, Options, compile_function
+import jax
+import numpy as np
+
+from meshcut.api.planning import cap_from, sizes_of
+from meshcut.compiler import Options, compile_function
+from meshcut.ir.keys import from_stored, to_stored
 from meshcut.layout import Links
+from meshcut.report.plan import Plan
+
+if TYPE_CHECKING:
+    from meshcut.runtime import Workers
 
 
-@dataclass
 class Partitioned:
-    function: Callable[..., Any]
-    mesh: dict[str, int]
-    in_layouts: Any
-    out_layouts: Any
-    options: Options
+    """Call it like the function. Its workers start at the first call, and stay until `close` or the end of a `with`."""
 
-    def plan(self, *arguments: Any) -> Compiled:
+    def __init__(
+        self, function: Callable[..., Any], mesh: dict[str, int], in_layouts: Any, out_layouts: Any, options: Options
+    ):
+        self._function, self._mesh, self._options = function, mesh, options
+        self._layouts = (in_layouts, out_layouts)
+        self._plans: dict[Hashable, Plan] = {}
+        self._workers: Workers | None = None
+        self._loaded: Plan | None = None
+
+    def plan(self, *arguments: Any) -> Plan:
         """Compiles for arrays or `jax.ShapeDtypeStruct`s like these, and runs nothing."""
-        return compile_function(self.function, arguments, self.mesh, self.in_layouts, self.out_layouts, self.options)
+        leaves, structure = jax.tree.flatten(arguments)
+        key = (structure, *((np.shape(leaf), getattr(leaf, "dtype", type(leaf))) for leaf in leaves))
+        if key not in self._plans:
+            compiled = compile_function(self._function, arguments, self._mesh, *self._layouts, self._options)
+            self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
+        return self._plans[key]
+
+    def __call__(self, *arguments: Any) -> Any:
+        """Whole arrays go in, and whole NumPy arrays come out."""
+        from meshcut.runtime import Workers
+
+        plan = self.plan(*arguments)
+        if self._workers is None:
+            self._workers, self._loaded = Workers(self._options.engine), None
+            weakref.finalize(self, self._workers.close)
+        if self._loaded is not plan:
+            self._workers.load(plan.compiled.bundle)
+            self._loaded = plan
+        function, leaves = plan.compiled.main.function, plan.compiled.bundle.functions["call"].inputs
+        inputs = [
+            np.asarray(to_stored(given), leaf.dtype)
+            for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
+        ]
+        outputs = zip(self._workers.call(inputs), function.outputs, strict=True)
+        return jax.tree.unflatten(
+            jax.tree.structure(function.result_shapes), [from_stored(data, each.type) for data, each in outputs]
+        )
+
+    def close(self) -> None:
+        if self._workers:
+            self._workers.close()
+        self._workers = None
+
+    def __enter__(self) -> "Partitioned":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
 
 def jit(
     function: Callable[..., Any],
-    mesh: Mapping[str, int],
+    mesh: Mapping[str, int] | jax.sharding.AbstractMesh,
     in_layouts: Any = None,
     out_layouts: Any = None,
-    memory: int | None = None,
+    memory: int | str | None = None,
     links: Links = Links(),
+    engine: str = "native",
 ) -> Partitioned:
-    return Partitioned(function, dict(mesh), in_layouts, out_layouts, Options(memory, links))
+    """Layouts are `PartitionSpec`s, in prefixes of the arguments' and results' pytrees. None leaves the choice open."""
+    return Partitioned(function, sizes_of(mesh), in_layouts, out_layouts, Options(cap_from(memory), links, engine))

@@ -48,10 +48,6 @@ class Compiled:
     def collectives(self) -> int:
         return self.bundle.collectives
 
-    @property
-    def warnings(self) -> list[str]:
-        return self.explanation.warnings
-
     def text(self) -> str:
         """The per-device program."""
         return print_program(self.program, self.bundle.links)

@@ -7,6 +7,7 @@ from meshcut.engines.bundle import Bundle
 from meshcut.errors import DoesNotFit
 from meshcut.layout import describe_parts, ways
 from meshcut.layout.units import describe_bytes
+from meshcut.planner.advice import alternatives, suspects
 from meshcut.planner.explanation import Explanation, Held
 
 ARRAYS_LISTED = 5
@@ -33,10 +34,9 @@ def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
 def _suggestions(explanation: Explanation, held: list[Held], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built.
     scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
-    for annotation in explanation.suspects():
-        needed_bytes = explanation.without(annotation, cap_bytes / scale).peak_bytes * scale
-        if needed_bytes <= cap_bytes:
-            yield f"Without {annotation} it should fit, in about {describe_bytes(needed_bytes)}."
+    for other in alternatives(explanation, suspects(explanation), cap_bytes / scale):
+        if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
+            yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
     saved = [each for each in held if each.kind == "saved for the backward pass"]
     if (saved_bytes := sum(each.bytes for each in saved)) > explanation.estimated_peak_bytes / 3:
         yield (

@@ -9,6 +9,8 @@ from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
 
+_REQUIRED = ("init", "batch", "step")
+
 
 @dataclass(frozen=True)
 class Job:
@@ -32,7 +34,7 @@ class Job:
     """Like `batch`, for `evaluate`."""
 
     def __post_init__(self) -> None:
-        for name in ("init", "batch", "step"):
+        for name in _REQUIRED:
             if not callable(getattr(self, name)):
                 raise BadInput(f"The job's `{name}` is a {type(getattr(self, name)).__name__}. Make it a function.")
         for name in ("state_rules", "batch_rules"):
@@ -44,14 +46,15 @@ class Job:
     @staticmethod
     def like(source: Any, mesh: Mapping[str, int]) -> "Job":
         """From any object that has a job's attributes."""
-        if missing := [name for name in ("init", "batch", "step") if not hasattr(source, name)]:
+        if missing := [name for name in _REQUIRED if not hasattr(source, name)]:
             raise BadInput(
                 f"build() returned a {type(source).__name__}, which has no `{missing[0]}`. Return a meshcut.Job."
             )
-        given = {each.name: getattr(source, each.name, None) for each in fields(Job)} | {"mesh": dict(mesh)}
-        return Job(
-            **{name: value for name, value in given.items() if value is not None or name in ("init", "batch", "step")}
-        )
+        given = {each.name: getattr(source, each.name, None) for each in fields(Job) if each.name != "mesh"}
+        optional: dict[str, Any] = {
+            name: value for name, value in given.items() if value is not None or name in _REQUIRED
+        }
+        return Job(dict(mesh), **optional)
 
 
 def named_leaves(tree: Any) -> dict[str, Any]:

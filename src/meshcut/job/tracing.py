@@ -173,7 +173,7 @@ def _by_prefix(tree: Any, layouts: Any, table: str) -> list[Annotated]:
 
     prefixes, structure = jax.tree.flatten(layouts, is_layout)
     try:
-        subtrees = structure.flatten_up_to(tree)
+        subtrees = structure.flatten_up_to(tree)  # type: ignore[attr-defined]
     except ValueError as error:
         raise BadInput(
             f"{table} does not match its arrays: {str(error)[:300]}\nGive one layout, or None, for each."

@@ -83,7 +83,7 @@ class _BodyWriter:
         if op.name == "cond":
             inside = [Layout.replicated(0), *inside]
         operands = self.obtain_all(op, [_with_rank(*pair) for pair in zip(inside, op.operands, strict=True)])
-        bodies = []
+        bodies: list[Body] = []
         for region in op.regions:
             layouts = [Layout.replicated(0)] if op.name == "while" and not bodies else results
             layouts = [_with_rank(*pair) for pair in zip(layouts, region.results, strict=True)]

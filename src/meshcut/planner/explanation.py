@@ -1,4 +1,4 @@
-"""Why the plan is as it is, and what would make it better. Answers are found by planning again."""
+"""Why a plan is as it is: what it holds, where its layouts came from, and what the next best choices cost."""
 
 from collections import deque
 from dataclasses import dataclass, replace
@@ -7,18 +7,11 @@ from functools import cached_property
 import numpy as np
 
 from meshcut.ir import Source, Value
-from meshcut.layout import Layout, Links, Part, describe_parts, ways
-from meshcut.layout.units import describe_bytes
-from meshcut.planner.fitting import QUICK, Fitter
-from meshcut.planner.problem import Edge, Pin, Problem
+from meshcut.layout import Layout, Links, Part, describe_parts
+from meshcut.planner.problem import Edge, Problem, Site
 from meshcut.planner.search import Search, Solution
 from meshcut.planner.traffic import reshard_bytes
 from meshcut.rules import Strategy
-
-LARGE_BYTES = 1 << 20
-NOTABLE_SHARE = 0.1
-"""A warning must be about at least this share of the step's traffic or memory."""
-MOST_ANNOTATIONS_TRIED = 6
 
 
 @dataclass(frozen=True)
@@ -30,22 +23,12 @@ class Held:
     bytes: int
     source: Source
     kind: str
-    """One of: state, argument, saved for the backward pass, gathered copy, temporary."""
+    """One of: state, argument, saved for the backward pass, resharded copy, temporary."""
 
     def __str__(self) -> str:
         name = f' "{self.value.name}"' if self.value.name else ""
         place = f"  {self.source}" if self.source.file else ""
         return f"{self.value.type.dtype_name}{self.layout.describe(self.value.shape)}  {self.kind}{name}{place}"
-
-
-@dataclass(frozen=True)
-class Saving:
-    """What the best plan found would be like without one annotation."""
-
-    annotation: str
-    sent_bytes: int
-    peak_bytes: int
-    """The planner's estimate, to be compared with `Explanation.estimated_peak_bytes`."""
 
 
 class Explanation:
@@ -71,10 +54,10 @@ class Explanation:
         lifetimes, held = self.search.lifetimes, []
         for value, span in lifetimes.values.items():
             if span.first <= tick <= span.last:
-                held.append(self._held(*self.problem.producers[value]))
+                held.append(self.held(*self.problem.producers[value]))
         for edge, span in zip(self.problem.edges, lifetimes.copies, strict=True):
             if span.first <= tick <= span.last and len(set(self.ends(edge))) > 1:
-                held.append(replace(self._held(edge.consumer, edge.consumer_port), kind="resharded copy"))
+                held.append(replace(self.held(edge.consumer, edge.consumer_port), kind="resharded copy"))
         return sorted(held, key=lambda each: -each.bytes)
 
     def ends(self, edge: Edge) -> tuple[Layout, Layout]:
@@ -102,71 +85,14 @@ class Explanation:
 
     def next_best(self, edge: int) -> Solution | None:
         """The best plan nearby that does without this edge's communication, if its annotations allow one."""
-        other = self.search.avoiding(self.solution, self.search.edge_numbers[edge])
-        moved = reshard_bytes(
-            self.problem, self.search.strategies(other.choice), self.links, [self.problem.edges[edge]]
-        )
-        return None if moved else other
-
-    def without(self, annotation: str, budget_bytes: float | None) -> Saving:
-        problem = self.problem.without(annotation)
-        search = Search(problem, self.links)
-        solution = Fitter(search, QUICK, [search.choice_of(self.strategies)]).within(budget_bytes)
-        return Saving(
-            annotation, reshard_bytes(problem, search.strategies(solution.choice), self.links), int(solution.peak_bytes)
-        )
-
-    def suspects(self) -> list[str]:
-        """Annotations on the largest arrays, constraints first: those most likely to be costing something."""
-        pinned = [site for site in self.problem.sites if site.pin and site.pin.origin]
-        pinned.sort(
-            key=lambda site: (not site.source.file, -site.values[0].type.bytes // ways(_pinned_parts(site.pin)))
-        )
-        return list(dict.fromkeys(site.pin.origin for site in pinned if site.pin))[:MOST_ANNOTATIONS_TRIED]
-
-    @cached_property
-    def warnings(self) -> list[str]:
-        unsplit = [
-            f'"{op.name}" at {op.source} has no rule, so every device does all of it.' for op in self.problem.unsplit
-        ]
-        return [*self._costly_annotations(), *self._replicated_arrays(), *dict.fromkeys(unsplit)]
-
-    def _costly_annotations(self) -> list[str]:
-        sent_bytes, warnings = reshard_bytes(self.problem, self.strategies, self.links), []
-        if sent_bytes < LARGE_BYTES:
-            return []
-        # The same room as this plan has, or the saving would be that of a larger cap.
-        budget_bytes = self.cap_bytes and self.solution.peak_bytes
-        for annotation in self.suspects():
-            saving = self.without(annotation, budget_bytes)
-            if saving.sent_bytes < sent_bytes * (1 - NOTABLE_SHARE):
-                warnings.append(
-                    f"Without {annotation}, each device would send {describe_bytes(saving.sent_bytes)} a step in place of "
-                    f"{describe_bytes(sent_bytes)}, which saves {describe_bytes(sent_bytes - saving.sent_bytes)}."
-                )
-        return warnings
-
-    def _replicated_arrays(self) -> list[str]:
-        """Those that annotations force. What the search replicates by choice is the cheaper way, within the cap."""
-        warnings = {}
-        for index, site in enumerate(self.problem.sites):
-            if not site.pin:
-                continue
-            held = self._held(index, len(site.values) - 1)
-            copies = self.replicated_over(held.layout)
-            is_forced = None not in site.pin.dims and ways(copies) > 1
-            if is_forced and held.bytes >= max(LARGE_BYTES, NOTABLE_SHARE * self.solution.peak_bytes):
-                cause = site.pin.origin or "being a metric"
-                warnings[cause] = (
-                    f'{held} is replicated {ways(copies)} times over "{describe_parts(copies)}" because of {cause}. '
-                    f"Splitting it further would save {describe_bytes(held.bytes - held.bytes // ways(copies))} a device."
-                )
-        return list(warnings.values())
+        number = self.search.edge_numbers[edge]
+        other = self.search.avoiding(self.solution, number)
+        return None if reshard_bytes(self.search, other.choice, [self.search.edges[number]]) else other
 
     def replicated_over(self, layout: Layout) -> list[Part]:
         return [part for part in self.problem.mesh.parts if part not in (*layout.split_parts, *layout.partial)]
 
-    def _held(self, index: int, port: int) -> Held:
+    def held(self, index: int, port: int) -> Held:
         site = self.problem.sites[index]
         value, layout = site.values[port], self.layout(index, port)
         size = int(np.prod(layout.block_shape(value.shape), dtype=object)) * value.dtype.itemsize
@@ -179,6 +105,12 @@ class Explanation:
         made_forward = {result for op in graph.walk() if not op.source.backward for result in op.results}
         used_backward = {operand for op in graph.walk() if op.source.backward for operand in op.operands}
         kinds = dict.fromkeys(made_forward & used_backward, "saved for the backward pass")
+        # An argument that is only cast and passed along is a copy of it, however long it is kept.
+        copies = set(graph.params)
+        for op in graph.ops:
+            if op.name in ("share", "constrain", "convert_element_type") and op.operands[0] in copies:
+                copies.add(op.results[0])
+        kinds |= dict.fromkeys(copies, "resharded copy")
         return kinds | dict.fromkeys(graph.params, "argument") | dict.fromkeys(graph.params[:carried], "state")
 
     @cached_property
@@ -196,7 +128,7 @@ class Explanation:
             (index, part): site.pin.origin
             for index, site in enumerate(sites)
             if site.pin
-            for part in _pinned_parts(site.pin)
+            for part in pinned_parts(site)
         }
         waiting = deque(origins)
         while waiting:
@@ -208,5 +140,5 @@ class Explanation:
         return origins
 
 
-def _pinned_parts(pin: Pin | None) -> list[Part]:
-    return [part for parts in pin.dims for part in parts or ()] if pin else []
+def pinned_parts(site: Site) -> list[Part]:
+    return [part for parts in site.pinned for part in parts or ()]

@@ -4,10 +4,9 @@ Most sites are operations. The rest tie together values that must have one layou
 going round and coming out; the results of a branch; a state leaf before and after the step.
 """
 
-import copy
 import random
 from collections.abc import Hashable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from meshcut.ir import Op, Region, Source, Value
@@ -106,13 +105,6 @@ class Problem:
             {site.op: (site.rule, strategy) for site, strategy in chosen if site.op},
             [self.sites[site].rule.ports[port].layout(strategies[site]) for site, port in self._outputs],
         )
-
-    def without(self, annotation: str) -> "Problem":
-        freed = copy.copy(self)
-        freed.sites = [
-            replace(site, pin=None) if site.pin and site.pin.origin == annotation else site for site in self.sites
-        ]
-        return freed
 
     def random_strategies(self, rng: random.Random) -> list[Strategy]:
         """Any valid choice must give the right answer, however bad it is. The fuzzer relies on this."""

@@ -1,8 +1,9 @@
 """States the problem for the search in native/search/, and says what a solution costs in time and memory."""
 
+import copy
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 
 import numpy as np
@@ -41,7 +42,19 @@ class Search:
         self.lifetimes = lifetimes(problem)
         self._merge_repeats()
         self._place_buffers()
-        mesh = problem.mesh
+        self._native = self._native_search()
+        self._time_only = self._prices(np.zeros(self.lifetimes.ticks))
+
+    def without(self, annotation: str) -> "Search":
+        freed = copy.copy(self)
+        freed.sites = [
+            replace(site, pin=None) if site.pin and site.pin.origin == annotation else site for site in self.sites
+        ]
+        freed._native = freed._native_search()
+        return freed
+
+    def _native_search(self) -> _search.Search:
+        mesh, links = self.problem.mesh, self.links
         axes = [[mesh.parts.index(part) for part in mesh.parts_of(name)] for name, size in mesh.axes if size > 1]
         useful = _sums_that_can_arise(self.sites, self.edges)
         sites = [
@@ -49,8 +62,7 @@ class Search:
             for site, count, sums in zip(self.sites, self._counts, useful, strict=True)
         ]
         edges = [_search.Edge(*edge) for edge in self.edges]
-        self._native = _search.Search(_search.Model(hardware(mesh, links), axes, sites, edges))
-        self._time_only = self._prices(np.zeros(self.lifetimes.ticks))
+        return _search.Search(_search.Model(hardware(mesh, links), axes, sites, edges))
 
     def seeds(self) -> list[Choice]:
         """Propagation from the data first and the state after it, and from every annotation at once."""
@@ -91,10 +103,13 @@ class Search:
         numbers = {part: number for number, part in enumerate(self.problem.mesh.parts)}
         return [[[numbers[part] for part in slot] for slot in strategy] for strategy in distinct]
 
+    def decode(self, choice: Choice) -> list[Strategy]:
+        parts = self.problem.mesh.parts
+        return [tuple(tuple(parts[number] for number in slot) for slot in slots) for slots in choice]
+
     def strategies(self, choice: Choice) -> list[Strategy]:
         """One for each of the problem's sites."""
-        parts = self.problem.mesh.parts
-        distinct = [tuple(tuple(parts[number] for number in slot) for slot in slots) for slots in choice]
+        distinct = self.decode(choice)
         return [distinct[index] for index in self.site_numbers]
 
     def _merge_repeats(self) -> None:
@@ -134,8 +149,8 @@ class Search:
                     buffers.append((port, *self.lifetimes.values.get(value, NEVER)))
         # The state is held twice while a snapshot of it is being saved.
         for param in self.problem.graph.params[: self.problem.boundary.carried]:
-            site, port = self.problem.producers[param]
-            buffers.append((self._port_starts[self.site_numbers[site]] + port, 0, self.lifetimes.ticks - 1))
+            index, port = self.problem.producers[param]
+            buffers.append((self._port_starts[self.site_numbers[index]] + port, 0, self.lifetimes.ticks - 1))
         self.buffers, self.first_ticks, self.last_ticks = np.array(buffers, int).reshape(-1, 3).T
 
     def _prices(self, rent: np.ndarray) -> _search.Prices:

@@ -1,0 +1,107 @@
+"""A plan as one self-contained HTML page. Python gathers the data, and page.js draws it."""
+
+import html
+import json
+import linecache
+from collections import defaultdict
+from importlib import resources
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from meshcut.ir import Value
+from meshcut.layout import Layout, describe_parts
+from meshcut.planner.explanation import Explanation
+from meshcut.report import facts, text
+
+if TYPE_CHECKING:
+    from meshcut.report.plan import Plan
+
+CHART_POINTS = 600
+PEAK_ARRAYS = 10
+ARRAYS_A_LINE = 12
+EXPLAINED_COLLECTIVES = 80
+"""The next best choice takes a search for each. Those beyond are tiny, and list only their causes."""
+
+
+def render(plan: "Plan") -> str:
+    def asset(name: str) -> str:
+        return resources.files("meshcut.report").joinpath(name).read_text()
+
+    data = json.dumps(_data(plan)).replace("<", "\\u003c")
+    script = f"const plan = {data};\n{asset('page.js')}"
+    return asset("page.html").format(title=html.escape(plan.title), style=asset("page.css"), script=script)
+
+
+def framed(page: str) -> str:
+    """In a frame of its own, so that its style and a notebook's leave each other alone."""
+    return f'<iframe srcdoc="{html.escape(page)}" style="width:100%;height:720px;border:0"></iframe>'
+
+
+def _data(plan: "Plan") -> dict[str, Any]:
+    explanation, mesh = plan.compiled.explanation, plan.compiled.bundle.mesh
+    reasons = plan.reasons(plan.transfers[:EXPLAINED_COLLECTIVES])
+    reasons += [f"From {' and '.join(each.causes) or 'the search'}." for each in plan.transfers[len(reasons) :]]
+    memory = explanation.solution.memory
+    return {
+        "title": f"{plan.title} on {mesh}",
+        "headline": text.headline(plan),
+        "hash": plan.plan_hash,
+        "mesh": mesh.axes,
+        "warnings": plan.warnings,
+        "cap": plan.compiled.cap_bytes,
+        "memory": [float(chunk.max()) for chunk in np.array_split(memory, min(CHART_POINTS, len(memory)))],
+        "memoryByKind": facts.memory_by_kind(plan.compiled),
+        "peakArrays": [
+            _array(explanation, each.value, each.layout, each.value.name or str(each.source))
+            | {"bytes": each.bytes, "kind": each.kind}
+            for each in explanation.held_at()[:PEAK_ARRAYS]
+        ],
+        "sentByAxis": facts.sent_by(plan.transfers, "axes"),
+        "collectives": [
+            {name: getattr(each, name) for name in ("kind", "before", "after", "trips")}
+            | {
+                "file": each.source.file,
+                "line": each.source.line,
+                "place": str(each.source),
+                "backward": each.source.backward,
+            }
+            | {"bytes": each.bytes_each_time, "reason": reason}
+            for each, reason in zip(plan.transfers, reasons, strict=True)
+        ],
+        "files": _files(explanation),
+    }
+
+
+def _files(plan: Explanation) -> list[dict[str, Any]]:
+    """Each of the user's files, with the largest distinct arrays that each line makes."""
+    made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
+    for value, layout, source, name in facts.arrays_of(plan):
+        if source.file and value.rank:
+            made[source.file][source.line].setdefault((value.type, layout, name, source.backward), value)
+
+    def largest(arrays: dict[tuple, Value]) -> list[dict[str, Any]]:
+        keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_A_LINE]
+        return [_array(plan, arrays[key], key[1], key[2] + " (backward)" * key[3]) for key in keys]
+
+    return [
+        {
+            "path": path,
+            "lines": [line.rstrip() for line in linecache.getlines(path)],
+            "arrays": {line: largest(arrays) for line, arrays in lines.items()},
+        }
+        for path, lines in sorted(made.items(), key=lambda item: -len(item[1]))
+    ]
+
+
+def _array(plan: Explanation, value: Value, layout: Layout, name: str) -> dict[str, Any]:
+    return {
+        "name": name,
+        "text": facts.describe(value.type, layout),
+        "shape": value.shape,
+        "block": layout.block_shape(value.shape),
+        "dims": [[(part.stride, part.size) for part in parts] for parts in layout.dims],
+        "dimNames": [describe_parts(parts) for parts in layout.dims],
+        "copies": describe_parts(plan.replicated_over(layout)),
+        "origins": plan.origins(value) if value in plan.problem.producers else {},
+    }

@@ -1,0 +1,101 @@
+"""A compiled plan, with the questions that a researcher may ask of it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
+from pathlib import Path
+
+from meshcut.compiler import Compiled
+from meshcut.errors import BadInput
+from meshcut.layout import describe_parts
+from meshcut.layout.units import describe_bytes, parse_bytes
+from meshcut.planner import advice
+from meshcut.report import facts, page, text
+
+MOST_ANSWERS = 12
+
+
+class Plan:
+    """Byte figures are for one step on the worst device. It prints as a summary, and shows as a page in notebooks."""
+
+    def __init__(self, compiled: Compiled, title: str):
+        self.compiled, self.title = compiled, title
+        self.mesh = compiled.bundle.mesh.sizes
+        self.plan_hash = compiled.bundle.plan_hash
+        self.peak_bytes = compiled.bundle.peak_bytes
+        self.process_bytes = compiled.bundle.process_bytes
+        self.sent_bytes = compiled.bundle.sent_bytes
+        self.collectives = compiled.bundle.collectives
+
+    @cached_property
+    def warnings(self) -> list[str]:
+        return advice.warnings(self.compiled.explanation)
+
+    @cached_property
+    def transfers(self) -> list[facts.Collective]:
+        """Costliest first, each with its line, bytes, trips and the annotations behind it."""
+        return facts.collectives_of(self.compiled)
+
+    def reasons(self, transfers: list[facts.Collective]) -> list[str]:
+        """For each: what caused it, and what the next best choice would cost. That takes some planning."""
+        with ThreadPoolExecutor() as pool:
+            return list(pool.map(self._reason, transfers))
+
+    def why(self, array: str) -> str:
+        """Explains the layout of a leaf ("params/embed"), or of what a source line makes ("model.py:88")."""
+        plan, answers = self.compiled.explanation, {}
+        for value, layout, source, name in facts.arrays_of(plan):
+            if array == (str(source) if not value.name else name) and value.rank:
+                lines = [f"{facts.describe(value.type, layout)} = {name}" + " (backward)" * source.backward]
+                lines += [f'  "{axes}" comes from {origin}' for axes, origin in plan.origins(value).items()]
+                if copies := plan.replicated_over(layout):
+                    lines.append(f'  it is replicated over "{describe_parts(copies)}"')
+                answers["\n".join(lines)] = value.type.bytes
+        if not answers:
+            known = ", ".join(param.name for param in plan.problem.graph.params[:8])
+            raise BadInput(f'No array is called or made at "{array}". Give file.py:LINE, or a leaf such as: {known}')
+        moves = [each for each in self.transfers if str(each.source) == array][:3]
+        largest = sorted(answers, key=answers.__getitem__, reverse=True)[:MOST_ANSWERS]
+        return "\n".join([*largest, *text.collective_lines(moves, self.reasons(moves))])
+
+    def compare(self, other: "Plan") -> str:
+        return text.comparison(self, other)
+
+    def assert_within(self, sent: int | str | None = None, memory: int | str | None = None) -> None:
+        """For your own tests: `plan.assert_within(sent="100GB", memory="30GB")`."""
+        for name, figure, budget in (("sends", self.sent_bytes, sent), ("needs", self.peak_bytes, memory)):
+            limit = parse_bytes(budget) if isinstance(budget, str) else budget
+            if limit is not None and figure > limit:
+                raise AssertionError(
+                    f"The plan {name} {describe_bytes(figure)} a device, over its budget of {describe_bytes(limit)}.\n{self}"
+                )
+
+    def text(self) -> str:
+        """The per-device program."""
+        return self.compiled.text()
+
+    def html(self) -> str:
+        """One page that needs no other file and no network."""
+        return page.render(self)
+
+    def save(self, path: str | Path) -> None:
+        """For `--plan`."""
+        Path(path).write_bytes(self.compiled.plan_file)
+
+    def __repr__(self) -> str:
+        return text.summary(self)
+
+    def _repr_html_(self) -> str:
+        return page.framed(self.html())
+
+    def _reason(self, transfer: facts.Collective) -> str:
+        if transfer.edge is None:
+            return "The operation needs this itself, split as it is."
+        plan = self.compiled.explanation
+        cause = f"From {' and '.join(transfer.causes[:3])}." if transfer.causes else "The search chose both layouts."
+        if (other := plan.next_best(transfer.edge)) is None:
+            return f"{cause} The annotations leave no way round it."
+        seconds, memory = other.seconds - plan.predicted_s, other.peak_bytes - plan.estimated_peak_bytes
+        held = f", and hold {describe_bytes(abs(memory))} {'more' if memory > 0 else 'less'}"
+        is_notable = abs(memory) > 0.02 * plan.estimated_peak_bytes
+        change = f"{text.describe_seconds(abs(seconds))} {'longer' if seconds >= 0 else 'less'}"
+        return f"{cause} The next best plan without it would take {change} a step{held * is_notable}."

@@ -1,0 +1,73 @@
+"""A plan as plain text, for terminals, logs and test failures."""
+
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
+
+from meshcut.layout.units import describe_bytes
+from meshcut.report import facts
+
+if TYPE_CHECKING:
+    from meshcut.report.plan import Plan
+
+ROWS = 5
+BAR_WIDTH = 24
+
+
+def headline(plan: "Plan") -> str:
+    cap = plan.compiled.cap_bytes
+    room = "with no cap" if cap is None else f"of the {describe_bytes(cap)} cap"
+    return (
+        f"It fits: a device holds at most {describe_bytes(plan.peak_bytes)} {room}, "
+        f"and sends {describe_bytes(plan.sent_bytes)} a step in {plan.collectives:,} collectives."
+    )
+
+
+def summary(plan: "Plan") -> str:
+    mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
+    sections = {
+        f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [headline(plan)],
+        "Memory at the peak": _bars(facts.memory_by_kind(plan.compiled)),
+        "Traffic by mesh axis": _bars(facts.sent_by(plan.transfers, "axes")),
+        "Costliest lines": _bars(facts.sent_by(plan.transfers, "source")[:ROWS]),
+        "Costliest collectives": list(collective_lines(costliest, plan.reasons(costliest))),
+        "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
+    }
+    return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
+
+
+def collective_lines(collectives: Sequence[facts.Collective], reasons: Sequence[str]) -> Iterator[str]:
+    for each, reason in zip(collectives, reasons, strict=True):
+        cost = f"{describe_bytes(each.bytes_each_time)} x {each.trips}"
+        yield f"  {each.after} = {each.kind}({each.before})  {each.source}  {cost}"
+        yield f"      {reason}"
+
+
+def comparison(one: "Plan", other: "Plan") -> str:
+    def row(name: str, first: int, second: int, counted: bool = False) -> str:
+        cells = [f"{figure:,}" if counted else describe_bytes(figure) for figure in (first, second)]
+        return f"  {name:<32}{cells[0]:>12}{cells[1]:>12}" + (f"{second / first:>9.2f}x" if first else "")
+
+    lines = [
+        f"A: {one.title} on {one.compiled.bundle.mesh}\nB: {other.title} on {other.compiled.bundle.mesh}",
+        f"  {'':<32}{'A':>12}{'B':>12}{'B/A':>10}",
+        row("memory", one.peak_bytes, other.peak_bytes),
+        row("sent", one.sent_bytes, other.sent_bytes),
+        row("collectives", one.collectives, other.collectives, counted=True),
+    ]
+    first, second = (dict(facts.sent_by(plan.transfers, "source")) for plan in (one, other))
+    changes = {line: abs(second.get(line, 0) - first.get(line, 0)) for line in first | second}
+    for line in sorted(filter(changes.get, changes), key=changes.__getitem__, reverse=True)[:ROWS]:
+        lines.append(row(f"sent at {line}", first.get(line, 0), second.get(line, 0)))
+    return "\n".join(lines)
+
+
+def describe_seconds(seconds: float) -> str:
+    return f"{seconds:,.2f} s" if seconds >= 0.1 else f"{seconds * 1e3:.2g} ms"
+
+
+def _bars(rows: Sequence[tuple[str, int]]) -> list[str]:
+    largest = max((size for _, size in rows), default=0) or 1
+    return [
+        f"  {describe_bytes(size):>9}  {'#' * round(BAR_WIDTH * size / largest):<{BAR_WIDTH}}  {name}"
+        for name, size in rows
+    ]

@@ -1,0 +1,100 @@
+"""What `meshcut.plan` tells a researcher, in text and in a real browser."""
+
+import re
+import shutil
+import subprocess
+import sys
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+
+MESH = {"data": 8, "model": 4}
+
+
+def model(x, up, down):
+    hidden = jnp.tanh(x @ up)
+    hidden = meshcut.constrain(hidden, P("data"))  # the costly line
+    return hidden @ down
+
+
+COSTLY_LINE = f"test_plan_report.py:{model.__code__.co_firstlineno + 2}"
+
+
+def plan_of(function=model, mesh=MESH):
+    shapes = [jax.ShapeDtypeStruct(shape, np.float32) for shape in ((4096, 1024), (1024, 65536), (65536, 1024))]
+    return meshcut.jit(function, mesh, (P("data"), P(None, "model"), P("model")), P("data")).plan(*shapes)
+
+
+@pytest.fixture(scope="module")
+def plan():
+    return plan_of()
+
+
+def test_the_summary_accounts_for_the_traffic_and_blames_the_constraint(plan):
+    assert sum(each.sent_bytes for each in plan.transfers) == plan.sent_bytes
+    costliest = plan.transfers[0]
+    assert (costliest.kind, str(costliest.source), costliest.axes) == ("all_gather", COSTLY_LINE, "model")
+    assert re.search(rf"Without the constraint at {COSTLY_LINE}, .* saves 9\d.\d MB", "\n".join(plan.warnings))
+    assert re.search(rf'replicated 4 times over "model" because of the constraint at {COSTLY_LINE}', str(plan))
+
+
+def test_a_good_plan_has_no_warnings_and_compares_well(plan):
+    better = plan_of(lambda x, up, down: jnp.tanh(x @ up) @ down)
+    assert better.warnings == []
+    assert re.search(rf"sent at {COSTLY_LINE} +101 MB +0 B", plan.compare(better))
+    better.assert_within(sent="4MB", memory=better.peak_bytes)
+    with pytest.raises(AssertionError, match="over its budget of 4.0 MB"):
+        plan.assert_within(sent="4MB")
+
+
+def test_why_names_the_annotations_that_a_layout_spread_from(plan):
+    answer = plan.why(f"test_plan_report.py:{model.__code__.co_firstlineno + 1}")
+    assert "f32[4096/data, 65536/model] = dot_general" in answer
+    assert '"model" comes from in_layouts[1]' in answer
+    with pytest.raises(meshcut.BadInput, match="No array is called"):
+        plan.why("nothing")
+
+
+def in_browser(page, folder, script):
+    """Loads the page in Chromium, runs `script` on it, and returns what that gives."""
+    probe = f"<script>document.body.textContent = 'RESULT ' + (() => {{ {script} }})() + ' END';</script></body>"
+    (folder / "plan.html").write_text(page.replace("</body>", probe))
+    flags = "--headless --no-sandbox --disable-gpu --disable-quic --no-first-run --disable-background-networking"
+    command = [*flags.split(), "--disable-component-update", "--disable-sync", f"--user-data-dir={folder / 'profile'}"]
+    shown = subprocess.run(
+        ["chromium", *command, "--dump-dom", str(folder / "plan.html")], capture_output=True, text=True, timeout=300
+    )
+    return re.search(r"<body>RESULT (.*) END", shown.stdout, re.DOTALL)[1]
+
+
+needs_browser = pytest.mark.skipif(
+    not shutil.which("chromium"), reason="Chromium is not installed; .ci/run installs it"
+)
+
+
+@needs_browser
+def test_choosing_a_line_in_the_page_draws_its_tiling(plan, tmp_path):
+    assert not re.search(r"""(src|href)=["']?http""", plan.html())
+    script = """
+        [...document.querySelectorAll('#source .pick')].find(row => row.textContent.includes('jnp.tanh(x @ up)')).click();
+        const devices = [...document.querySelectorAll('#tiling .device')].map(tile => tile.textContent);
+        return devices.join(',') + '|' + document.querySelector('#warnings').textContent;
+    """
+    devices, warnings = in_browser(plan.html(), tmp_path, script).split("|")
+    assert devices == ",".join(map(str, range(32)))
+    assert COSTLY_LINE in warnings
+    assert plan._repr_html_().startswith("<iframe srcdoc=")
+
+
+@needs_browser
+def test_the_page_stays_small_for_48_unrolled_layers(tmp_path):
+    job = ["examples/decoder_unrolled.py", "--set", "size=full", "--mesh", "data=64,model=8"]
+    subprocess.run([sys.executable, "-m", "meshcut.cli", "plan", *job, "--html", tmp_path / "out.html"], check=True)
+    page = (tmp_path / "out.html").read_text()
+    elements = int(in_browser(page, tmp_path, "return document.querySelectorAll('*').length;"))
+    assert len(page) < 500_000 and 500 < elements < 10_000
