@@ -13,7 +13,7 @@ from meshcut.compiler import Options, compile_function
 from meshcut.engines.jax.virtual import poison_padding
 from meshcut.ir.keys import to_stored
 from meshcut.layout import Combiner, Link, Links
-from meshcut.partition import Array, Program
+from meshcut.partition import Array, Program, overlap
 from meshcut.planner import Problem, reuse
 from meshcut.runtime import Workers
 from tests.fuzz.cases import Case, precision
@@ -27,18 +27,18 @@ class NoReference(Exception):
 
 def forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Any valid strategies must give the right answer, however bad they are."""
-    program = partitioned.forced_program(_problem(case), case.seed, _links(case))
+    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), _disturb), program
 
 
 def planned(case: Case) -> tuple[list[np.ndarray], Program]:
     """The real search, with no cap, or with a tight or an impossible one."""
-    program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3])
+    program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3], _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), _disturb), program
 
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
-    program = partitioned.forced_program(_problem(case), case.seed, _links(case))
+    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
     return native.run_on_workers(program, case.arguments(), _links(case), _workers(), _disturb), program
 
 
@@ -59,7 +59,9 @@ def check(case: Case, way: str) -> None:
             wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
         except Exception as error:
             raise NoReference from error
-        got, program = WAYS[way](case)
+        # Among arrays as small as these, nothing would be worth keeping from a checkpoint, or have room to overlap.
+        with mock.patch.object(reuse, "LEAST_FLOPS_PER_BYTE", 0), mock.patch.object(overlap, "MEMORY_SHARE", 2):
+            got, program = WAYS[way](case)
         case.assert_right(got, wanted, partitioned.outline(program))
 
 
@@ -77,10 +79,14 @@ def _disturb(backend: Any, array: Array, block: jax.Array) -> jax.Array:
 
 
 def _problem(case: Case) -> Problem:
-    # Products as small as these would never be worth keeping from a checkpoint.
-    with mock.patch.object(reuse, "LEAST_FLOPS_PER_BYTE", 0):
-        arguments, kept_bytes = case.arguments(), case.seed % 2 << 30
-        return partitioned.problem_of(case.function, arguments, case.mesh, case.layouts, case.out_layouts, kept_bytes)
+    kept_bytes = random.Random(f"keep {case.seed}").choice([0, 1 << 30])
+    return partitioned.problem_of(
+        case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, kept_bytes
+    )
+
+
+def _overlaps(case: Case) -> bool:
+    return random.Random(f"overlap {case.seed}").random() < 0.5
 
 
 def _links(case: Case) -> Links:

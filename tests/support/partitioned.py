@@ -23,6 +23,7 @@ from meshcut.ir.keys import to_stored
 from meshcut.ir.simplify import simplify
 from meshcut.layout import Links, Mesh
 from meshcut.partition import Program, partition
+from meshcut.partition.overlap import overlap
 from meshcut.partition.schedule import schedule
 from meshcut.partition.verifier import verify
 from meshcut.planner import Boundary, Pin, Problem, add_shares
@@ -69,21 +70,26 @@ def problem_of(
     return Problem(graph, Boundary(pins(graph.params, layouts), pins(graph.results, out_layouts)), grid)
 
 
-def forced_program(problem: Problem, seed: int, links: Links = Links()) -> Program:
-    return _program(problem, problem.random_strategies(random.Random(seed)), links)
+def forced_program(problem: Problem, seed: int, links: Links = Links(), overlaps: bool = False) -> Program:
+    return _program(problem, problem.random_strategies(random.Random(seed)), links, overlaps)
 
 
-def planned_program(problem: Problem, links: Links = Links(), memory_share: float | None = None) -> Program:
+def planned_program(
+    problem: Problem, links: Links = Links(), memory_share: float | None = None, overlaps: bool = False
+) -> Program:
     """With a cap of `memory_share` times what the fastest plan needs, or as near to that as the planner can get."""
     fitter = Fitter(Search(problem, links))
     solution = fitter.within(memory_share and memory_share * fitter.fastest.peak_bytes)
-    return _program(problem, fitter.search.strategies(solution.choice), links)
+    return _program(problem, fitter.search.strategies(solution.choice), links, overlaps)
 
 
-def _program(problem: Problem, strategies: Sequence[Strategy], links: Links) -> Program:
+def _program(problem: Problem, strategies: Sequence[Strategy], links: Links, overlaps: bool) -> Program:
     program = partition(problem.plan(strategies, links))
-    schedule(program)
     verify(program)
+    if overlaps:
+        overlap(program, links)
+    schedule(program)
+    verify(program, whole_routes=not overlaps)
     return program
 
 

@@ -2,8 +2,10 @@
 
 import math
 
+import jax.numpy as jnp
 import numpy as np
 from jax import lax
+from jax._src.lax.linalg import geqp3 as pivoted_reflectors
 from jax.lax import FftType, linalg
 
 from tests.fuzz.draws import COMPLEX, FLOATS, WIDE_FLOATS, Draws, Var, generator
@@ -28,6 +30,10 @@ def well_conditioned(d: Draws) -> Var:
     return d.given((noise + noise.swapaxes(-1, -2) + np.diag(1.0 + np.arange(size))).astype(d.choice(WIDE_FLOATS)))
 
 
+def first(x):
+    return x[(0,) * (x.ndim - 2)]
+
+
 FACTORIZATIONS = {
     "cholesky": linalg.cholesky,
     "lu": linalg.lu,
@@ -37,6 +43,15 @@ FACTORIZATIONS = {
     "svd": linalg.svd,
     "schur": linalg.schur,
     "hessenberg": linalg.hessenberg,
+    "tridiagonal": linalg.tridiagonal,
+    "geqrf": lambda x: jnp.linalg.qr(x, mode="raw"),
+    "geqp3": lambda x: pivoted_reflectors(x, jnp.zeros(x.shape[:-1], np.int32)),
+    "ormqr": lambda x: linalg.ormqr(x / 4, x[..., 0] / 4, x),
+    "lu_pivots_to_permutation": lambda x: linalg.lu_pivots_to_permutation(linalg.lu(x[..., ::-1, :])[1], x.shape[-1]),
+    "tridiagonal_solve": lambda x: linalg.tridiagonal_solve(x[..., 0] / 8, 3 + x[..., 0], x[..., -1] / 8, x),
+    "cholesky_update": lambda x: linalg.cholesky_update(jnp.triu(first(x)), first(x)[0]),
+    "symmetric_product": lambda x: jnp.tril(linalg.symmetric_product(first(x), first(x))),
+    "custom_linear_solve": lambda x: jnp.linalg.solve(x, x + 1),
     "householder_product": lambda x: linalg.householder_product(x / 4, x[..., 0] / 4),
 }
 

@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
+from jax._src.random.prng import prngs
 
 from tests.fuzz.draws import ANY, INTEGERS, KEY, NUMBERS, REALS, Draws, Var, generator
 
@@ -131,3 +132,19 @@ def random_numbers(d: Draws) -> None:
 @generator("random_wrap", "random_unwrap", "random_clone", weight=0.3, differentiable=False)
 def key_words(d: Draws) -> None:
     d.apply(lambda keys: jax.random.wrap_key_data(~jax.random.key_data(jax.random.clone(keys))), d.array(KEY))
+
+
+@generator(
+    "threefry2x32", "threefry4x32", "philox2x32", "philox4x32", "iota_2x32_shape", weight=0.1, differentiable=False
+)
+def other_generators(d: Draws) -> None:
+    name, shape = d.choice(["threefry2x32", "threefry4x32", "philox2x32", "philox4x32"]), d.shape((1, 3), 128)
+    implementation = prngs[name]
+    words = d.new(implementation.key_shape, np.uint32, 0, 1 << 31)
+    d.apply(lambda words: implementation.random_bits(words, 32, shape), words)
+
+
+@generator("rng_bit_generator", weight=0.2, differentiable=False)
+def bit_generator(d: Draws) -> None:
+    shape, dtype = d.shape((0, 3), 128), d.choice([np.uint8, np.uint16, np.uint32, np.uint64])
+    d.apply(lambda state: lax.rng_bit_generator(state, shape, dtype), d.new([4], np.uint32, 0, 1 << 31))

@@ -205,7 +205,7 @@ def _record_if_jax_can(d: Draws, function: Any, operands: list[Var], results: li
 @generator(weight=1, differentiable=False)
 def layers(d: Draws) -> None:
     """The gradient of checkpointed layers in mixed precision, which the graph's rewrites are made for."""
-    x, depth, narrow = d.array(np.float32, rank=2), d.integer(1, 3), d.choice([np.float32, jnp.bfloat16])
+    x, depth, narrow = d.array(np.float32, rank=2), d.integer(1, 4), d.choice([np.float32, jnp.bfloat16])
     weights, scanned, reverse = d.new((depth, x.shape[1], x.shape[1]), np.float32, -1, 1), d.flag(), d.flag()
 
     @jax.checkpoint

@@ -47,21 +47,13 @@ class Backend:
         moved = [self._move(transfer, lax.select(token, block, lax.full_like(block, 0))) for transfer, block in moves]
         return functools.reduce(_once_made, moved, token), moved
 
-    def begin(
-        self,
-        token: jax.Array,
-        moves: Sequence[tuple[Transfer, jax.Array]],
-        after: Sequence[jax.Array],
-        when: jax.Array | bool,
-    ) -> tuple[jax.Array, list[jax.Array]]:
-        """Nothing waits for the results before `finish`, so XLA is free to run the collectives beside other work."""
-        token, blocks, _ = lax.optimization_barrier((token, [block for _, block in moves], list(after)))
-        return token, [self._move(transfer, block) for (transfer, _), block in zip(moves, blocks, strict=True)]
+    begin = transfer
+    """Only later collectives wait for it, so XLA is free to run it beside arithmetic."""
 
     def finish(
         self, token: jax.Array, pending: list[jax.Array], after: Sequence[jax.Array]
     ) -> tuple[jax.Array, list[jax.Array]]:
-        return lax.optimization_barrier((token, pending, list(after)))[:2]
+        return token, pending
 
     def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.target_shape:
