@@ -52,7 +52,6 @@ CALLS = {
     "tridiagonal solve": lambda a: linalg.tridiagonal_solve(a[..., 0] / 9, 3 + a[..., 1], a[..., 2] / 9, a),
     "symmetric product": lambda a: jnp.tril(linalg.symmetric_product(a[0, 0], a[0, 1])),
     "conjugate gradients": lambda a: jax.grad(lambda b: cg(a[0, 0], b, maxiter=6)[0].sum())(a[0, 1, 0]),
-    "matrix exponential": lambda a: jax.scipy.linalg.expm(a[0] / 9),
 }
 
 

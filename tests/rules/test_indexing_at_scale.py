@@ -33,7 +33,7 @@ def test_rows_of_a_large_table(name, dim):
 def test_elements_of_a_long_vector(name):
     """There is no other dimension to move the split to, so points must be routed. Each needs a few indices."""
     indices = Array(SIGNAL.shape, "int32")
-    assert_holds_a_share(PERMUTATIONS[name], SIGNAL, indices, SIGNAL, layouts=P("all"), out_layouts=P("all"), slack=6)
+    assert_holds_a_share(PERMUTATIONS[name], SIGNAL, indices, SIGNAL, layouts=P("all"), out_layouts=P("all"), slack=5)
 
 
 ALONG_THE_LAST_AXIS = {
@@ -53,7 +53,7 @@ def test_a_cube(name, dim):
     assert_holds_a_share(ALONG_THE_LAST_AXIS[name], CUBE, layouts=[split_on(dim)], slack=4)
 
 
-@pytest.mark.parametrize(("name", "slack"), {"argmax": 2, "reduce": 2, "top_k": 2, "fft": 7, "argsort": 12}.items())
+@pytest.mark.parametrize(("name", "slack"), {"argmax": 2, "reduce": 2, "top_k": 2, "fft": 7, "argsort": 5}.items())
 def test_one_long_vector(name, slack):
     """The transform works on complex copies. The sort holds two blocks each of keys, positions and payload."""
     assert_holds_a_share(ALONG_THE_LAST_AXIS[name], SIGNAL, layouts=[P("all")], slack=slack)
@@ -76,7 +76,7 @@ def test_batched_linear_algebra(function, dim):
 
 @pytest.mark.parametrize(("left", "right"), [(0, 0), (1, 1), (0, 2)], ids=["rows and groups", "contraction", "columns"])
 def test_ragged_dot_and_its_gradients(left, right):
-    """A product needs its operands on several devices at once, as a dense one does: 8 ways on each of three sides."""
+    """A product needs each operand on several devices at once, as a dense one does."""
 
     def gradients(rows, weights, sizes):
         return jax.grad(lambda *both: (lax.ragged_dot(*both, sizes) ** 2).sum(), (0, 1))(rows, weights)

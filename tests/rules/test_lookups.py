@@ -5,15 +5,11 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut.layout import Links
-from meshcut.partition import Compute, partition
 from tests.support.partitioned import (
     QUICK,
-    assert_all_close,
     assert_matches_one_device,
     forced_program,
     problem_of,
-    run_on_one_device,
     run_poisoned,
 )
 
@@ -82,38 +78,3 @@ CALLS = {
 @pytest.mark.parametrize("name", CALLS)
 def test_library_calls(name):
     assert_matches_one_device(CALLS[name], TABLE, TOKENS, **QUICK)
-
-
-ROUTED = {
-    "gather": lambda table, indices, rows: table[indices],
-    "add": lambda table, indices, rows: table.at[indices].add(rows),
-    "set": lambda table, indices, rows: table.at[indices].set(rows),
-}
-SPREADS = {"even": RNG.permutation(250), "one owner": RNG.integers(0, 3, 250), "in order": np.arange(250)}
-
-
-@pytest.mark.parametrize("spread", SPREADS)
-@pytest.mark.parametrize("name", ROUTED)
-def test_routing_takes_as_many_rounds_as_the_indices_need(name, spread):
-    table, rows = RNG.integers(-99, 100, (2, 250, 3)).astype(np.int32)
-    arguments = table, SPREADS[spread].astype(np.int32), rows
-    problem = problem_of(ROUTED[name], arguments, {"x": 2, "y": 3, "z": 2})
-
-    def routed(site):
-        factors = site.rule.factors
-        route = next((factor for factor in factors if site.op and factor.moved and _joins(site.rule, factor)), None)
-        return tuple(problem.mesh.parts if factor is route else () for factor in factors) + ((),) * len(
-            site.rule.linear
-        )
-
-    program = partition(problem.plan([routed(site) for site in problem.sites], Links()))
-    (lookup,) = [step for step in program.main.walk() if isinstance(step, Compute) and step.transfers]
-    assert [operand.block_type.shape[0] for operand in lookup.operands[:2]] == [21, 21]
-    assert_all_close(run_poisoned(program, arguments), run_on_one_device(ROUTED[name], arguments), None, spread)
-
-
-def _joins(rule, factor):
-    """Whether it splits both the table and the indices."""
-    return len(rule.operands) > 1 and all(
-        isinstance(dims[0], tuple) and factor in dims[0] for dims in rule.operands[:2]
-    )

@@ -14,6 +14,7 @@ REASONS = {
     "It orders effects on the host, which workers do not have.": "after_all create_token",
     "It has no results, so it is removed as dead code.": "dce_sink",
     "It exists only while JAX differentiates, and cannot run on one device either.": "custom_lin",
+    "Tracing turns it into a constant, so it never reaches a program.": "stage",
     "Refs are rewritten into plain arrays before the import.": "get swap",
     "It draws from hidden state, so it could not give the same results twice. Use jax.random.": "rng_uniform",
 }

@@ -27,15 +27,20 @@ def draws(key):
     )
 
 
+def assert_same_draws(generator):
+    layouts = [P(("y", "x")), P("x", "y"), P("y", "x"), *[P("y", None, "x")] * 4]
+    assert_planned_matches(draws, random.key(5, impl=generator), mesh={"x": 3, "y": 2}, out_layouts=layouts)
+
+
 @pytest.mark.parametrize(("generator", "x64"), [("threefry2x32", False), *((name, True) for name in GENERATORS)])
 def test_every_generator_and_width(generator, x64):
     with jax.enable_x64(x64):
-        assert_matches_one_device(lambda seed: draws(random.key(seed, impl=generator)), np.int32(5), **QUICK)
+        assert_same_draws(generator)
 
 
 def test_the_older_threefry():
     with jax.threefry_partitionable(False):
-        assert_matches_one_device(draws, random.key(5), **QUICK)
+        assert_same_draws("threefry2x32")
 
 
 def test_raw_keys():

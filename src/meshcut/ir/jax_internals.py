@@ -1,5 +1,6 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
 
+from functools import partial
 from typing import Any
 
 import jax
@@ -20,7 +21,7 @@ sorts_before = lax_core._sort_lt_comparator
 gamma_one = random_core._gamma_one
 iota_2x32_shape = prng.iota_2x32_shape
 philox4x32_p = philox4x32.philox4x32_p
-threefry2x32 = threefry._threefry2x32_lowering
+unrolled_threefry = partial(threefry._threefry2x32_lowering, use_rolled_loops=False)
 
 
 class CpuRuntime:

@@ -52,6 +52,11 @@ class Addressing:
         return {dim: window for dim, window in self.windows.items() if self.extent(dim) == self.table.shape[dim]}
 
     @cached_property
+    def narrow(self) -> list[int]:
+        """The dimensions of the slices that are the other windows."""
+        return [window for dim, window in self.windows.items() if dim not in self.whole]
+
+    @cached_property
     def searched(self) -> list[int]:
         """The table dimensions along which an element may be on any device."""
         return [dim for dim in range(self.table.rank) if dim not in self.whole and dim not in self.paired]
@@ -83,8 +88,7 @@ class Addressing:
 
     def is_local(self, table: Placed, slices: Placed) -> bool:
         """Whether the indices mean the same in these blocks as in the whole arrays."""
-        narrow = [window for dim, window in self.windows.items() if dim not in self.whole]
-        return all(table.ways(dim) == 1 for dim in self.searched) and all(slices.ways(dim) == 1 for dim in narrow)
+        return all(table.ways(dim) == 1 for dim in self.searched) and all(slices.ways(dim) == 1 for dim in self.narrow)
 
     @property
     def is_one_window(self) -> bool:
@@ -106,7 +110,8 @@ class Points:
 
     def __init__(self, addressing: Addressing, table: Placed, slices: Placed, indices: jax.Array):
         self.addressing, self.table, self.slices = addressing, table, slices
-        self.dims = [dim for dim in range(len(slices.shape)) if dim not in addressing.whole.values()]
+        self.dims = [*addressing.batch, *addressing.narrow]
+        """Of the slices. In this order, of two points that meet, the later one has the later turn."""
         self.shape = tuple(slices.block_shape[dim] for dim in self.dims)
         self.row_shape = tuple(table.block_shape[dim] for dim in addressing.whole)
         starts, inside = addressing.starts(indices)
@@ -131,10 +136,11 @@ class Points:
         return lax.broadcasted_iota(np.int32, self.shape, self.dims.index(dim)).ravel() + self.slices.start(dim)
 
     def order(self) -> jax.Array:
-        """The turn that each point takes on one device."""
+        """The turn that each point takes on one device, among those that it could meet."""
         order = jnp.zeros(self.inside.shape, np.int32)
         for dim in self.addressing.batch:
-            order = order * self.slices.shape[dim] + self.position(dim)
+            if dim in self.addressing.free:
+                order = order * self.slices.shape[dim] + self.position(dim)
         return order
 
     def addresses(self, wanted: jax.Array) -> jax.Array:

@@ -16,7 +16,7 @@ from meshcut.rules.addressing import Addressing, Points, on_key_data, where_rows
 from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.local import Local
 from meshcut.rules.registry import expansion, rule
-from meshcut.rules.routing import Routing, deliver
+from meshcut.rules.routing import Routing
 
 
 @rule("gather")
@@ -32,7 +32,7 @@ def gather(op: Op) -> Rule:
             sizes = tuple(map(min, op.params["slice_sizes"], table.shape))
             return local.apply(table, indices, slice_sizes=sizes, indices_are_sorted=False, unique_indices=False)
         points = Points(addressing, local.operand(0), local.result(), indices)
-        rows = _read(local, routing, points, table)
+        rows = routing.route(local, points).read(table)
         return points.from_rows(where_rows(points.inside, rows, op.params["fill_value"]) if _fills(op) else rows)
 
     return Rule([table_dims, index_dims], [slice_dims], Combiner.OR, lower=lower)
@@ -40,19 +40,6 @@ def gather(op: Op) -> Rule:
 
 def _fills(op: Op) -> bool:
     return op.params["mode"] == lax.GatherScatterMode.FILL_OR_DROP
-
-
-def _read(local: Local, routing: Routing, points: Points, table: jax.Array) -> jax.Array:
-    wanted, group = routing.within_reach(local, points), routing.group(local)
-    addresses = points.addresses(wanted)
-    if group.size == 1:
-        return where_rows(wanted, points.read(table, addresses), 0)
-
-    def serve(chosen: jax.Array, rows: jax.Array) -> jax.Array:
-        answers = points.read(table, deliver(group, addresses, chosen))
-        return rows.at[chosen].set(group.all_to_all(answers.reshape(*chosen.shape, *points.row_shape)), mode="drop")
-
-    return routing.in_rounds(local, points, wanted, serve, jnp.zeros((wanted.size, *points.row_shape), table.dtype))
 
 
 @expansion("gather")

@@ -56,14 +56,18 @@ def ragged_dot(op: Op) -> Rule:
         if sharers.size == 1:
             return local.apply(one, other, sizes)
         # The first group must begin at the first row, so rows of earlier devices' groups go round to the end.
-        one = jnp.roll(one, -skipped, row_dim)
+        one = _rotate(one, skipped, row_dim)
         if makes_matrices:
-            return local.apply(one, jnp.roll(other, -skipped, right.index(rows)), sizes)
-        return jnp.roll(local.apply(one, other, sizes), skipped, result.index(rows))
+            return local.apply(one, _rotate(other, skipped, right.index(rows)), sizes)
+        return _rotate(local.apply(one, other, sizes), one.shape[row_dim] - skipped, result.index(rows))
 
     columns = [size for size, factor in zip(op.operands[1].shape, right, strict=True) if factor not in (*left, groups)]
     flops = 2 * op.operands[0].type.size * math.prod(columns)
     return Rule([left, right, [None]], [result], Combiner.SUM, flops=flops, lower=lower)
+
+
+def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:
+    return lax.dynamic_slice_in_dim(jnp.concatenate([block, block], dim), first, block.shape[dim], dim)
 
 
 def _own_groups(sizes: jax.Array, left: Placed, row_dim: int, sharers: Group) -> tuple[jax.Array, jax.Array]:

@@ -102,7 +102,9 @@ def threefry(op: Op) -> Rule:
     def lower(local: Local, *words: jax.Array) -> Any:
         # On CPUs JAX emits a loop over the rounds. That cannot be fused, and stores several copies of the block.
         shape = local.result().block_shape
-        return jax_internals.threefry2x32(*(jnp.broadcast_to(word, shape) for word in words), use_rolled_loops=False)
+        if kernel := local.kernel("threefry2x32"):
+            return kernel(*words[:2], *(jnp.broadcast_to(counters, shape) for counters in words[2:]))
+        return jax_internals.unrolled_threefry(*(jnp.broadcast_to(word, shape) for word in words))
 
     return replace(hash_words(op), lower=lower)
 
@@ -180,7 +182,7 @@ def open_philox(op: Op) -> Callable[..., Any] | None:
         if shift == 1:
             hashed = [hashed[i].astype(np.uint64) | hashed[i + 1].astype(np.uint64) << 32 for i in (0, 2)]
         bits = lax.select_n((low % len(hashed)).astype(np.int32), *hashed).astype(result.dtype)
-        used = -(-result.type.size >> shift)
-        return jnp.stack([words[0], words[1], *counter(tuple(map(np.uint32, divmod(used, 1 << 32))))[:2]]), bits
+        used_high, used_low = map(np.uint32, divmod(-(-result.type.size >> shift), 1 << 32))
+        return jnp.stack([words[0], words[1], *counter((used_high, used_low))[:2]]), bits
 
     return generate

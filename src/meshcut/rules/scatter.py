@@ -7,7 +7,7 @@ Of several updates that overwrite one element, the last wins, as it does on one 
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import jax
 import jax.numpy as jnp
@@ -22,17 +22,25 @@ from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.groups import Group
 from meshcut.rules.local import Local, identity
 from meshcut.rules.registry import expansion, rule
-from meshcut.rules.routing import Routing, deliver
+from meshcut.rules.routing import Route, Routing, Stay
 
-_KINDS: dict[str, tuple[Any, Any, Combiner]] = {
-    "scatter": (lax.scatter, lambda old, new: new, Combiner.OR),
-    "scatter-add": (lax.scatter_add, jnp.add, Combiner.SUM),
-    "scatter-sub": (lax.scatter_sub, jnp.subtract, Combiner.SUM),
-    "scatter-mul": (lax.scatter_mul, jnp.multiply, Combiner.PROD),
-    "scatter-min": (lax.scatter_min, lax.min, Combiner.MIN),
-    "scatter-max": (lax.scatter_max, lax.max, Combiner.MAX),
+
+class _Kind(NamedTuple):
+    scatter: Callable[..., jax.Array]
+    on_element: Callable[[jax.Array, jax.Array], jax.Array]
+    combiner: Combiner
+    merge: str = ""
+    """The method of `x.at[i]` that makes one update out of several."""
+
+
+_KINDS = {
+    "scatter": _Kind(lax.scatter, lambda old, new: new, Combiner.OR),
+    "scatter-add": _Kind(lax.scatter_add, jnp.add, Combiner.SUM, "add"),
+    "scatter-sub": _Kind(lax.scatter_sub, jnp.subtract, Combiner.SUM, "add"),
+    "scatter-mul": _Kind(lax.scatter_mul, jnp.multiply, Combiner.PROD, "multiply"),
+    "scatter-min": _Kind(lax.scatter_min, lax.min, Combiner.MIN, "min"),
+    "scatter-max": _Kind(lax.scatter_max, lax.max, Combiner.MAX, "max"),
 }
-"""The scatter, what it does to one element, and how its partial results combine."""
 _ON_BOOLS = {
     Combiner.SUM: Combiner.OR,
     Combiner.MAX: Combiner.OR,
@@ -43,7 +51,7 @@ _ON_BOOLS = {
 
 @rule(*_KINDS)
 def scatter(op: Op) -> Rule:
-    addressing, (write, _, combiner) = Addressing.of(op), _KINDS[op.name]
+    addressing, combiner = Addressing.of(op), _KINDS[op.name].combiner
     if addressing.table.dtype == np.bool_:
         combiner = _ON_BOOLS.get(combiner, combiner)
     routing = Routing(addressing, sum(operand.type.bytes for operand in op.operands))
@@ -61,10 +69,11 @@ def scatter(op: Op) -> Rule:
             return local.apply(table, indices, updates, indices_are_sorted=False, unique_indices=False)
 
         points = Points(addressing, local.operand(0), placed, indices)
-        wanted = routing.within_reach(local, points) & (points.inside | _clips(op))
+        route = routing.route(local, points, points.inside | _clips(op))
         if contested:
-            return _overwrite(writers, routing, points, wanted, table, points.to_rows(updates))
-        return _send(local, routing, points, wanted, partial(points.write, write), table, points.to_rows(updates))
+            return _overwrite(writers, route, points, table, points.to_rows(updates))
+        kind = _KINDS[op.name]
+        return route.write(partial(points.write, kind.scatter), table, route.merge(points.to_rows(updates), kind.merge))
 
     linear = [[0, 2]] if combiner is Combiner.SUM else []
     return Rule([table_dims, index_dims, update_dims], [table_dims], combiner, linear, lower=lower)
@@ -88,23 +97,7 @@ def _free_factors(op: Op, addressing: Addressing) -> dict[int, Factor | None]:
     return {dim: Factor(addressing.slices.shape[dim], moved) for dim in addressing.free}
 
 
-def _send(
-    local: Local, routing: Routing, points: Points, wanted: jax.Array, write: Any, state: Any, *per_point: jax.Array
-) -> Any:
-    """Has the owner of each wanted point call `write(state, addresses, *per_point)`."""
-    group, addresses = routing.group(local), points.addresses(wanted)
-    if group.size == 1:
-        return write(state, addresses, *per_point)
-
-    def serve(chosen: jax.Array, state: Any) -> Any:
-        return write(state, deliver(group, addresses, chosen, -1), *(deliver(group, x, chosen) for x in per_point))
-
-    return routing.in_rounds(local, points, wanted, serve, state)
-
-
-def _overwrite(
-    writers: Group, routing: Routing, points: Points, wanted: jax.Array, table: jax.Array, rows: jax.Array
-) -> jax.Array:
+def _overwrite(writers: Group, route: Route | Stay, points: Points, table: jax.Array, rows: jax.Array) -> jax.Array:
     """Beside each row of the table we note the latest turn that wrote it, so the order of arrival does not matter."""
 
     def write(state: Any, addresses: jax.Array, rows: jax.Array, turns: jax.Array) -> Any:
@@ -115,7 +108,7 @@ def _overwrite(
 
     turns = points.order().reshape(-1, *[1] * len(points.row_shape))
     never = jnp.full([size if dim in points.coordinates else 1 for dim, size in enumerate(table.shape)], -1, np.int32)
-    table, latest = _send(writers.local, routing, points, wanted, write, (table, never), rows, turns)
+    table, latest = route.write(write, (table, never), rows, turns)
     if not writers.parts:
         return table
     overall = writers.all_reduce(latest, Combiner.MAX)
@@ -137,7 +130,7 @@ def simpler_scatter(op: Op) -> Callable[..., Any] | None:
     def one_window(table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
         (starts, sizes), inside = addressing.only_window(indices)
         old = lax.dynamic_slice(table, starts, sizes, allow_negative_indices=False)
-        new = jnp.where(inside | _clips(op), _KINDS[op.name][1](old, updates.reshape(sizes)), old)
+        new = jnp.where(inside | _clips(op), _KINDS[op.name].on_element(old, updates.reshape(sizes)), old)
         return lax.dynamic_update_slice(table, new, starts, allow_negative_indices=False)
 
     return one_window if addressing.is_one_window else None

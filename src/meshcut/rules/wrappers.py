@@ -35,8 +35,3 @@ def scale_then_dot(op: Op) -> Callable[..., Any]:
 def zeros(op: Op) -> Callable[..., Any]:
     """Uninitialised memory would make results differ from run to run."""
     return lambda: lax.full(op.results[0].shape, 0, op.results[0].dtype)
-
-
-@expansion("stage", "tie")
-def last_operand(op: Op) -> Callable[..., Any]:
-    return lambda *operands: operands[-1]

@@ -27,7 +27,6 @@ WRAPPERS = {
     "custom_partitioning": partitioned_by_hand,
     "empty": lambda x: jnp.where(x == x, x, lax.empty(x.shape, x.dtype)),
     "empty2": lambda x: jnp.where(x == x, x, empty2_p.bind(dtype=x.dtype, memory_space=jax.memory.Space.Device)),
-    "stage": lambda x: x * lax.stage(np.asarray(-1, x.dtype)),
 }
 
 

@@ -30,9 +30,6 @@ CALL_OVERHEAD_BYTES = 256 << 10
 ARRAY_OVERHEAD_BYTES = 10 << 10
 """Rounding up to a page, and the objects that describe an array."""
 
-INSTRUCTION_BYTES = 6 << 10
-"""A loaded executable keeps its HLO and its buffer assignment, and gives each kernel pages of its own."""
-
 CONSTANT_COPIES = 3
 """The bundle's, the HLO's and the runtime's. As many again exist while the code is being loaded."""
 
@@ -49,7 +46,15 @@ def certify(
     constants = CONSTANT_COPIES * code.constant_bytes
     running = code.array_bytes + code.temp_bytes + scratch_bytes + CALL_OVERHEAD_BYTES + arrays * ARRAY_OVERHEAD_BYTES
     peak = running + constants + _shared_bytes([code.serialized], buckets, mesh, links)
-    return peak, INSTRUCTION_BYTES * code.instructions + constants
+    return peak, _code_bytes(code) + constants
+
+
+def _code_bytes(code: xla.Code) -> int:
+    """Loaded code keeps its HLO and its buffer assignment, and gives each kernel pages of its own.
+
+    These are 1.2 times a fit to 29 executables, all of which were within 5% of it.
+    """
+    return 4000 * code.instructions + 2800 * code.unfused_instructions + 15_000 * code.kernels + MIB // 2
 
 
 def peak_bytes(functions: Mapping[str, Executable], mesh: Mesh, links: Links) -> int:
@@ -64,8 +69,8 @@ def process_bytes(peak_bytes: int, functions: Mapping[str, Executable]) -> int:
     """The bound on VmHWM, given the bound on all that the worker holds beyond an idle one."""
     loaded = [each.loaded_bytes for each in functions.values()]
     lapack = LAPACK_BYTES if any(uses_lapack(each) for each in functions.values()) else 0
-    # Loading takes more than as much again, for a moment, but the worker has no arrays yet.
-    return IDLE_BYTES + lapack + sum(loaded) + max(peak_bytes, max(loaded) * 3 // 2)
+    # Loading takes about as much again, for a moment, but the worker has no arrays yet.
+    return IDLE_BYTES + lapack + sum(loaded) + max(peak_bytes, max(loaded) * 5 // 4)
 
 
 def _shared_bytes(codes: Iterable[bytes], buckets: Sequence[Bucket], mesh: Mesh, links: Links) -> int:
@@ -80,6 +85,8 @@ def uses_lapack(executable: Executable) -> bool:
 
 def _sort_scratch(op: ir.Operation) -> int:
     """A stable sort's buffer has 16 bytes for each operand, for each element of the sorted dimension."""
+    if "is_stable" in op.attributes and not ir.BoolAttr(op.attributes["is_stable"]).value:
+        return 0
     length = hlo.shape(op.operands[0])[ir.IntegerAttr(op.attributes["dimension"]).value]
     return 17 * len(op.operands) * length
 

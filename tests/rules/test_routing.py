@@ -1,0 +1,66 @@
+"""Gathers and scatters whose table and indices are split over the same devices."""
+
+import jax
+import numpy as np
+import pytest
+
+from meshcut.engines import emit
+from meshcut.layout import Links
+from meshcut.partition import partition
+from meshcut.rules.factors import AnyOf
+from tests.support.partitioned import assert_all_close, problem_of, run_on_one_device, run_poisoned
+
+MESH, ROWS = {"x": 2, "y": 3, "z": 4}, 100_003
+RNG = np.random.default_rng(0)
+CALLS = {
+    "gather": lambda table, indices, rows: table[indices],
+    "subtract": lambda table, indices, rows: table.at[indices].subtract(rows),
+    "min": lambda table, indices, rows: table.at[indices].min(rows),
+    "set": lambda table, indices, rows: table.at[indices].set(rows),
+}
+PATTERNS = {
+    "shuffled": (RNG.permutation(ROWS), 1),
+    "in order": (np.arange(ROWS), 1),
+    "reversed": (np.arange(ROWS)[::-1], 1),
+    "transposed": (np.arange(ROWS) * 4167 % ROWS, 1),
+    "one row": (np.zeros(ROWS, int), 1),
+    "zipf": (np.exp(RNG.uniform(0, np.log(ROWS), ROWS)).astype(int), 5),
+    "one owner": (np.arange(ROWS) % 4000, 19),
+}
+"""Indices, and the most rounds that they may take. Only an owner with much to do needs more than one."""
+
+
+def routed_program(function, arguments):
+    problem = problem_of(function, arguments, MESH)
+
+    def strategy(rule):
+        rows = rule.operands[0][0] if rule.operands and rule.operands[0] else None
+        routed = rows[-1] if isinstance(rows, AnyOf) else None
+        return tuple(problem.mesh.parts if slot is routed else () for slot in (*rule.factors, *rule.linear))
+
+    return partition(problem.plan([strategy(site.rule) for site in problem.sites], Links()))
+
+
+@pytest.fixture
+def rounds(monkeypatch):
+    counts, repeat = [], emit._Emitter.repeat
+
+    def counted(emitter, count, body, state):
+        jax.debug.callback(lambda count: counts.append(int(count)), count)
+        return repeat(emitter, count, body, state)
+
+    monkeypatch.setattr(emit._Emitter, "repeat", counted)
+    return counts
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern"),
+    [*(("gather", p) for p in PATTERNS), *((n, "zipf") for n in list(CALLS)[1:]), ("set", "in order")],
+)
+def test_answers_and_rounds(name, pattern, rounds):
+    indices, most_rounds = PATTERNS[pattern]
+    table, rows = RNG.integers(-1000, 1000, (2, ROWS, 2), np.int32)
+    arguments = table, indices.astype(np.int32), rows
+    got = run_poisoned(routed_program(CALLS[name], arguments), arguments)
+    assert_all_close(got, run_on_one_device(CALLS[name], arguments), None, pattern)
+    assert 1 <= max(rounds) <= most_rounds
