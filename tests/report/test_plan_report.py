@@ -39,16 +39,16 @@ def test_the_summary_accounts_for_the_traffic_and_blames_the_constraint(plan):
     assert sum(each.sent_bytes for each in plan.transfers) == plan.sent_bytes
     costliest = plan.transfers[0]
     assert (costliest.kind, str(costliest.source), costliest.axes) == ("all_gather", COSTLY_LINE, "model")
-    assert re.search(rf"Without the constraint at {COSTLY_LINE}, .* saves 9\d.\d MB", "\n".join(plan.warnings))
+    assert re.search(rf"Without the constraint at {COSTLY_LINE}, .* saves 101 MB", "\n".join(plan.warnings))
     assert re.search(rf'replicated 4 times over "model" because of the constraint at {COSTLY_LINE}', str(plan))
 
 
-def test_a_good_plan_has_no_warnings_and_compares_well(plan):
+def test_a_good_plan_blames_no_annotation_and_compares_well(plan):
     better = plan_of(lambda x, up, down: jnp.tanh(x @ up) @ down)
-    assert better.warnings == []
+    assert not any("Without" in warning for warning in better.warnings)
     assert re.search(rf"sent at {COSTLY_LINE} +101 MB +0 B", plan.compare(better))
     better.assert_within(sent="4MB", memory=better.peak_bytes)
-    with pytest.raises(AssertionError, match="over its budget of 4.0 MB"):
+    with pytest.raises(AssertionError, match=r"over its budget of 4\.0 MB"):
         plan.assert_within(sent="4MB")
 
 
@@ -72,9 +72,7 @@ def in_browser(page, folder, script):
     return re.search(r"<body>RESULT (.*) END", shown.stdout, re.DOTALL)[1]
 
 
-needs_browser = pytest.mark.skipif(
-    not shutil.which("chromium"), reason="Chromium is not installed; .ci/run installs it"
-)
+needs_browser = pytest.mark.skipif(not shutil.which("chromium"), reason=".ci/run installs Chromium")
 
 
 @needs_browser

@@ -179,12 +179,14 @@ def _by_prefix(tree: Any, layouts: Any, table: str) -> list[Annotated]:
             f"{table} does not match its arrays: {str(error)[:300]}\nGive one layout, or None, for each."
         ) from None
     specs = [layout for layout, subtree in zip(prefixes, subtrees, strict=True) for _ in jax.tree.leaves(subtree)]
-    return [
-        Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
-        if spec is None
-        else Annotated(name, _type_of(leaf), Spec.parse(spec, leaf.ndim, f"{table}[{name}]"), f"{table}[{name}]")
-        for (name, leaf), spec in zip(named_leaves(tree).items(), specs, strict=True)
-    ]
+
+    def annotated(name: str, leaf: Any, spec: Any) -> Annotated:
+        if spec is None:
+            return Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
+        origin = f"{table}[{name}]" if name else table
+        return Annotated(name, _type_of(leaf), Spec.parse(spec, leaf.ndim, origin), origin)
+
+    return [annotated(*leaf, spec) for leaf, spec in zip(named_leaves(tree).items(), specs, strict=True)]
 
 
 def _check_state_is_kept(state: Any, result: Any) -> None:
@@ -193,8 +195,9 @@ def _check_state_is_kept(state: Any, result: Any) -> None:
     before, after = ({name: _type_of(leaf) for name, leaf in named_leaves(tree).items()} for tree in (state, result[0]))
     for name in (*before, *after):
         if before.get(name) != after.get(name):
+            old, new = before.get(name, "nothing"), after.get(name, "nothing")
             raise BadInput(
-                f'step changes the state\'s leaf "{name}" from {before.get(name, "nothing")} to {after.get(name, "nothing")}.\n'
+                f'step changes the state\'s leaf "{name}" from {old} to {new}.\n'
                 "Return (new state, metrics), where the new state has the leaves, shapes and dtypes that init gives it."
             )
     if list(before) != list(after):

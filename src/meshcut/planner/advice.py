@@ -9,7 +9,7 @@ from meshcut.planner.explanation import Explanation, pinned_parts
 from meshcut.planner.fitting import QUICK, Fitter
 from meshcut.planner.traffic import reshard_bytes
 
-LARGE_BYTES = 1 << 20
+LARGE_BYTES = 4 << 20
 NOTABLE_SHARE = 0.1
 """A warning must be about at least this share of the step's traffic or memory."""
 MOST_ANNOTATIONS_TRIED = 8
@@ -52,18 +52,19 @@ def suspects(plan: Explanation) -> list[str]:
 
 def _costly_annotations(plan: Explanation) -> list[str]:
     sent_bytes = reshard_bytes(plan.search, plan.solution.choice)
-    if sent_bytes < LARGE_BYTES:
+    least_saving = max(LARGE_BYTES, NOTABLE_SHARE * sent_bytes)
+    if sent_bytes < least_saving:
         return []
     # Without a cap first, which is quick. Dropping an annotation that does not exist gives the yardstick.
     *freed, kept = alternatives(plan, [*suspects(plan), "no annotation"], None)
-    costly = [each for each in freed if kept.sent_bytes - each.sent_bytes > NOTABLE_SHARE * sent_bytes]
+    costly = [each for each in freed if kept.sent_bytes - each.sent_bytes > least_saving]
     if plan.cap_bytes is not None:
         costly = alternatives(plan, [each.annotation for each in costly], plan.solution.peak_bytes)
     return [
         f"Without {each.annotation}, each device would send {describe_bytes(each.sent_bytes)} a step in place of "
         f"{describe_bytes(sent_bytes)}, which saves {describe_bytes(sent_bytes - each.sent_bytes)}."
         for each in costly
-        if sent_bytes - each.sent_bytes > NOTABLE_SHARE * sent_bytes
+        if sent_bytes - each.sent_bytes > least_saving
     ]
 
 

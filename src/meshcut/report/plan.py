@@ -65,9 +65,8 @@ class Plan:
         for name, figure, budget in (("sends", self.sent_bytes, sent), ("needs", self.peak_bytes, memory)):
             limit = parse_bytes(budget) if isinstance(budget, str) else budget
             if limit is not None and figure > limit:
-                raise AssertionError(
-                    f"The plan {name} {describe_bytes(figure)} a device, over its budget of {describe_bytes(limit)}.\n{self}"
-                )
+                over = f"{describe_bytes(figure)} a device, over its budget of {describe_bytes(limit)}"
+                raise AssertionError(f"The plan {name} {over}.\n\n{self}")
 
     def text(self) -> str:
         """The per-device program."""
