@@ -8,6 +8,8 @@ from meshcut.engines import emit
 from meshcut.layout import Links
 from meshcut.partition import partition
 from meshcut.rules.factors import AnyOf
+from meshcut.runtime import Workers
+from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, problem_of, run_on_one_device, run_poisoned
 
 MESH, ROWS = {"x": 2, "y": 3, "z": 4}, 100_003
@@ -30,8 +32,8 @@ PATTERNS = {
 """Indices, and the most rounds that they may take. Only an owner with much to do needs more than one."""
 
 
-def routed_program(function, arguments):
-    problem = problem_of(function, arguments, MESH)
+def routed_program(function, arguments, mesh=MESH):
+    problem = problem_of(function, arguments, mesh)
 
     def strategy(rule):
         rows = rule.operands[0][0] if rule.operands and rule.operands[0] else None
@@ -64,3 +66,16 @@ def test_answers_and_rounds(name, pattern, rounds):
     got = run_poisoned(routed_program(CALLS[name], arguments), arguments)
     assert_all_close(got, run_on_one_device(CALLS[name], arguments), None, pattern)
     assert 1 <= max(rounds) <= most_rounds
+
+
+@pytest.mark.processes
+def test_several_rounds_on_workers():
+    def both(*arguments):
+        return CALLS["gather"](*arguments), CALLS["set"](*arguments)
+
+    table, rows = RNG.integers(-1000, 1000, (2, ROWS, 2), np.int32)
+    arguments = table, PATTERNS["one owner"][0].astype(np.int32), rows
+    with Workers() as workers:
+        program = routed_program(both, arguments, {"x": 2, "y": 3})
+        got = run_on_workers(program, arguments, Links(devices_per_machine=3), workers)
+    assert_all_close(got, run_on_one_device(both, arguments), None, "on workers")

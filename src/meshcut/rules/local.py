@@ -57,7 +57,7 @@ class Local:
     device: Any
     """This device's number, traced."""
     transfer: Callable[[Transfer, jax.Array], jax.Array]
-    """Communicates. Every device makes the same calls in the same order, so call it in no branch or loop but `repeat`."""
+    """Communicates. All devices make the same calls in the same order, so call it in no branch or loop but `repeat`."""
     kernel: Callable[[str], Callable[..., Any] | None]
     """The engine's own implementation of a primitive, if it has one."""
     repeat: Callable[..., Any] = partial(lax.fori_loop, np.int32(0))
