@@ -5,6 +5,7 @@
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
+#include "threefry.h"
 
 namespace nb = nanobind;
 using namespace meshcut;
@@ -18,6 +19,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutContract));
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
+    handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
     handlers["meshcut_store"] = handlers["meshcut_fence"];  // Which XLA is free to move and to merge.
     return handlers;

@@ -8,9 +8,10 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 from jax import lax
+from jax.extend.random import threefry2x32_p
 
 from meshcut import _kernels
-from meshcut.engines.native import build, numerics
+from meshcut.engines.native import build, kernels, numerics
 from tests.support import one_device
 
 SIZES = (1, 1, 2, 3, 5, 7, 16, 17, 32, 48, 65)
@@ -173,3 +174,11 @@ def test_ragged_dot_and_its_gradients(sizes):
         one_device.run(build.build(trace, *signature, numerics.detect()), arrays), expected, strict=True
     ):
         np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize("shape", [(), (7, 33), (kernels.MOST_STORED_COUNTERS + 1,)])
+def test_threefry_gives_jaxs_bits(shape):
+    rng = np.random.default_rng(0)
+    words = [rng.integers(0, 2**32, dims, np.uint32) for dims in ((), (), shape, shape)]
+    executable = one_device.compile_local(lambda *words: list(kernels.threefry2x32(*words)), words)
+    np.testing.assert_array_equal(one_device.run(executable, words), threefry2x32_p.bind(*words))

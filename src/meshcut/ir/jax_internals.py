@@ -25,11 +25,11 @@ unrolled_threefry = partial(threefry._threefry2x32_lowering, use_rolled_loops=Fa
 
 
 class CpuRuntime:
-    """A client of our own, below `jax.jit`: it runs on the calling thread, whatever the process's JAX settings."""
+    """A client of our own, below `jax.jit`: calls return when they have finished, whatever the process's JAX settings."""
 
     def __init__(self, **distributed: Any) -> None:
-        self._client = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
-        self._device = self._client.local_devices()[0]
+        self._client: Any = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
+        self._device = self._client.local_devices()[0]  # type: ignore[attr-defined]
         self._sharding = jax.sharding.SingleDeviceSharding(self._device)
 
     def load(self, code: bytes) -> xla_client.LoadedExecutable:

@@ -1,6 +1,7 @@
 """Tells XLA about the C++ kernels, and offers those that replace a whole primitive."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import Any
 
 import jax
 import jax.numpy as jnp
@@ -9,10 +10,12 @@ import numpy as np
 from meshcut import _kernels  # type: ignore[attr-defined]
 from meshcut.engines.native.product import Axis, Strided, count, dense_strides, dot_product
 from meshcut.engines.native.rewrite.order import placeholder
+from meshcut.ir.jax_internals import unrolled_threefry
 
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
 
+MOST_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
 
 
@@ -55,4 +58,13 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
     return result
 
 
-KERNELS: dict[str, Callable[..., jax.Array]] = {"ragged_dot_general": ragged_dot_general}
+def threefry2x32(key0: jax.Array, key1: jax.Array, firsts: jax.Array, seconds: jax.Array) -> Sequence[jax.Array]:
+    """Spelled out, each draw is some 300 instructions to compile and to keep loaded. But a call stores its counters,
+    so large draws are still spelled out, for XLA to fuse."""
+    if key0.size != 1 or key1.size != 1 or firsts.size > MOST_STORED_COUNTERS:
+        return unrolled_threefry(*jnp.broadcast_arrays(key0, key1, firsts, seconds))
+    call = jax.ffi.ffi_call("meshcut_threefry", [firsts, seconds], input_output_aliases={2: 0, 3: 1})
+    return call(key0.reshape(()), key1.reshape(()), firsts, seconds)
+
+
+KERNELS: dict[str, Callable[..., Any]] = {"ragged_dot_general": ragged_dot_general, "threefry2x32": threefry2x32}

@@ -29,6 +29,8 @@ class Code(NamedTuple):
     """Arguments and results, counting once those that share memory."""
     temp_bytes: int
     instructions: int
+    unfused_instructions: int
+    kernels: int
     constant_bytes: int
 
 

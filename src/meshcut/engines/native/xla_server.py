@@ -33,6 +33,9 @@ def options_for(devices: int) -> xla_client.CompileOptions:
     return options
 
 
+_FUSED = re.compile(r"%?(fused|wrapped)")
+
+
 def compile_module(module: bytes, ffi_targets: list[str], devices: int) -> tuple[dict, bytes]:
     # XLA insists that every target has a handler. Nothing runs here, so any handler will do.
     stand_in = next(handler for _, handler, is_ffi in lapack.registrations()["cpu"] if is_ffi)
@@ -41,14 +44,16 @@ def compile_module(module: bytes, ffi_targets: list[str], devices: int) -> tuple
     client = client_with(devices)
     executable = client.compile_and_load(module, client.local_devices(), options_for(devices))
     stats = executable.get_compiled_memory_stats()
-    text = executable.hlo_modules()[0].to_string()
+    code, text = client.serialize_executable(executable), executable.hlo_modules()[0].to_string()
     reply = {
         "array_bytes": stats.argument_size_in_bytes + stats.output_size_in_bytes - stats.alias_size_in_bytes,
         "temp_bytes": stats.temp_size_in_bytes,
         "instructions": text.count(" = "),
+        "unfused_instructions": sum(part.count(" = ") for part in text.split("\n\n") if not _FUSED.match(part)),
+        "kernels": code.count(b"\x7fELF"),
         "constant_bytes": constant_bytes(text),
     }
-    return reply, client.serialize_executable(executable)
+    return reply, code
 
 
 def constant_bytes(hlo_text: str) -> int:

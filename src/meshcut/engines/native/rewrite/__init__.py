@@ -4,7 +4,7 @@ Working here, and not on primitives, catches every product, including those that
 something else.
 """
 
-from jax.extend.mlir import ir, passmanager
+from jax.extend.mlir import ir
 
 from meshcut.engines.native.rewrite import convolutions, copies, dots, hlo, narrow, order, reduce
 
@@ -23,4 +23,4 @@ def rewrite(module: ir.Module) -> None:
         narrow.move_as_integers(module)
         order.chain_calls(module)
         # Source lines would be shipped and loaded with the code, and nothing reads them.
-        passmanager.PassManager.parse("builtin.module(strip-debuginfo)").run(module.operation)
+        hlo.run_pass(module, "strip-debuginfo")

@@ -33,7 +33,7 @@ def store_broadcast_sines(module: ir.Module) -> None:
         if _is_broadcast(op.result):
             with ir.InsertionPoint.after(op):
                 (stored,) = hlo.ffi_call("meshcut_store", [op.result], [op.result.type], {}, {0: 0})
-            op.result.replace_all_uses_except(stored, stored.owner.operation)
+            op.result.replace_all_uses_except(stored, ir.OpResult(stored).owner.operation)
 
 
 def _is_broadcast(value: ir.Value) -> bool:

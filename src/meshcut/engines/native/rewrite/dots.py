@@ -53,11 +53,9 @@ def _is_better_fused(product: Product) -> bool:
 def _multiply_and_sum(op: ir.Operation, contracted: Pair, batch: Pair) -> ir.Value:
     """XLA fuses these into one loop, so the products never exist as an array."""
     out_shape, kind = hlo.shape(op.result), hlo.element(op.result)
-    wide = (
-        kind
-        if isinstance(kind, ir.ComplexType)
-        else hlo.widened(contract.kernel_types(*map(hlo.element, op.operands), kind)[1])
-    )
+    wide = kind
+    if not isinstance(kind, ir.ComplexType):
+        wide = hlo.widened(contract.kernel_types(hlo.element(op.operands[0]), hlo.element(op.operands[1]), kind)[1])
     shape = [*out_shape, *(hlo.shape(op.operands[0])[dim] for dim in contracted[0])]
     summed = list(range(len(out_shape), len(shape)))
     free = iter(range(len(batch[0]), len(out_shape)))

@@ -5,20 +5,27 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from jax.extend.mlir import ir
-from jax.extend.mlir.dialects import stablehlo
+from jax.extend.mlir import ir, passmanager
+from jax.extend.mlir.dialects import chlo, func, stablehlo
+
+_CLASSES = {
+    found.OPERATION_NAME: found
+    for dialect in (chlo, func, stablehlo)
+    for name, found in vars(dialect).items()
+    if name.endswith("Op")
+}
 
 
 def operations(root: ir.Module | ir.Operation | ir.OpView, *names: str) -> list[ir.Operation]:
-    """Those with one of these names, or all, in program order. An operation comes after those nested in it."""
+    """All with the first name, then all with the next, each in program order."""
     found = []
 
     def visit(op: ir.Operation) -> ir.WalkResult:
-        if not names or op.name in names:
-            found.append(op)
+        found.append(op)
         return ir.WalkResult.ADVANCE
 
-    root.operation.walk(visit)
+    for name in names:
+        root.operation.walk(visit, op_class=_CLASSES[name])
     return found
 
 
@@ -35,7 +42,7 @@ def element(value: ir.Value) -> ir.Type:
 
 
 def bits(kind: Any) -> int:
-    return 2 * kind.element_type.width if isinstance(kind, ir.ComplexType) else kind.width
+    return 2 * bits(kind.element_type) if isinstance(kind, ir.ComplexType) else kind.width
 
 
 def element_bytes(kind: ir.Type) -> int:
@@ -151,8 +158,8 @@ def replace_chain(chain: Sequence[ir.Operation], result: ir.Value) -> None:
 
 
 def remove_unused(module: ir.Module, *names: str) -> None:
-    for op in reversed(operations(module, *names)):
-        if not users(op.result):
+    while unused := [op for op in operations(module, *names) if not users(op.result)]:
+        for op in unused:
             op.erase()
 
 
@@ -201,11 +208,9 @@ def inline_calls(module: ir.Module) -> None:
     """Lets rewrites see across JAX's helper functions. jaxlib's build of MLIR's own inliner leaves them alone."""
     symbols = ir.SymbolTable(module.operation)
     calls = operations(symbols["main"], "func.call")
-    inlined = set()
     while calls:
         call = calls.pop()
         name = ir.FlatSymbolRefAttr(call.attributes["callee"]).value
-        inlined.add(name)
         copy = symbols[name].operation.clone(ir.InsertionPoint(module.body)).operation
         calls += operations(copy, "func.call")
         block = copy.regions[0].blocks[0]
@@ -216,5 +221,8 @@ def inline_calls(module: ir.Module) -> None:
             op.move_before(call)
         replace(call, list(end.operands))
         copy.erase()
-    for name in inlined:
-        symbols.erase(symbols[name])
+    run_pass(module, "symbol-dce")
+
+
+def run_pass(module: ir.Module, name: str) -> None:
+    passmanager.PassManager.parse(f"builtin.module({name})").run(module.operation)

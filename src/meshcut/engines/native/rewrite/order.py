@@ -8,7 +8,8 @@ Each of our calls has a stamp as its first result, and waits for its last operan
 
 from collections.abc import Mapping, Sequence
 
-import numpy as np
+import jax
+import jax.numpy as jnp
 from jax.extend.mlir import ir
 
 from meshcut.engines.native.rewrite import hlo
@@ -19,9 +20,9 @@ ORDERED = {
 _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 
 
-def placeholder() -> np.ndarray:
+def placeholder() -> jax.Array:
     """The last operand of a call that is made while tracing, until `chain_calls` knows what it must wait for."""
-    return np.zeros(1, np.int32)
+    return jnp.zeros(1, jnp.int32)
 
 
 def ordered_call(

@@ -66,8 +66,8 @@ def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
     while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
         later -= 1
     # Without the barrier, XLA would join the stages again.
-    partial_sums = stablehlo.optimization_barrier([hlo.plain_sum(array, dims[later:])])
-    return _sum(partial_sums, dims[:later], wide)
+    stage = stablehlo.OptimizationBarrierOp([hlo.plain_sum(array, dims[later:])])
+    return _sum(stage.results[0], dims[:later], wide)
 
 
 def _cut(array: ir.Value, dim: int) -> ir.Value:
