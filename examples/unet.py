@@ -25,9 +25,12 @@ class Config:
     batch: int
     rows: int
     columns: int
+    rtol: float = 1e-4
 
 
-SIZES = {"tiny": Config(8, 5, 5, 28, 12), "small": Config(32, 8, 16, 128, 96)}
+# Among the 786,432 max pools of "small", a few are so nearly tied that rounding picks the winner. On one device,
+# changing the weights in their last bits moves some gradients by 1e-4.
+SIZES = {"tiny": Config(8, 5, 5, 28, 12), "small": Config(32, 8, 16, 128, 96, rtol=1e-3)}
 
 MESHES = {
     "tiny": synthetic.meshes("data rows spare", (2, 2), (2, 3), (1, 5), (3, 2, 2)),
@@ -107,6 +110,7 @@ def build(mesh, size="tiny"):
         step=step,
         state_rules={r"^0/params/bottom/Conv_\d/kernel$": P(None, None, None, "data")},
         batch_rules={"": P("data", "rows")},
+        rtol=c.rtol,
         evaluate=evaluate,
         eval_batch=lambda number: scans((1, number), c),
     )

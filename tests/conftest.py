@@ -9,3 +9,7 @@ VIRTUAL_DEVICES = 24
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
 pytest.register_assert_rewrite("tests.support")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--every-mesh", action="store_true", help="check each example on all its meshes, not on one")

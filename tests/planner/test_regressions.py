@@ -2,7 +2,7 @@
 
 Each budget is what a plan written by hand sends and holds on one device, and the comment beside it is that plan.
 A "block" is a 512th of an array. Gathering or reduce-scattering an array over all devices sends all of it, an
-all-reduce sends it twice, and an all-to-all sends one block. Issue numbers are where users of other systems met the case.
+all-reduce sends it twice, and an all-to-all sends one block. Issue numbers are other projects' reports.
 """
 
 import math
