@@ -1,0 +1,94 @@
+"""Every running worker aborts within 10 s of a fault, and none aborts without one."""
+
+import math
+
+from checker.judge.history import SKEW_S, Worker, between, last_resume_time, members
+from checker.judge.verdict import Verdict
+from checker.kinds import Abort, Victims
+from checker.record import Fault, Record
+
+ABORT_LIMIT_S = 10.0
+WAKING_S = 1.0
+"""The least time that a woken worker is given to report, before a harmless fault is blamed for its report."""
+
+
+def check_reports(record: Record, verdict: Verdict) -> None:
+    victims = {fault: _victims(record, fault) for fault in record.faults}
+    for fault in record.faults:
+        if fault.kind.abort is not Abort.MUST:
+            continue
+        since = max(last_resume_time(record, fault.time), fault.time - SKEW_S)
+        if not _hits_a_running_mesh(record, fault, since):
+            verdict.unchecked["abort after a fault that met no running step"] += 1
+            continue
+        first_report = {event["rank"]: event["time"] for event in reversed(between(record.events("abort"), since))}
+        unable = {worker for other in record.faults if _overlaps(other, fault) for worker in victims[other]}
+        delays = {
+            worker.rank: first_report.get(worker.rank, math.inf) - fault.time
+            for worker in members(record, fault.time)
+            if worker not in unable
+        }
+        if delays:
+            late = {rank: round(delay, 2) for rank, delay in delays.items() if delay > ABORT_LIMIT_S}
+            detail = f"after {fault.name} on {fault.ranks or fault.hosts}, seconds to these ranks' next abort: {late}"
+            verdict.require(not late, "abort", fault.time, detail)
+            verdict.abort_s[fault.name].append(max(0.0, *delays.values()))
+        _check_victims(record, fault, victims, first_report, verdict)
+
+
+def check_no_false_aborts(record: Record, verdict: Verdict) -> None:
+    excuses = [(f.time - SKEW_S, _blamed_until(record, f)) for f in record.faults if f.kind.abort is not Abort.NEVER]
+    verdict.checked["no-false-abort"] += sum(fault.kind.abort is Abort.NEVER for fault in record.faults)
+    first_of_epoch = {event.get("epoch", event["step"]): event for event in reversed(record.events("abort"))}
+    for event in first_of_epoch.values():
+        during = [fault.name for fault in record.faults if fault.time <= event["time"] <= fault.until + WAKING_S]
+        detail = f"rank {event['rank']} aborted during {during or 'no fault'}: {event['reason']}"
+        excused = any(start <= event["time"] <= end for start, end in excuses)
+        verdict.require(excused, "no-false-abort", event["time"], detail)
+
+
+def _blamed_until(record: Record, fault: Fault) -> float:
+    harmless = [other.time for other in record.faults if other.kind.abort is Abort.NEVER]
+    return min([fault.until + ABORT_LIMIT_S, *(time for time in harmless if time > fault.until + WAKING_S)])
+
+
+def _victims(record: Record, fault: Fault) -> set[Worker]:
+    if fault.kind.victims is Victims.RUNNING:
+        return set()
+    workers = members(record, fault.time)
+    if fault.ranks:
+        return {worker for worker in workers if worker.rank in fault.ranks}
+    return {worker for worker in workers if worker.host in fault.hosts or not fault.hosts}
+
+
+def _overlaps(other: Fault, fault: Fault) -> bool:
+    """Whether the victims of `other` were out of action at some time when `fault` was to be reported."""
+    over = other.kind.victims is Victims.FROZEN and other.until < fault.time
+    return other.time <= fault.time + ABORT_LIMIT_S and not over
+
+
+def _hits_a_running_mesh(record: Record, fault: Fault, since: float) -> bool:
+    """There is no step to abort between an abort and the next resume, and a spare is no part of the mesh."""
+    resumed = last_resume_time(record, fault.time)
+    began = resumed or between(record.events("step"), 0, fault.time)
+    if not began or between(record.events("abort"), resumed, since):
+        return False
+    hosts = {worker.host for worker in members(record, fault.time)}
+    hosts.update(event["host"] for event in between(record.events("leading"), 0, fault.time)[-1:])
+    return not fault.hosts or bool(hosts.intersection(fault.hosts))
+
+
+def _check_victims(
+    record: Record, fault: Fault, victims: dict[Fault, set[Worker]], first_report: dict[int, float], verdict: Verdict
+) -> None:
+    """A worker that was frozen or orphaned must not carry on as if nothing had happened."""
+    if fault.kind.victims not in (Victims.FROZEN, Victims.ORPHANED):
+        return
+    for worker in victims[fault]:
+        frozen = [f for f in record.faults if f.kind.victims is Victims.FROZEN and worker in victims[f]]
+        deadline = ABORT_LIMIT_S + max([fault.time, *(other.until for other in frozen if _overlaps(other, fault))])
+        sightings = between([*record.saw("usage"), *record.saw("gone")], deadline + 1)
+        lived_on = any((line["host"], line["pid"]) == (worker.host, worker.pid) for line in sightings)
+        reported = first_report.get(worker.rank, math.inf) <= deadline
+        detail = f"after {fault.name}, {worker} neither reported an abort nor ended"
+        verdict.require(reported or not lived_on, "abort", fault.time, detail)

@@ -1,0 +1,78 @@
+"""What was reported as saved stays saved, and there is one history."""
+
+from checker.judge.history import SKEW_S, between, last_resume_time, latest_commit, next_commit_time
+from checker.judge.verdict import Verdict
+from checker.record import Record
+
+REPORT_DELAY_S = 1.0
+"""How long after a worker finishes a step its `step` event may be written."""
+
+
+def check_resumes(record: Record, verdict: Verdict) -> None:
+    """A later commit than the last reported one is fine: its report may have died with the coordinator."""
+    for event in record.events("resume"):
+        latest = latest_commit(record, event["time"])
+        detail = f"work resumed from step {event['step']}, but step {latest} had been reported as committed"
+        verdict.require(event["step"] >= latest, "no-lost-commit", event["time"], detail)
+    # A run that starts afresh writes no `resume`, and shows only in the steps that it takes again.
+    for event in record.events("step"):
+        resumes = between(record.events("resume"), 0, event["time"])
+        if event["step"] == 1 and not (resumes and resumes[-1]["step"] == 0):
+            latest = latest_commit(record, event["time"] - REPORT_DELAY_S)
+            verdict.require(latest == 0, "no-lost-commit", event["time"], f"step 1 ran again after commit {latest}")
+
+
+def check_one_history(record: Record, verdict: Verdict) -> None:
+    """Commits only go forward. The exception is a late report of the very commit that a successor resumed from."""
+    resumed_from = {event["step"] for event in record.events("resume")}
+    latest = -1
+    for event in record.events("commit"):
+        detail = f"step {event['step']} was reported as committed after step {latest}"
+        verdict.require(event["step"] > latest or event["step"] in resumed_from, "fencing", event["time"], detail)
+        latest = max(latest, event["step"])
+    for name in ("leading", "resume"):
+        epochs: set[int] = set()
+        for event in (event for event in record.events(name) if "epoch" in event):
+            detail = f"there were two `{name}` events for epoch {event['epoch']}"
+            verdict.require(event["epoch"] not in epochs, "fencing", event["time"], detail)
+            epochs.add(event["epoch"])
+
+
+def check_exports(record: Record, verdict: Verdict) -> None:
+    local_disks = any(word.startswith("--etcd") for line in record.saw("start") for word in line["argv"])
+    outages = [
+        (fault.time, next_commit_time(record, fault.until))
+        for fault in record.faults
+        if fault.kind.hides_state or local_disks
+    ]
+    for line in record.saw("export"):
+        latest = latest_commit(record, line["started"] - SKEW_S)
+        if line["code"] == 0 and not line.get("chosen_step"):
+            detail = f"an export gave step {line['step']}, but step {latest} had been reported as committed"
+            verdict.require(line["step"] >= latest, "no-lost-commit", line["time"], detail)
+        if line["code"] != 0:
+            verdict.require("state" not in line, "whole-steps", line["time"], "a failed export left a file")
+            verdict.require("Traceback" not in line["output"], "exit-codes", line["time"], line["output"])
+        if latest and not any(start <= line["time"] and line["started"] <= end for start, end in outages):
+            verdict.require(line["code"] == 0, "readable", line["time"], f"an export failed: {line['output']}")
+
+
+def check_failed_syncs(record: Record, verdict: Verdict) -> None:
+    """While no machine can sync a shard, no step that ran meanwhile may be committed."""
+    for fault in record.faults:
+        if fault.name == "failing-disk" and not fault.hosts:
+            before = between(record.events("step"), 0, fault.time + REPORT_DELAY_S)
+            reached = max((event["step"] for event in before), default=0)
+            latest = latest_commit(record, fault.until)
+            detail = f"step {latest} was committed although every sync had failed since step {reached}"
+            verdict.require(latest <= reached, "synced-first", fault.until, detail)
+
+
+def check_stops(record: Record, verdict: Verdict) -> None:
+    for fault in record.faults:
+        if fault.name == "stop-command":
+            steps = between(record.events("step"), last_resume_time(record, fault.time), fault.time)
+            reached = max((event["step"] for event in steps), default=0)
+            latest = latest_commit(record, fault.until)
+            detail = f"step {reached} had finished before the signal, but only step {latest} was committed"
+            verdict.require(latest >= reached, "clean-stop", fault.time, detail)

@@ -1,0 +1,87 @@
+"""Every kind of fault, and what the promises say must follow. This table is all that the judge knows of them."""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+
+class Abort(Enum):
+    MUST = auto()
+    MAY = auto()
+    NEVER = auto()
+
+
+class Victims(Enum):
+    """What becomes of the workers that a fault names, by `ranks` or else by `hosts`."""
+
+    RUNNING = auto()  # They must report like everyone else.
+    DEAD = auto()
+    FROZEN = auto()  # They must report, or have been ended, soon after they wake.
+    ORPHANED = auto()  # Their parent died. They must report or end.
+
+
+@dataclass(frozen=True)
+class Kind:
+    abort: Abort
+    victims: Victims = Victims.RUNNING
+    exits: tuple[int, ...] = ()
+    """How commands on its `hosts` may end because of it. Negative numbers are signals."""
+    hides_state: bool = False
+    """An export may fail meanwhile, even on a shared file system."""
+    refusal: int | None = None
+    """A `train` must end with this exit code meanwhile."""
+
+
+KILLED = (-9, 137)
+_WORKER_DIES = Kind(Abort.MUST, Victims.DEAD)
+_FREEZE = Kind(Abort.MUST, Victims.FROZEN)
+_MACHINE_DIES = Kind(Abort.MUST, Victims.DEAD, KILLED)
+_POWER_LOSS = Kind(Abort.MUST, Victims.DEAD, KILLED, hides_state=True)
+_CUT = Kind(Abort.MUST)
+_HARMLESS = Kind(Abort.NEVER)
+_DISK_TROUBLE = Kind(Abort.NEVER, hides_state=True)
+_DAMAGE = Kind(Abort.MUST, Victims.DEAD, (*KILLED, 1), hides_state=True, refusal=1)
+_ETCD_TROUBLE = Kind(Abort.MAY, exits=KILLED)
+
+KINDS = {
+    "kill-worker": _WORKER_DIES,
+    "kill-worker-in-save": _WORKER_DIES,
+    "kill-agent": Kind(Abort.MUST, Victims.ORPHANED, KILLED),
+    "kill-coordinator": Kind(Abort.MUST),
+    "kill-coordinator-in-commit": Kind(Abort.MUST),
+    "kill-command": Kind(Abort.MUST, Victims.ORPHANED, KILLED),
+    "kill-machine": _MACHINE_DIES,
+    "pause-worker": _FREEZE,
+    "pause-agent": Kind(Abort.MUST),
+    "pause-coordinator": Kind(Abort.MUST),
+    "pause-machine": _FREEZE,
+    "pause-leader-in-commit": _FREEZE,
+    "brief-pause": _HARMLESS,
+    "hang-worker": _FREEZE,
+    "diverge-worker": _CUT,
+    "slow-worker": _HARMLESS,
+    "stop-command": Kind(Abort.MAY, exits=(130, 143)),
+    "second-train": Kind(Abort.NEVER, exits=(2,), refusal=2),
+    "partition": _CUT,
+    "one-way-partition": _CUT,
+    "cut-data-link": _CUT,
+    "cut-control-link": _CUT,
+    "slow-link": _HARMLESS,
+    "stranger": _HARMLESS,
+    "clock-jump": _HARMLESS,
+    "full-disk": _DISK_TROUBLE,
+    "slow-disk": _HARMLESS,
+    "failing-disk": _DISK_TROUBLE,
+    "stuck-disk": Kind(Abort.MAY, hides_state=True),
+    "power-loss": _POWER_LOSS,
+    "power-loss-everywhere": _POWER_LOSS,
+    "truncated-disk": _MACHINE_DIES,
+    "corrupt-disk": _MACHINE_DIES,
+    "old-disk": _MACHINE_DIES,
+    "empty-disk": _MACHINE_DIES,
+    "damage-every-copy": _DAMAGE,
+    "kill-etcd": _ETCD_TROUBLE,
+    "pause-etcd": _ETCD_TROUBLE,
+    "partition-etcd": _ETCD_TROUBLE,
+    "replace-etcd-disk": _ETCD_TROUBLE,
+    "lose-etcd-majority": _ETCD_TROUBLE,
+}

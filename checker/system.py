@@ -1,0 +1,43 @@
+"""The Meshcut under test, and the job that it is given."""
+
+import os
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[1]
+JOB = Path(__file__).with_name("job.py")
+
+
+@dataclass(frozen=True)
+class System:
+    command: tuple[str, ...] = (str(Path(sys.executable).with_name("meshcut")),)
+    source: str | None = None
+    """A directory that holds a built `meshcut` package, to be used instead of the installed one."""
+    cache: str | None = None
+    engine: str = "native"
+
+    def environment(self) -> dict[str, str]:
+        settings = {"PYTHONPATH": self.source, "XDG_CACHE_HOME": self.cache, "JAX_PLATFORMS": "cpu"}
+        return {**os.environ, **{name: value for name, value in settings.items() if value}}
+
+
+@dataclass(frozen=True)
+class Workload:
+    mesh: str = "data=3,model=2"
+    workers_per_machine: int = 2
+    commit_every: int = 5
+    settings: dict[str, str] = field(default_factory=dict)
+
+    def arguments(self, **overrides: str) -> list[str]:
+        settings = [f"--set={name}={value}" for name, value in {**self.settings, **overrides}.items()]
+        return [str(JOB), f"--mesh={self.mesh}", f"--workers-per-machine={self.workers_per_machine}", *settings]
+
+
+def version() -> str:
+    if shutil.which("git") is None:
+        return "unknown"
+    done = subprocess.run(["git", "describe", "--always", "--dirty"], cwd=REPOSITORY, capture_output=True, text=True)
+    return done.stdout.strip() or "unknown"
