@@ -20,6 +20,7 @@ COMMANDS = {
     "etcd": "etcd",
     "submit": "submit",
     "status": "status",
+    "calibrate": "calibrate",
 }
 """Each is a function of that name, in this module of the package."""
 
