@@ -100,3 +100,13 @@ Running the coordinator inside the command would save a process. But then losing
 machine. The command only compiles and supervises; it owns the listening socket and hands it to each coordinator in
 turn. An agent is replaced together with its workers. Keeping those would mean passing their sockets to the new agent,
 for a fault that nearly always takes the whole machine.
+
+## Endurance
+
+Decoder "small" on 4x4, saving every step, was sent 31 kills and stops at random moments, in 17 separate failures. It
+ended with the digest of an undisturbed run.
+
+Eight workers on four cores ran "tiny" for 14,000 steps with no false abort, and were then killed 60 times. Open files and
+threads did not change in any process. A surviving worker grew by 3 MB at its first recovery and by 0.1 MB over the other
+59. The agent grew by 100 bytes a step, which looked like a leak. `tracemalloc` traced it to tuples that are built from
+generators and end up on CPython's free lists, which are bounded. That was minutes, not the hour that we would like.

@@ -10,8 +10,10 @@ import pytest
 import safetensors.numpy
 
 from meshcut import runtime, store
+from meshcut.errors import MeshcutError
 from meshcut.job import JobSpec, load_job
 from tests.runtime.commands import JOB, STEPS, eventually, files_of, is_gone, train
+from tests.runtime.job import build
 
 pytestmark = pytest.mark.processes
 
@@ -43,6 +45,14 @@ def test_training_from_python_matches_one_device_and_reports_as_promised(tmp_pat
     assert [save.step for save in store.Shards(tmp_path).saves()] == [6, 7]
     assert result.measured_sent_bytes == result.sent_bytes
     assert result.measured_process_bytes <= result.process_bytes
+
+
+def test_a_job_that_has_no_file_trains_to_the_same_bits(tmp_path, undisturbed):
+    mesh = {"data": 2, "model": 2}
+    result = runtime.train(runtime.Training(build(mesh), mesh, STEPS, tmp_path, eval_every=100))
+    assert result.state_digest == undisturbed["state_digest"]
+    with pytest.raises(MeshcutError, match="no such shard"):
+        runtime.train(runtime.Training(build(mesh, fails_at=str(STEPS + 1)), mesh, STEPS + 5, tmp_path))
 
 
 def test_resuming_going_back_and_the_commit_interval_change_no_bit(tmp_path, undisturbed):

@@ -43,7 +43,10 @@ def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callab
     """Changes nothing in the run directory."""
     log = _open_log(training, cluster)
     recorded = log.run
-    job = load_job(JobSpec(source.path, source.settings), source.mesh)
+    if training.job_file:
+        job = load_job(JobSpec(source.path, source.settings), source.mesh)
+    else:
+        job = Job.like(training.job, source.mesh)
     if training.eval_every and not job.evaluate:
         raise BadInput("--eval-every needs a job with `evaluate` and `eval_batch`. Add them, or leave it out.")
     if recorded:

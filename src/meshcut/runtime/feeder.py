@@ -22,6 +22,7 @@ from meshcut.ir.keys import to_stored
 from meshcut.job import JobSpec, load_job, named_leaves, user_code
 from meshcut.runtime import processes
 from meshcut.runtime.batches import BatchRing, eval_leaves
+from meshcut.runtime.live_job import RemoteJob
 from meshcut.runtime.program import ChildSetup, JobSource, Program
 from meshcut.runtime.protocol.messages import Beat, Fed, Feed, Load, ToFeeder, Unfit
 from meshcut.wire import BlockingChannel, ChannelClosed
@@ -74,7 +75,10 @@ class Feeder:
 
     def _job(self, source: JobSource) -> Any:
         if self._built is None or self._built[0] != source:
-            self._built = source, load_job(JobSpec(source.path, source.settings), source.mesh)
+            if source.served_at:
+                self._built = source, RemoteJob(source.served_at, self._setup.secret)
+            else:
+                self._built = source, load_job(JobSpec(source.path, source.settings), source.mesh)
         return self._built[1]
 
     def _feed(self, program: Program, feed: Feed) -> None:
@@ -109,9 +113,10 @@ def _arrays(batch: Any, leaves: Sequence[Leaf]) -> dict[str, Any]:
     arrays = {name: to_stored(leaf) for name, leaf in named_leaves(batch).items()}
     arrays = {name: array if isinstance(array, Rows) else np.asarray(array) for name, array in arrays.items()}
     advice = "Every batch must have the leaves, shapes and dtypes of the first; pad the last one if it is short."
-    if list(arrays) != [leaf.name for leaf in leaves]:
+    if arrays.keys() != {leaf.name for leaf in leaves}:
         raise BadInput(f"it has the leaves {list(arrays)}, not {[leaf.name for leaf in leaves]}. {advice}")
-    for leaf, array in zip(leaves, arrays.values(), strict=True):
+    for leaf in leaves:
+        array = arrays[leaf.name]
         if array.shape != leaf.shape or leaf.dtype not in (array.dtype, jax.dtypes.canonicalize_dtype(array.dtype)):
             found, wanted = f"{array.dtype}{list(array.shape)}", f"{leaf.dtype}{list(leaf.shape)}"
             raise BadInput(f"its leaf {leaf.name!r} is {found}, not {wanted}. {advice}")

@@ -66,7 +66,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     check_engine(training.engine)
     if store.is_live(training.run_dir):
         raise BadInput(f"{training.run_dir} is in use by a run that is still going. Stop it, or use another --run-dir.")
-    source = JobSource(os.path.abspath(training.job), dict(training.settings), dict(training.mesh))
+    source = JobSource(training.job_file or "", dict(training.settings), dict(training.mesh))
     return admission.prepare(training, cluster, source, say).program.bundle
 
 
@@ -98,7 +98,7 @@ class _Launch:
         self._run_dir = os.path.abspath(training.run_dir)
         self._cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(self._run_dir))
         self._mesh = Mesh.of(training.mesh)
-        self._source = JobSource(os.path.abspath(training.job), dict(training.settings), self._mesh.sizes)
+        self._source = JobSource(training.job_file or "", dict(training.settings), self._mesh.sizes)
         self._tally = Tally(started_at)
         self._observers: list[Observer] = [self._tally, *observers]
         self._started_at = started_at
@@ -110,6 +110,8 @@ class _Launch:
         self._check()
         cluster = self._cluster
         secret = wire.Secret.read_or_create(cluster.secret_file) if cluster.secret_file else wire.Secret.generate()
+        if self._training.job_file is None:
+            self._serve_batches(secret)
         listener = self._stack.enter_context(open_listener(cluster.listen))
         # Both start now, so that their imports and their forking overlap the compiler's work.
         agent = self._start_agent(secret, listener) if self._slots else None
@@ -150,6 +152,15 @@ class _Launch:
             raise BadInput("For other machines to join, give --listen HOST:PORT and --secret-file FILE.")
         if self._training.from_step is not None and self._has_standbys:
             raise BadInput("A standby that restarted would go back again. Use --from-step with one coordinator.")
+
+    def _serve_batches(self, secret: wire.Secret) -> None:
+        from meshcut.job import Job
+        from meshcut.runtime.live_job import serve_batches
+
+        if self._slots < self._mesh.size or self._has_standbys:
+            raise BadInput("Other machines cannot build a job that exists only here. Put it in a file, and name that.")
+        address = self._stack.enter_context(serve_batches(Job.like(self._training.job, self._mesh.sizes), secret))
+        self._source = msgspec.structs.replace(self._source, served_at=address)
 
     def _start_agent(self, secret: wire.Secret, listener: socket.socket) -> Supervised:
         cluster = self._cluster

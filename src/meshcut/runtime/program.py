@@ -18,6 +18,8 @@ class JobSource(msgspec.Struct, frozen=True):
     path: str
     settings: dict[str, str]
     mesh: dict[str, int]
+    served_at: Address | None = None
+    """In place of a file: the process that has the job, and makes its batches."""
 
 
 class Program(Message, frozen=True):

@@ -1,15 +1,19 @@
 """What a user asks `train` for."""
 
+import os
 import socket
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from meshcut.errors import BadInput
 from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
 from meshcut.store import Etcd
 from meshcut.wire import Address
+
+if TYPE_CHECKING:
+    from meshcut.job import Job
 
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan")
 SPARE_PORTS = 4
@@ -18,8 +22,8 @@ SPARE_PORTS = 4
 
 @dataclass(frozen=True)
 class Training:
-    job: str | Path
-    """A Python file with `build(mesh, **settings)`."""
+    job: "str | Path | Job"
+    """A Python file with `build(mesh, **settings)`. On one machine, the job itself will also do."""
     mesh: Mapping[str, int]
     steps: int
     """The total, not an increment."""
@@ -42,6 +46,10 @@ class Training:
     """Which of CHANGES may differ from what the run has recorded."""
     step_deadline_s: float = STEP_DEADLINE_S
     """A step that keeps a worker busy for longer counts as a fault."""
+
+    @property
+    def job_file(self) -> str | None:
+        return os.path.abspath(self.job) if isinstance(self.job, str | os.PathLike) else None
 
     def __post_init__(self) -> None:
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
