@@ -15,6 +15,7 @@ _HOMES = {
     "meshcut.runtime": ["Cluster", "Training", "train"],
     "meshcut.api.partitioned": ["jit"],
     "meshcut.api.planning": ["plan"],
+    "meshcut.api.training": ["train"],
     "meshcut.report.plan": ["Plan"],
     "meshcut.api.check": ["check"],
 }

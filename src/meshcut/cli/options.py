@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 import typer
@@ -50,9 +50,19 @@ def parse_memory(text: str | None) -> int | Literal["job"] | None:
 
 def read_links(path: Path | None) -> Links:
     try:
-        return msgspec.json.decode(read_file(path, "--links") or b"{}", type=Links)
-    except msgspec.DecodeError as error:
+        given = msgspec.json.decode(read_file(path, "--links") or b"{}", type=dict[str, Any])
+        _refuse_unknown_fields(given, msgspec.to_builtins(Links()))
+        return msgspec.convert(given, Links)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadInput(f"{path} does not describe links: {error}. docs/planner.md has an example.") from None
+
+
+def _refuse_unknown_fields(given: dict[str, Any], known: dict[str, Any]) -> None:
+    for name, value in given.items():
+        if name not in known:
+            raise ValueError(f'"{name}" is not one of {", ".join(known)}')
+        if isinstance(value, dict) and isinstance(known[name], dict):
+            _refuse_unknown_fields(value, known[name])
 
 
 def read_file(path: Path | None, flag: str) -> bytes | None:

@@ -21,6 +21,7 @@ def plan(
     replay: flags.PlanOption = None,
     save: Annotated[Path | None, typer.Option(help="Write the plan here, for --plan.")] = None,
     html: Annotated[Path | None, typer.Option(help="Write a self-contained page about the plan here.")] = None,
+    stablehlo: Annotated[Path | None, typer.Option(help="Write the per-device program here, for accelerators.")] = None,
     why: Annotated[list[str] | None, typer.Option(metavar="LEAF|FILE:LINE", help="Explain a layout.")] = None,
     against: Annotated[str | None, typer.Option(metavar="MESH", help="Compare with the plan on this mesh.")] = None,
     program: Annotated[bool, typer.Option("--program", help="Print the per-device program.")] = False,
@@ -31,7 +32,7 @@ def plan(
     from meshcut.job import load_job
     from meshcut.report.plan import Plan
 
-    for path in filter(None, (save, html)):
+    for path in filter(None, (save, html, stablehlo)):
         if not path.parent.is_dir() or path.is_dir():
             raise BadInput(f"{path} cannot be written. Name a file in a folder that exists.")
     options = flags.compiler_options(memory, links, engine, replay)
@@ -47,5 +48,7 @@ def plan(
         found.save(save)
     if html:
         html.write_text(found.html())
+    if stablehlo:
+        stablehlo.write_text(found.stablehlo())
     if as_json:
         print(json.dumps(found.compiled.bundle.figures | {"warnings": found.warnings}))

@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 
 from meshcut.compiler.lowered import Lowered
 from meshcut.engines.bundle import Bundle
+from meshcut.engines.emit import emit
 from meshcut.partition import Program
 from meshcut.partition.printer import print_program
 from meshcut.planner.explanation import Explanation
@@ -47,6 +48,14 @@ class Compiled:
     @property
     def collectives(self) -> int:
         return self.bundle.collectives
+
+    def stablehlo(self, platform: str) -> str:
+        from meshcut.engines.jax.build import lower
+
+        built = self.bundle.functions.get("step") or self.bundle.functions["call"]
+        return str(
+            lower(partial(emit, self.program), built.inputs, built.outputs, built.donated, self.bundle.mesh, platform)
+        )
 
     def text(self) -> str:
         """The per-device program."""

@@ -15,6 +15,8 @@ from meshcut.planner.fitting import QUICK, Fitter
 from meshcut.planner.search import Search
 
 OWN_AXIS = "devices"
+PLACEMENT_MARGIN = 1.2
+"""Another placement must beat the mesh's own order by more than a quick search can be out."""
 
 
 def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
@@ -43,7 +45,11 @@ def placed(problem: Problem, links: Links) -> Links:
     distinct = {each.inside_parts(problem.mesh): each for each in (*choices, links)}
     if links.inner_axis or len(distinct) == 1:
         return links
-    return min(reversed(distinct.values()), key=lambda each: Fitter(Search(problem, each), QUICK).fastest.seconds)
+
+    def seconds(each: Links) -> float:
+        return Fitter(Search(problem, each), QUICK).fastest.seconds * (1 if each is links else PLACEMENT_MARGIN)
+
+    return min(distinct.values(), key=seconds)
 
 
 def _near(mesh: Mesh) -> Iterator[Mesh]:

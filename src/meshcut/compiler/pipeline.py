@@ -63,7 +63,7 @@ def _compile(functions: dict[str, Function], mesh: Mesh, cap_bytes: int | None, 
 
     engine.warm_up(numerics, len(functions))
     builder = Builder(functions, options.engine, numerics, cap_bytes)
-    if options.replay:
+    if options.replay is not None:
         built = builder.build(replayed(functions, mesh, PlanFile.decode(options.replay)))
     else:
         built = _fastest_that_fits(Planner(functions, mesh, options.links), builder, cap_bytes)

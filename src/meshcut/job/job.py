@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, fields
+from numbers import Real
 from typing import Any
 
 import jax
@@ -40,6 +41,10 @@ class Job:
         for name in ("state_rules", "batch_rules"):
             if not isinstance(getattr(self, name), Mapping):
                 raise BadInput(f'The job\'s `{name}` is not a dict. Write it like {{"^params/embed$": P("model")}}.')
+        if not isinstance(self.memory_per_device, Real | None):
+            raise BadInput(
+                f"The job's `memory_per_device` is {self.memory_per_device!r}. Give a number of bytes, or None."
+            )
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
 

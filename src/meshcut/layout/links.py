@@ -11,6 +11,10 @@ class Link:
     """What one device can send while all of them are sending."""
     latency_s: float = 1e-5
 
+    def __post_init__(self) -> None:
+        if not (self.bytes_per_s > 0 and self.latency_s >= 0):
+            raise ValueError("bytes_per_s must be above 0, and latency_s at least 0")
+
 
 @dataclass(frozen=True)
 class Links:
@@ -23,6 +27,10 @@ class Links:
     memory_bytes_per_s: float = 2e10
     inner_axis: str | None = None
     """The mesh axis that is packed into machines first. None packs the last axes first."""
+
+    def __post_init__(self) -> None:
+        if not (self.devices_per_machine > 0 and self.flops_per_s > 0 and self.memory_bytes_per_s > 0):
+            raise ValueError("devices_per_machine, flops_per_s and memory_bytes_per_s must be above 0")
 
     @staticmethod
     def for_machines(devices_per_machine: int) -> "Links":

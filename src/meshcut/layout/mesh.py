@@ -13,6 +13,8 @@ from typing import Any, NamedTuple
 
 from meshcut.errors import BadInput
 
+MOST_DEVICES = 1 << 16
+
 
 class Part(NamedTuple):
     """One prime digit of the device number. Devices are numbered in row-major order of the mesh."""
@@ -80,6 +82,8 @@ class Mesh:
         for name, size in sizes.items():
             if not isinstance(name, str) or not name or int(size) != size or size < 1:
                 raise BadInput(f"Mesh axis {name!r} has size {size!r}. Give each axis a name and a size of 1 or more.")
+        if (devices := math.prod(sizes.values())) > MOST_DEVICES:
+            raise BadInput(f"The mesh has {devices:,} devices. Meshcut plans for at most {MOST_DEVICES:,}.")
         return Mesh(tuple((name, int(size)) for name, size in sizes.items()))
 
     @property

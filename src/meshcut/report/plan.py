@@ -72,6 +72,10 @@ class Plan:
         """The per-device program."""
         return self.compiled.text()
 
+    def stablehlo(self, platform: str = "tpu") -> str:
+        """The per-device program with standard collectives, for any XLA compiler: "tpu", "cuda" or "cpu"."""
+        return self.compiled.stablehlo(platform)
+
     def html(self) -> str:
         """One page that needs no other file and no network."""
         return page.render(self)
@@ -96,5 +100,7 @@ class Plan:
         seconds, memory = other.seconds - plan.predicted_s, other.peak_bytes - plan.estimated_peak_bytes
         held = f", and hold {describe_bytes(abs(memory))} {'more' if memory > 0 else 'less'}"
         is_notable = abs(memory) > 0.02 * plan.estimated_peak_bytes
+        if abs(seconds) < 1e-6 and not is_notable:
+            return f"{cause} Another plan would do as well without it."
         change = f"{text.describe_seconds(abs(seconds))} {'longer' if seconds >= 0 else 'less'}"
         return f"{cause} The next best plan without it would take {change} a step{held * is_notable}."
