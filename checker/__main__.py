@@ -35,6 +35,15 @@ def _record(args: argparse.Namespace) -> int:
     return record_machine(args.command, args.out, args.export_every)
 
 
+def _export(args: argparse.Namespace) -> int:
+    from checker.oracle import export_step
+
+    log = Log(args.out / "exports.jsonl")
+    for step in args.steps:
+        export_step(_system(args), args.run_dir, step, log, args.out).unlink()
+    return 0
+
+
 def _compare(args: argparse.Namespace) -> int:
     from checker.reference import compare
 
@@ -60,7 +69,7 @@ def _system(args: argparse.Namespace) -> System:
 
 def _parser() -> argparse.ArgumentParser:
     tested = argparse.ArgumentParser(add_help=False)
-    tested.add_argument("--out", type=Path, required=True, help="a new directory for the records")
+    tested.add_argument("--out", type=Path, required=True, help="the directory for the records")
     tested.add_argument("--meshcut", help="the command under test; by default the one beside this Python")
     tested.add_argument("--source", type=Path, help="a directory with a built meshcut package, to test instead")
     tested.add_argument("--engine", default="native")
@@ -85,6 +94,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--out", type=Path, required=True)
     add("--export-every", type=float, metavar="SECONDS")
     add("command", nargs="+", help="after --")
+    add = command("export", _export, "Add to an undisturbed run's record what its kept steps hold.", tested)
+    add("--run-dir", type=Path, required=True)
+    add("steps", type=int, nargs="+")
     add = command("compare", _compare, "Add to a record how far some exports are from a run on one device.")
     add("job", type=Path)
     add("exports", type=Path, nargs="+")

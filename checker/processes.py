@@ -15,8 +15,10 @@ def status(pid: int) -> dict[str, str] | None:
     return fields if "VmHWM" in fields else None
 
 
-def is_alive(pid: int) -> bool:
-    return status(pid) is not None
+def is_running(pid: int) -> bool:
+    """Neither ended nor stopped."""
+    fields = status(pid)
+    return fields is not None and fields["State"][0] in "RSD"
 
 
 def usage(pid: int) -> dict[str, int] | None:

@@ -30,6 +30,8 @@ class Workload:
     workers_per_machine: int = 2
     commit_every: int = 5
     settings: dict[str, str] = field(default_factory=dict)
+    is_large: bool = False
+    """Its state is too large to keep a copy for every step."""
 
     def arguments(self, **overrides: str) -> list[str]:
         settings = [f"--set={name}={value}" for name, value in {**self.settings, **overrides}.items()]

@@ -1,5 +1,7 @@
 """The run goes on by itself, and commands end only as documented."""
 
+from itertools import pairwise
+
 from checker.judge.history import SKEW_S, between, next_commit_time
 from checker.judge.verdict import Verdict
 from checker.record import Fault, Line, Record
@@ -18,6 +20,7 @@ def check_progress(record: Record, verdict: Verdict) -> None:
         waited_s = min([next_commit_time(record, whole_at), *(t for t in finished if t > fault.time)]) - whole_at
         detail = f"no commit came within {limit_s:.0f} s of the mesh being whole after {fault.name} on {fault.hosts}"
         verdict.require(waited_s <= limit_s, "progress", whole_at, detail)
+    verdict.unchecked["a fault that found nothing to strike"] += len(record.saw("miss"))
     for line in record.saw("stuck"):
         verdict.require(False, "progress", line["time"], f"the driver gave up waiting for {line['for']}")
     verdict.require(bool(record.events("commit")), "progress", 0.0, "the record has no commit at all")
@@ -56,7 +59,7 @@ def _whole_again(record: Record, fault: Fault) -> float:
 
 def _commit_interval_s(record: Record) -> float:
     times = [event["time"] for event in record.events("commit")]
-    gaps = sorted(after - before for before, after in zip(times, times[1:], strict=False))
+    gaps = sorted(after - before for before, after in pairwise(times))
     return gaps[len(gaps) // 4] if len(gaps) >= 4 else 0.0
 
 

@@ -1,0 +1,82 @@
+"""Plays scenarios side by side, records undisturbed runs to hold them against, and has them all judged."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checker import report
+from checker.judge import Verdict, judge
+from checker.oracle import record_undisturbed
+from checker.record import Log, Record
+from checker.schedule import HEAVY, LIGHT, Scenario
+from checker.system import REPOSITORY, System, version
+
+SCENARIO_LIMIT_S = 1200
+# When the first process ends, the kernel ends the others and drops the mounts, loop devices and networks.
+# The shell is there to reap orphans, as init does.
+NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATED = [*NAMESPACES, "sh", "-c", '"$@"; exit $?', "sh"]
+
+
+def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: int) -> Verdict:
+    if os.geteuid() != 0:
+        raise SystemExit("A campaign needs root, for namespaces and loop devices.")
+    out.mkdir(parents=True, exist_ok=True)
+    print(f"{len(scenarios)} runs, {lanes} at a time, of {system.source or version()}", flush=True)
+    with ThreadPoolExecutor(lanes) as pool:
+        list(pool.map(lambda scenario: _play(system, scenario, out / scenario.name), scenarios))
+        for name, workload in (("light", LIGHT), ("heavy", HEAVY)):
+            records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
+            if records or workload is LIGHT:
+                record_undisturbed(system, workload, records, out / f"undisturbed-{name}", lanes)
+    total = Verdict()
+    for name in [path.name for path in out.glob("undisturbed-*")]:
+        total.add(_judged(name, Record.read(out / name), None))
+    light = Record.read(out / "undisturbed-light")
+    for scenario in scenarios:
+        if scenario.workload is HEAVY:
+            _note_idle_worker(light, Log(out / scenario.name / "record.jsonl"))
+        undisturbed = Record.read(out / "undisturbed-heavy") if scenario.workload is HEAVY else light
+        total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed))
+    return total
+
+
+def _play(system: System, scenario: Scenario, out: Path) -> None:
+    out.mkdir()
+    order = {"system": dataclasses.asdict(system), "scenario": dataclasses.asdict(scenario)}
+    (out / "scenario.json").write_text(json.dumps(order))
+    started, driver = time.time(), [*ISOLATED, sys.executable, "-m", "checker.scenario", str(out)]
+    with (out / "driver.out").open("w") as output:
+        try:
+            code = subprocess.run(driver, cwd=REPOSITORY, stdout=output, stderr=output, timeout=SCENARIO_LIMIT_S)
+            failed = code.returncode != 0
+        except subprocess.TimeoutExpired:
+            failed = True
+    if failed:
+        line = {"saw": "stuck", "time": time.time(), "for": "itself: the checker failed; see driver.out"}
+        Log(out / "record.jsonl").write(line)
+    # A first opinion, without the undisturbed run.
+    verdict = judge(Record.read(out))
+    figures = f"{verdict.faults.total()} faults in {time.time() - started:.0f} s at load {os.getloadavg()[0]:.0f}"
+    print(f"{scenario.name}: {figures}, {len(verdict.violations)} violations so far", flush=True)
+
+
+def _note_idle_worker(light: Record, log: Log) -> None:
+    """A worker that runs the same program on tiny arrays holds at least as much as an idle one."""
+    peaks = [line["peak_bytes"] for line in light.saw("usage") if line["role"] == "worker"]
+    if peaks:
+        log.write({"saw": "idle", "time": time.time(), "bytes": max(peaks)})
+
+
+def _judged(name: str, record: Record, undisturbed: Record | None) -> Verdict:
+    verdict = judge(record, undisturbed)
+    if undisturbed is None:
+        verdict.unchecked.clear()  # It has nothing to be compared with but one device.
+    if verdict.violations:
+        print(f"\n{name}:\n{report.violations(verdict)}", flush=True)
+    return verdict

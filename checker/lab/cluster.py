@@ -1,0 +1,157 @@
+"""A running job on the lab's machines, as its operator sees it: through commands and events."""
+
+import random
+import secrets
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker import processes
+from checker.lab import network, shim
+from checker.lab.disks import Disk
+from checker.lab.machines import Machine
+from checker.record import Line, Log
+from checker.recorder import Command, Recorder, record_export
+from checker.system import System, Workload
+
+CONTROL_PORTS, DATA_PORTS, ETCD_PORTS = range(7000, 7001), range(9000, 9100), range(2379, 2380)
+PATIENCE_S = 120.0
+ENDLESS = 10**9
+NO_PROCESS = 2**31 - 1
+
+
+class Stuck(Exception):
+    """What the driver waited for never came."""
+
+
+@dataclass(frozen=True)
+class Layout:
+    machines: int = 1
+    spares: int = 0
+    local_disks: bool = False
+    disk_bytes: int = 256 * 2**20
+
+
+@dataclass(frozen=True)
+class Worker:
+    rank: int
+    machine: Machine
+    pid: int
+
+
+class Cluster:
+    def __init__(self, system: System, workload: Workload, layout: Layout, scratch: Path, out: Path, seed: str):
+        self.system, self.workload, self.layout = system, workload, layout
+        self.random = random.Random(seed)
+        self.log = Log(out / "record.jsonl")
+        self.steps = ENDLESS
+        self.swapping_disks = threading.Lock()
+        self._scratch, self._out = scratch, out
+        self._environment = {**system.environment(), "LD_PRELOAD": str(shim.build(scratch))}
+        self._secret = scratch / "secret"
+        self._secret.touch(0o600)
+        self._secret.write_text(secrets.token_hex(32))
+        network.become_router()
+        shared = None if layout.local_disks else Disk(scratch / "shared", layout.disk_bytes)
+        self.machines = [self._machine(f"m{n}", 1 + n, shared) for n in range(layout.machines + layout.spares)]
+        self.etcd = [self._machine(f"e{n}", 101 + n, None) for n in range(3 * layout.local_disks)]
+        self.recorder = Recorder(self.log, list({machine.run_dir for machine in self.machines}))
+
+    def start(self, machine: Machine, *flags: str) -> None:
+        machine.command = self.launch(machine, *flags)
+
+    def launch(self, machine: Machine, *flags: str) -> Command:
+        argv = [*self.system.command, *self._arguments(machine), *flags]
+        return machine.start(argv, self.log, self._out, self._environment)
+
+    def start_what_is_down(self) -> None:
+        for machine in (*self.etcd, *self.machines):
+            if not machine.is_up:
+                self.start(machine)
+
+    def export(self) -> None:
+        if self.layout.local_disks:
+            (run_dir := self._scratch / "reader").mkdir(exist_ok=True)
+            flags = [*self._etcd_flags(), f"--secret-file={self._secret}"]
+        else:
+            run_dir, flags = self.machines[0].run_dir, []
+        command = [*self.system.command, "export", str(run_dir)]
+        record_export(self.log, lambda path: [*command, str(path), *flags], env=self.system.environment())
+
+    def mark(self) -> int:
+        """A place in the stream of events. Their order of arrival holds whatever the machines' clocks do."""
+        self.recorder.read_events()
+        return len(self.recorder.events)
+
+    def events(self, name: str, since: int = 0) -> list[Line]:
+        return [event for event in self.recorder.events[since:] if event["event"] == name]
+
+    def wait(self, condition: Callable[[], object], seconds: float) -> bool:
+        deadline = time.monotonic() + seconds
+        while not condition() and time.monotonic() < deadline:
+            time.sleep(0.02)
+        return bool(condition())
+
+    def await_commits(self, count: int) -> None:
+        since = self.mark()
+        self.wait(lambda: len(self.events("commit", since)) >= count or not self._trains(), PATIENCE_S)
+        if len(self.events("commit", since)) < count:
+            raise Stuck("a commit")
+
+    def workers(self) -> list[Worker]:
+        """Those that hold a rank, and are neither dead nor stopped."""
+        self.mark()
+        latest = {event["rank"]: event for event in self.events("worker_started")}
+        holders = [Worker(rank, self._named(event["host"]), event["pid"]) for rank, event in sorted(latest.items())]
+        return [worker for worker in holders if processes.is_running(worker.pid)]
+
+    def leader(self) -> Machine:
+        self.mark()
+        return self._named(max(self.events("leading"), key=lambda event: event["epoch"])["host"])
+
+    def pid_of(self, role: str, machine: Machine) -> int:
+        """NO_PROCESS if there has been none."""
+        started = reversed(self.events(f"{role}_started"))
+        return next((event["pid"] for event in started if event["host"] == machine.name), NO_PROCESS)
+
+    def has(self, role: str, machine: Machine) -> bool:
+        return processes.is_running(self.pid_of(role, machine))
+
+    @property
+    def disks(self) -> list[Disk]:
+        return list(dict.fromkeys(machine.disk for machine in self.machines))
+
+    def _trains(self) -> bool:
+        return any(machine.is_up for machine in self.machines[:2])
+
+    def _named(self, name: str) -> Machine:
+        return next(machine for machine in self.machines if machine.name == name)
+
+    def _machine(self, name: str, number: int, disk: Disk | None) -> Machine:
+        directory = self._scratch / name
+        return Machine(name, number, directory, disk or Disk(directory, self.layout.disk_bytes))
+
+    def _arguments(self, machine: Machine) -> list[str]:
+        if machine in self.etcd:
+            members = _addresses(self.etcd, ETCD_PORTS)
+            return ["etcd", str(machine.run_dir), f"--members={members}", f"--me={_addresses([machine], ETCD_PORTS)}"]
+        common = [f"--run-dir={machine.run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
+        train = ["train", *self.workload.arguments(), f"--steps={self.steps}", "--json"]
+        train.append(f"--commit-every={self.workload.commit_every}")
+        if len(self.machines) == 1:
+            return [*train, *common]
+        common += [f"--coordinators={_addresses(self.machines[:2], CONTROL_PORTS)}", f"--secret-file={self._secret}"]
+        common.append(f"--ports={DATA_PORTS[0]}-{DATA_PORTS[-1]}")
+        if machine in self.machines[:2]:
+            return [*train, *common, f"--listen={_addresses([machine], CONTROL_PORTS)}", *self._etcd_flags()]
+        return ["agent", *common, f"--workers={self.workload.workers_per_machine}"]
+
+    def _etcd_flags(self) -> list[str]:
+        urls = ",".join(f"http://{_addresses([member], ETCD_PORTS)}" for member in self.etcd)
+        return [f"--etcd={urls}", "--etcd-name=checked"] if self.etcd else []
+
+
+def _addresses(machines: list[Machine], ports: range) -> str:
+    return ",".join(f"{machine.address}:{ports[0]}" for machine in machines)

@@ -1,0 +1,81 @@
+"""One machine: a network namespace behind the lab's router, a disk, its own clocks, and one command."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+from checker import processes
+from checker.lab import shim
+from checker.lab.disks import Disk
+from checker.lab.shell import run
+from checker.record import Log
+from checker.recorder import Command
+
+
+class Machine:
+    def __init__(self, name: str, number: int, directory: Path, disk: Disk):
+        self.name, self.disk = name, disk
+        self.address, self.link = f"10.213.{number}.2", f"link{number}"
+        self.run_dir = disk.path / "run"
+        self.command: Command | None = None
+        self._number, self._directory, self._starts = number, directory, 0
+        self._namespace = directory / "net"
+        directory.mkdir(exist_ok=True)
+        self.controls = shim.Controls.create(directory / "controls")
+        self._connect()
+
+    @property
+    def enter(self) -> list[str]:
+        return ["nsenter", f"--net={self._namespace}"]
+
+    def start(self, argv: list[str], log: Log, outputs: Path, environment: dict[str, str]) -> Command:
+        self._starts += 1
+        # Real machines were booted at different times, so their monotonic clocks have nothing in common.
+        booted = ["unshare", "--time", f"--monotonic={100_000 * self._number}"]
+        environment = {**environment, "CHECKER_CONTROLS": str(self._directory / "controls")}
+        output = outputs / f"{self.name}-{self._starts}.out"
+        return Command(log, self.name, [*self.enter, *booted, *argv], output, env=environment, start_new_session=True)
+
+    @property
+    def is_up(self) -> bool:
+        return self.command is not None and self.command.running
+
+    def pids(self) -> list[int]:
+        """Every process on this machine, whoever its parent is by now."""
+        here, found = self._namespace.stat().st_ino, []
+        for name in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if os.stat(f"/proc/{name}/ns/net").st_ino == here:
+                    found.append(int(name))
+        return found
+
+    def freeze(self) -> None:
+        for _ in range(2):  # Again, for any child that was born meanwhile.
+            processes.send_signal(self.pids(), signal.SIGSTOP)
+
+    def wake(self) -> None:
+        processes.send_signal(self.pids(), signal.SIGCONT)
+
+    def kill(self) -> None:
+        self.freeze()  # So that none of them sees another die.
+        while pids := self.pids():
+            processes.send_signal(pids, signal.SIGKILL)
+            time.sleep(0.02)
+        if self.command:
+            self.command.wait()
+
+    def _connect(self) -> None:
+        router = f"10.213.{self._number}.1"
+        self._namespace.touch()
+        run("unshare", f"--net={self._namespace}", "true")
+        outside = f"""link add {self.link} type veth peer name eth0 netns {self._namespace}
+            addr add {router}/24 dev {self.link}
+            link set {self.link} up"""
+        inside = f"""link set lo up
+            addr add {self.address}/24 dev eth0
+            link set eth0 up
+            route add 10.213.0.0/16 via {router}"""
+        run("ip", "-batch", "-", stdin=outside)
+        run(*self.enter, "ip", "-batch", "-", stdin=inside)

@@ -1,0 +1,55 @@
+"""Faults of the network. All traffic between machines passes the lab's router, and is lost there without a sound."""
+
+import contextlib
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+
+from checker.lab.machines import Machine
+from checker.lab.shell import run
+
+_table_numbers = itertools.count()
+
+
+def become_router() -> None:
+    run("ip", "link", "set", "lo", "up")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+
+
+def sent_by(machine: Machine) -> str:
+    return f"ip saddr {machine.address}"
+
+
+def sent_to(machine: Machine) -> str:
+    return f"ip daddr {machine.address}"
+
+
+def on_ports(ports: range, *flows: str) -> list[str]:
+    return [f"{flow} tcp {end} {ports[0]}-{ports[-1]}" for flow in flows for end in ("sport", "dport")]
+
+
+@contextlib.contextmanager
+def dropping(*flows: str) -> Iterator[None]:
+    table, rules = f"fault{next(_table_numbers)}", "".join(f"{flow} drop; " for flow in flows)
+    run("nft", "-f", "-", stdin=f"table ip {table} {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}\n")
+    try:
+        yield
+    finally:
+        run("nft", "delete", "table", "ip", table)
+
+
+def cut_off(machine: Machine) -> contextlib.AbstractContextManager[None]:
+    return dropping(sent_by(machine), sent_to(machine))
+
+
+@contextlib.contextmanager
+def throttled(machine: Machine, kbit_s: int) -> Iterator[None]:
+    """Both ways. What would wait for more than 200 ms is dropped."""
+    ends = [([], machine.link), (machine.enter, "eth0")]
+    for enter, link in ends:
+        run(*enter, "tc", *f"qdisc add dev {link} root tbf rate {kbit_s}kbit burst 8kb latency 200ms".split())
+    try:
+        yield
+    finally:
+        for enter, link in ends:
+            run(*enter, "tc", "qdisc", "del", "dev", link, "root")

@@ -1,0 +1,120 @@
+// Loaded into every process of a test machine with LD_PRELOAD. It stands between Meshcut and the kernel, and plays a
+// wrong clock, a slow or failing disk, or a fault that strikes at an exact system call. shim.py drives it.
+
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { SYNC = 1, WRITE = 2, SEND = 3 };
+enum { DROP = -1, REPEAT = -2 };  // Any other action is a signal.
+
+struct Controls {
+  int64_t clock_offset_s, sync_delay_ms, failing_call, failing_only_shards;
+  int64_t trap_pid, trap_call, trap_first_port, trap_last_port, trap_action, trap_countdown, trap_sprung_ns;
+};
+
+static struct Controls idle;
+static volatile struct Controls* controls = &idle;
+
+__attribute__((constructor)) static void map_controls(void) {
+  const char* path = getenv("CHECKER_CONTROLS");
+  int fd = path ? open(path, O_RDWR) : -1;
+  if (fd < 0) return;
+  controls = mmap(NULL, sizeof idle, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  close(fd);
+}
+
+#define REAL(name)          \
+  static typeof(name)* real; \
+  if (!real) real = dlsym(RTLD_NEXT, #name)
+
+static int fails(int call, int fd) {
+  if (controls->failing_call != call) return 0;
+  char link[32], path[512] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) < 0) return 0;
+  if (!strstr(path, controls->failing_only_shards ? "/shards/" : "/disk/")) return 0;
+  errno = EIO;
+  return 1;
+}
+
+static int is_trapped_port(int fd) {
+  struct sockaddr_in ends[2] = {0};
+  socklen_t sizes[2] = {sizeof ends[0], sizeof ends[1]};
+  getsockname(fd, (struct sockaddr*)&ends[0], &sizes[0]);
+  getpeername(fd, (struct sockaddr*)&ends[1], &sizes[1]);
+  for (int end = 0; end < 2; end++) {
+    int port = ends[end].sin_family == AF_INET ? ntohs(ends[end].sin_port) : -1;
+    if (controls->trap_first_port <= port && port <= controls->trap_last_port) return 1;
+  }
+  return 0;
+}
+
+// Returns DROP or REPEAT for the caller to carry out, and otherwise 0.
+static int spring_trap(int call, int fd) {
+  if (controls->trap_call != call || controls->trap_pid != getpid()) return 0;
+  if (call == SEND && !is_trapped_port(fd)) return 0;
+  if (__atomic_fetch_sub(&controls->trap_countdown, 1, __ATOMIC_SEQ_CST) != 0) return 0;
+  int action = controls->trap_action;
+  struct timespec now;
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  controls->trap_sprung_ns = now.tv_sec * 1000000000LL + now.tv_nsec;
+  if (action < 0) return action;
+  raise(action);
+  return 0;
+}
+
+static int before_sync(int fd) {
+  spring_trap(SYNC, fd);
+  if (controls->sync_delay_ms) usleep(controls->sync_delay_ms * 1000);
+  return fails(SYNC, fd);
+}
+
+int fsync(int fd) {
+  REAL(fsync);
+  return before_sync(fd) ? -1 : real(fd);
+}
+
+int fdatasync(int fd) {
+  REAL(fdatasync);
+  return before_sync(fd) ? -1 : real(fd);
+}
+
+ssize_t write(int fd, const void* data, size_t size) {
+  REAL(write);
+  return fails(WRITE, fd) ? -1 : real(fd, data, size);
+}
+
+ssize_t send(int fd, const void* data, size_t size, int flags) {
+  REAL(send);
+  int action = spring_trap(SEND, fd);
+  if (action == DROP) return size;
+  if (action == REPEAT) real(fd, data, size, flags);
+  return real(fd, data, size, flags);
+}
+
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  REAL(clock_gettime);
+  int result = real(clock, now);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += controls->clock_offset_s;
+  return result;
+}
+
+time_t time(time_t* out) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (out) *out = now.tv_sec;
+  return now.tv_sec;
+}

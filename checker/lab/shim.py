@@ -1,0 +1,39 @@
+"""The controls of shim.c, in memory that is shared with every process of one machine."""
+
+import ctypes
+import mmap
+import subprocess
+import time
+from pathlib import Path
+
+SYNC, WRITE, SEND = 1, 2, 3
+DROP, REPEAT = -1, -2
+_FIELDS = """clock_offset_s sync_delay_ms failing_call failing_only_shards
+    trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns"""
+
+
+def build(directory: Path) -> Path:
+    library = directory / "shim.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".c")], check=True)
+    return library
+
+
+class Controls(ctypes.Structure):
+    _fields_ = tuple((name, ctypes.c_int64) for name in _FIELDS.split())
+
+    @classmethod
+    def create(cls, path: Path) -> "Controls":
+        path.write_bytes(bytes(ctypes.sizeof(cls)))
+        with path.open("r+b") as file:
+            return cls.from_buffer(mmap.mmap(file.fileno(), 0))
+
+    def trap(self, pid: int, call: int, action: int, countdown: int, ports: range = range(1)) -> float | None:
+        """Let `countdown` such calls of a process pass, and act at the next. Returns when that was, if it came."""
+        self.trap_sprung_ns, self.trap_countdown, self.trap_action = 0, countdown, action
+        self.trap_first_port, self.trap_last_port = ports[0], ports[-1]
+        self.trap_call, self.trap_pid = call, pid
+        deadline = time.monotonic() + 15
+        while not self.trap_sprung_ns and time.monotonic() < deadline:
+            time.sleep(0.002)
+        self.trap_pid = 0
+        return self.trap_sprung_ns / 1e9 or None

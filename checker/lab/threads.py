@@ -1,0 +1,46 @@
+"""Freezing one thread of a process while the others, heartbeats included, go on."""
+
+import contextlib
+import ctypes
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from threading import Event, Thread
+
+_SEIZE, _INTERRUPT, _DETACH, _ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def busiest_thread(pid: int) -> int:
+    """Of those that the process started. It is the one that does the arithmetic and the collectives."""
+    tasks = [task for task in Path(f"/proc/{pid}/task").iterdir() if task.name != str(pid)]
+    return int(max(tasks, key=lambda task: int((task / "schedstat").read_text().split()[0])).name)
+
+
+@contextlib.contextmanager
+def frozen(thread_id: int) -> Iterator[None]:
+    errors: list[int] = []
+    held, released = Event(), Event()
+
+    def hold() -> None:
+        if _libc.ptrace(_SEIZE, thread_id, None, None) or _libc.ptrace(_INTERRUPT, thread_id, None, None):
+            errors.append(ctypes.get_errno())
+        held.set()
+        # If the process is killed meanwhile, its parent cannot reap it until we have.
+        with contextlib.suppress(ChildProcessError):
+            while not released.is_set():
+                os.waitpid(thread_id, _ANY_THREAD | os.WNOHANG)
+                time.sleep(0.01)
+        _libc.ptrace(_DETACH, thread_id, None, None)
+
+    tracer = Thread(target=hold, daemon=True)  # Only the thread that attached may detach.
+    tracer.start()
+    held.wait()
+    if errors:
+        raise OSError(errors[0], f"Cannot trace thread {thread_id}")
+    try:
+        yield
+    finally:
+        released.set()
+        tracer.join()

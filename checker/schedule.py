@@ -1,0 +1,69 @@
+"""Which faults strike which runs. It all follows from the seed."""
+
+import random
+from collections import defaultdict
+from dataclasses import dataclass
+
+from checker.faults import INJECTORS
+from checker.lab.cluster import Layout
+from checker.system import Workload
+
+LIGHT = Workload(settings={"ballast": "10001", "rows": "301", "rounds": "20", "pace_s": "0.06"})
+HEAVY = Workload(commit_every=10, settings={**LIGHT.settings, "ballast": "3000001", "pace_s": "0"}, is_large=True)
+"""Always busy, and large enough that its arrays, not the idle process, decide a worker's memory."""
+
+LAYOUTS = {
+    "single": Layout(),
+    "shared": Layout(machines=3),
+    "shared-spare": Layout(machines=3, spares=1),
+    "local": Layout(machines=3, local_disks=True),
+    "local-spare": Layout(machines=3, spares=1, local_disks=True),
+    "heavy": Layout(disk_bytes=2**30),
+}
+HEAVY_MOVES = [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]]
+MOVES_IN_A_RUN = 10
+COMBINED_IN_A_ROUND = 4
+SECOND_FAULTS = ["kill-worker", "pause-worker", "kill-agent", "kill-coordinator", "kill-machine", "partition"]
+FIRST_FAULTS = [*SECOND_FAULTS, "hang-worker", "pause-machine", "cut-data-link", "one-way-partition", "power-loss"]
+BACKGROUND_FAULTS = ["slow-disk", "slow-link", "clock-jump", "kill-etcd", "pause-etcd", "partition-etcd"]
+
+Move = list[str]
+"""One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    layout: str
+    moves: list[Move]
+
+    @property
+    def workload(self) -> Workload:
+        return HEAVY if self.layout == "heavy" else LIGHT
+
+
+def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None) -> list[Scenario]:
+    """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
+    draws = random.Random(seed)
+    ordinary = [name for name in layouts or LAYOUTS if name != "heavy"]
+    moves: dict[str, list[Move]] = defaultdict(list)
+    for kind in INJECTORS:
+        places, first = _places([kind], ordinary), draws.randrange(60)
+        for turn in range(rounds if places and (not only or kind in only) else 0):
+            moves[places[(first + turn) % len(places)]].append([kind])
+    for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
+        pair = [draws.choice(BACKGROUND_FAULTS if turn % 4 == 3 else FIRST_FAULTS), draws.choice(SECOND_FAULTS)]
+        if places := _places(pair, ordinary):
+            moves[draws.choice(places)].append(pair)
+    scenarios = []
+    for layout, its_moves in moves.items():
+        draws.shuffle(its_moves)
+        runs = -(-len(its_moves) // MOVES_IN_A_RUN)
+        scenarios += [Scenario(f"{seed}-{layout}-{run}", layout, its_moves[run::runs]) for run in range(runs)]
+    if "heavy" in (layouts or ([] if only else LAYOUTS)):
+        scenarios.append(Scenario(f"{seed}-heavy", "heavy", HEAVY_MOVES))
+    return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
+
+
+def _places(move: Move, layouts: list[str]) -> list[str]:
+    return [name for name in layouts if all(INJECTORS[kind][1](LAYOUTS[name]) for kind in move)]
