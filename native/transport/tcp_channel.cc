@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxBufferBytes = 128 * 1024;
 constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
+constexpr int kMaxRetransmitMsOption = 44;  // TCP_RTO_MAX_MS, from Linux 6.15.
 constexpr uint8_t kEstablished = 1;         // TCP_ESTABLISHED, whose header clashes with linux/tcp.h.
 
 struct Buffer {
@@ -35,6 +36,8 @@ class TcpChannel final : public Channel {
     set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
     set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
     set(IPPROTO_TCP, TCP_KEEPCNT, 60);
+    // Where the kernel has it: do not back off so far that a short outage looks twice as long.
+    set(IPPROTO_TCP, kMaxRetransmitMsOption, 1000);
   }
 
   size_t write(Cursor& from) override {
