@@ -12,7 +12,7 @@ _HOMES = {
     "meshcut.ir": ["constrain"],
     "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
     "meshcut.job": ["Job"],
-    "meshcut.runtime": ["Cluster", "Training", "train"],
+    "meshcut.runtime": ["Cluster"],
     "meshcut.api.partitioned": ["jit"],
     "meshcut.api.planning": ["plan"],
     "meshcut.api.training": ["train"],
