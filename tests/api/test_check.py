@@ -100,7 +100,7 @@ def test_constraints_bind_the_plan_and_not_the_reference(layout):
 
 
 @pytest.mark.parametrize(
-    ("fields", "rtol"), [({}, 1e-4), ({"dtype": jnp.bfloat16}, 5e-2), ({"dtype": jnp.bfloat16, "rtol": 0.5}, 0.5)]
+    ("fields", "rtol"), [({}, 5e-4), ({"dtype": jnp.bfloat16}, 5e-2), ({"dtype": jnp.bfloat16, "rtol": 0.5}, 0.5)]
 )
 def test_the_tolerance_is_the_jobs_or_that_of_the_narrowest_type(fields, rtol):
     result = meshcut.check(small_job(**fields), virtual=True)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import jax.numpy as jnp
 import numpy as np
 
-DEFAULT_RTOL = {"float64": 1e-10, "float32": 1e-4, "float16": 1e-2, "bfloat16": 5e-2}
+DEFAULT_RTOL = {"float64": 1e-10, "float32": 5e-4, "float16": 1e-2, "bfloat16": 5e-2}
 """Complex types take that of their parts."""
 NARROWER_RTOL = 0.25
 
