@@ -13,11 +13,11 @@ from checker.system import System
 
 
 def _campaign(args: argparse.Namespace) -> int:
-    from checker.campaign import run_campaign
+    from checker.campaign import default_lanes, run_campaign
     from checker.schedule import draw_scenarios
 
     scenarios = draw_scenarios(args.rounds, args.seed, args.only, args.layouts)
-    verdict = run_campaign(_system(args), scenarios, args.out.resolve(), args.lanes)
+    verdict = run_campaign(_system(args), scenarios, args.out.resolve(), args.lanes or default_lanes())
     print(report.summary(verdict))
     return int(bool(verdict.violations))
 
@@ -84,7 +84,7 @@ def _parser() -> argparse.ArgumentParser:
     add = command("campaign", _campaign, "Inject faults into runs on this machine, and judge them. Needs root.", tested)
     add("--rounds", type=int, default=1, help="faults of each kind")
     add("--seed", type=int, default=0)
-    add("--lanes", type=int, default=min(14, max(1, len(os.sched_getaffinity(0)) // 2)), help="runs side by side")
+    add("--lanes", type=int, help="runs side by side; by default one for two cores, up to 14")
     add("--only", type=lambda text: text.split(","), help="kinds of fault, or `combined`")
     add("--layouts", type=lambda text: text.split(","), help="single, heavy, shared, shared-spare, local, local-spare")
     add = command("soak", _soak, "Train without faults on twice as many busy workers as cores.", tested)

@@ -23,6 +23,11 @@ NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", 
 ISOLATED = [*NAMESPACES, "sh", "-c", '"$@"; exit $?', "sh"]
 
 
+def default_lanes() -> int:
+    """A run under faults spends most of its time waiting, and uses less than a core."""
+    return min(14, max(1, len(os.sched_getaffinity(0)) // 2))
+
+
 def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: int) -> Verdict:
     if os.geteuid() != 0:
         raise SystemExit("A campaign needs root, for namespaces and loop devices.")

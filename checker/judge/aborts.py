@@ -5,7 +5,7 @@ import math
 from checker.judge.history import SKEW_S, Worker, between, last_resume_time, members
 from checker.judge.verdict import Verdict
 from checker.kinds import Abort, Victims
-from checker.record import Fault, Record
+from checker.record import Fault, Line, Record
 
 ABORT_LIMIT_S = 10.0
 WAKING_S = 1.0
@@ -17,17 +17,18 @@ def check_reports(record: Record, verdict: Verdict) -> None:
     for fault in record.faults:
         if fault.kind.abort is not Abort.MUST:
             continue
-        since = max(last_resume_time(record, fault.time), fault.time - SKEW_S)
-        if not _hits_a_running_mesh(record, fault, since):
+        resumed = last_resume_time(record, fault.time)
+        aborts, since = _aborts_since_resume(record, resumed), max(resumed, fault.time - SKEW_S)
+        if between(aborts, resumed, since) or not _hits_the_mesh(record, fault):
             verdict.unchecked["abort after a fault that met no running step"] += 1
             continue
-        first_report = {event["rank"]: event["time"] for event in reversed(between(record.events("abort"), since))}
-        unable = {worker for other in record.faults if _overlaps(other, fault) for worker in victims[other]}
-        delays = {
-            worker.rank: first_report.get(worker.rank, math.inf) - fault.time
-            for worker in members(record, fault.time)
-            if worker not in unable
-        }
+        first_report = {event["rank"]: event["time"] for event in reversed(between(aborts, since))}
+        delays = {}
+        for worker in members(record, fault.time):
+            reported = first_report.get(worker.rank, math.inf)
+            struck = [other.time for other in record.faults if worker in victims[other] and _overlaps(other, fault)]
+            if not struck or fault.time < reported < min(struck):
+                delays[worker.rank] = reported - fault.time
         if delays:
             late = {rank: round(delay, 2) for rank, delay in delays.items() if delay > ABORT_LIMIT_S}
             detail = f"after {fault.name} on {fault.ranks or fault.hosts}, seconds to these ranks' next abort: {late}"
@@ -67,11 +68,15 @@ def _overlaps(other: Fault, fault: Fault) -> bool:
     return other.time <= fault.time + ABORT_LIMIT_S and not over
 
 
-def _hits_a_running_mesh(record: Record, fault: Fault, since: float) -> bool:
-    """There is no step to abort between an abort and the next resume, and a spare is no part of the mesh."""
-    resumed = last_resume_time(record, fault.time)
-    began = resumed or between(record.events("step"), 0, fault.time)
-    if not began or between(record.events("abort"), resumed, since):
+def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:
+    """A worker that wakes from a pause reports an epoch that is long over, which says nothing about this one."""
+    epoch = max((event.get("epoch", 0) for event in between(record.events("resume"), resumed, resumed)), default=0)
+    return [event for event in between(record.events("abort"), resumed) if event.get("epoch", epoch) >= epoch]
+
+
+def _hits_the_mesh(record: Record, fault: Fault) -> bool:
+    """A spare is no part of it, and before the first step there is none."""
+    if not between([*record.events("resume"), *record.events("step")], 0, fault.time):
         return False
     hosts = {worker.host for worker in members(record, fault.time)}
     hosts.update(event["host"] for event in between(record.events("leading"), 0, fault.time)[-1:])

@@ -1,0 +1,26 @@
+"""The fixed-seed share of the campaign: every kind of fault once, and some pairs. docs/promises.md has the long form."""
+
+import os
+
+import pytest
+
+from checker import report
+from checker.campaign import default_lanes, run_campaign
+from checker.kinds import KINDS
+from checker.schedule import draw_scenarios
+from checker.system import System
+
+PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage abort
+    no-false-abort progress exit-codes clean-stop"""
+
+
+@pytest.mark.processes
+@pytest.mark.timeout(2400)
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
+    scenarios = draw_scenarios(rounds=1, seed=0, only=None, layouts=None)
+    verdict = run_campaign(System(cache=str(tmp_path / "cache")), scenarios, tmp_path, default_lanes())
+    print(report.summary(verdict))
+    assert not verdict.violations, report.violations(verdict)
+    assert verdict.faults.keys() == KINDS.keys()
+    assert verdict.checked.keys() >= set(PROMISES.split())

@@ -1,0 +1,45 @@
+"""The checker's own tools do what the judge takes for granted."""
+
+import ast
+import re
+from collections import Counter
+
+from checker.faults import INJECTORS
+from checker.kinds import KINDS
+from checker.recorder import EventFile
+from checker.schedule import draw_scenarios
+from checker.system import REPOSITORY
+
+
+def test_every_kind_of_fault_can_be_injected_and_is_scheduled_in_every_round():
+    assert INJECTORS.keys() == KINDS.keys()
+    scenarios = draw_scenarios(rounds=10, seed=3, only=None, layouts=None)
+    alone = Counter(move[0] for scenario in scenarios for move in scenario.moves if len(move) == 1)
+    assert min(alone[kind] for kind in KINDS) >= 10
+    assert scenarios == draw_scenarios(rounds=10, seed=3, only=None, layouts=None)
+
+
+def test_events_are_followed_through_half_lines_and_a_replaced_disk(tmp_path):
+    path = tmp_path / "events.jsonl"
+    followed = EventFile(path)
+    assert followed.new_lines() == []
+    path.write_bytes(b"one\ntw")
+    assert followed.new_lines() == [b"one\n"]
+    path.write_bytes(b"one\ntwo\n")
+    assert followed.new_lines() == [b"two\n"]
+    path.write_bytes(b"three\nfour\n")
+    assert followed.new_lines() == [b"three\n", b"four\n"]
+
+
+def test_the_checker_imports_nothing_from_meshcut():
+    for path in (REPOSITORY / "checker").rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                assert "meshcut" not in ast.unparse(node), path
+
+
+def test_the_list_of_promises_names_every_fault_and_only_checks_that_exist():
+    text = (REPOSITORY / "docs" / "promises.md").read_text()
+    assert [kind for kind in KINDS if f"`{kind}`" not in text] == []
+    links = re.findall(r"\]\((\.\./[^)#]+)", text)
+    assert [link for link in links if not (REPOSITORY / "docs" / link).exists()] == []

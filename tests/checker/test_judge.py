@@ -1,0 +1,139 @@
+"""The judge accepts a good history, and finds each way of spoiling it."""
+
+import pytest
+
+from checker.judge import judge
+from checker.record import Record
+
+PLAN = {"process_bytes": 200, "peak_bytes": 50}
+
+
+def event(time, name, **keys):
+    return {"time": time, "event": name, **keys}
+
+
+def saw(time, name, **keys):
+    return {"time": time, "saw": name, **keys}
+
+
+def abort(time, rank, epoch=1):
+    return event(time, "abort", rank=rank, step=3, reason="", epoch=epoch)
+
+
+def step(time, number, loss=None):
+    return event(time, "step", step=number, metrics={"loss": loss or 1 / number})
+
+
+def commit(time, number, digest=None):
+    return event(time, "commit", step=number, digest=digest or f"digest {number}")
+
+
+def export(time, number, state=None):
+    return saw(time, "export", started=time - 0.5, code=0, output="", step=number, state=state or f"state {number}")
+
+
+def failed_export(time):
+    return saw(time, "export", started=time - 0.5, code=1, output="")
+
+
+def usage(time, peak_bytes, pid=10, resident_bytes=100, open_files=9):
+    figures = {"peak_bytes": peak_bytes, "resident_bytes": resident_bytes, "open_files": open_files}
+    return saw(time, "usage", host="a", pid=pid, role="worker", **figures)
+
+
+def end(time, code=0, committed=4):
+    result = {**PLAN, "committed_step": committed, "state_digest": f"digest {committed}"}
+    return saw(time, "exit", host="a", started=100, verb="train", code=code, output="", result=result)
+
+
+def history(**changes):
+    """Rank 2 of three is paused for 20 s. The others abort, and the run goes on from step 2 with a new worker."""
+    lines = {
+        "start": saw(100, "start", started=100, argv=["meshcut", "train", "--steps", "4"]),
+        **{f"worker{n}": event(101, "worker_started", rank=n, host="a", pid=10 + n) for n in range(3)},
+        "step1": step(102, 1),
+        "step2": step(103, 2),
+        "commit2": commit(104, 2),
+        "export2": export(106, 2),
+        "fault": {"fault": "pause-worker", "time": 110, "until": 130, "ranks": [2], "spare": True},
+        "abort0": abort(115, 0),
+        "abort1": abort(116, 1),
+        "new_worker": event(117, "worker_started", rank=2, host="a", pid=13),
+        "resume": event(118, "resume", step=2, epoch=2),
+        "step3": step(119, 3),
+        "step4": step(120, 4),
+        "commit4": commit(121, 4),
+        "woken": abort(130.1, 2),
+        "usage": usage(140, 150),
+        "end": end(160),
+    }
+    return Record([line for line in {**lines, **changes}.values() if line])
+
+
+UNDISTURBED = Record([*(step(n, n) for n in range(1, 5)), commit(5, 2), commit(6, 4), export(7, 2), export(8, 4)])
+KILL_AFTER_WAKING = {"fault": "kill-worker", "time": 131, "ranks": [0]}
+SOAK = saw(500, "soak", started=100)
+
+
+def test_a_good_history_passes_and_its_slowest_abort_is_timed():
+    verdict = judge(history(), UNDISTURBED)
+    assert verdict.violations == []
+    assert verdict.abort_s == {"pause-worker": [6]}
+    assert not +verdict.unchecked
+
+
+SPOILED = {
+    "late abort": ("abort", {"abort1": abort(120.1, 1)}),
+    "missing abort": ("abort", {"abort1": None}),
+    "a woken worker carries on": ("abort", {"woken": None, "alive": usage(150, 100, pid=12)}),
+    "a woken worker's report hides nothing": ("abort", {"kill": KILL_AFTER_WAKING}),
+    "abort for no reason": ("no-false-abort", {"extra": abort(145, 0, epoch=2)}),
+    "abort for a brief pause": (
+        "no-false-abort",
+        {"pause": {"fault": "brief-pause", "time": 133, "until": 135}, "extra": abort(134, 0, epoch=2)},
+    ),
+    "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, epoch=2)}),
+    "silent fresh start": ("no-lost-commit", {"again": step(140, 1)}),
+    "stale export": ("no-lost-commit", {"stale": export(125, 2)}),
+    "mixed export": ("whole-steps", {"export2": export(106, 2, "state 1 and 2")}),
+    "failed export": ("readable", {"export2": failed_export(106)}),
+    "other metrics": ("same-bits", {"step3": step(119, 3, loss=0.3)}),
+    "other digest": ("same-bits", {"commit4": commit(121, 4, "other")}),
+    "commit by a replaced leader": ("fencing", {"zombie": commit(131, 3)}),
+    "two leaders": ("fencing", {n: event(t, "leading", host=n, epoch=2) for n, t in (("a", 117), ("b", 118))}),
+    "over process_bytes": ("memory", {"usage": usage(140, 201)}),
+    "over peak_bytes": ("memory", {"idle": saw(0, "idle", bytes=99)}),
+    "commit without a sync": ("synced-first", {"disk": {"fault": "failing-disk", "time": 105, "until": 125}}),
+    "no progress": ("progress", {"commit4": None, "end": None}),
+    "failure": ("exit-codes", {"end": end(160, code=1)}),
+    "success too soon": ("exit-codes", {"end": end(160, committed=2)}),
+    "no refusal": ("damage", {"harm": {"fault": "damage-every-copy", "time": 150, "until": 155, "files": ["rank"]}}),
+    "stop without a commit": ("clean-stop", {"stop": {"fault": "stop-command", "time": 120.2, "until": 120.5}}),
+    "leftover process": ("clean-stop", {"left": saw(161, "leftovers", pids=[10])}),
+    "leak": ("no-growth", {"soak": SOAK, "early": usage(250, 150), "late": usage(450, 150, resident_bytes=2**22)}),
+    "open files": ("no-growth", {"soak": SOAK, "early": usage(250, 150), "late": usage(450, 150, open_files=10)}),
+    "wrong integer": ("one-device", {"c": saw(1, "comparison", leaf="n", step=1, exact=True, rtol=1, error=1e-9)}),
+    "wrong float": ("one-device", {"c": saw(1, "comparison", leaf="w", step=1, exact=False, rtol=1e-4, error=2e-4)}),
+    "NaN": ("one-device", {"c": saw(1, "comparison", leaf="w", step=1, exact=False, rtol=1, error=float("nan"))}),
+}
+
+
+@pytest.mark.parametrize("case", SPOILED)
+def test_a_spoiled_history_breaks_its_promise(case):
+    promise, changes = SPOILED[case]
+    assert promise in {violation.promise for violation in judge(history(**changes), UNDISTURBED).violations}
+
+
+def test_a_worker_that_a_second_fault_killed_need_not_report_the_first():
+    second = {"fault": "kill-worker", "time": 115.5, "ranks": [1]}
+    assert judge(history(abort1=None, second=second), UNDISTURBED).violations == []
+
+
+def test_reports_are_timed_on_the_true_clock():
+    jump = {"fault": "clock-jump", "time": 108, "until": 125, "offset_s": -86_400}
+    assert judge(history(jump=jump, abort1=abort(116 - 86_400, 1)), UNDISTURBED).abort_s == {"pause-worker": [6]}
+    assert judge(history(jump=jump, abort1=abort(121 - 86_400, 1)), UNDISTURBED).violations
+
+
+def test_an_empty_record_proves_nothing():
+    assert judge(Record([])).violations
