@@ -1,0 +1,120 @@
+"""The real Agent, in a stand-in for `meshcut.runtime.agent.AgentShell`."""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from meshcut.runtime.protocol import Agent
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.wire import Address
+from tests.simulation.children import ChildProcess, FeederProcess, WorkerProcess
+from tests.simulation.coordinator import CoordinatorProcess
+from tests.simulation.copies import Copies
+from tests.simulation.kernel import Process
+from tests.simulation.network import LOOPBACK_S
+
+if TYPE_CHECKING:
+    from tests.simulation.world import Machine
+
+FORK_S = 0.02
+FETCH_S = 0.05
+BATCHES_AHEAD = 8
+
+
+@dataclass(eq=False)
+class Connection:
+    agent: "AgentProcess"
+    coordinator: CoordinatorProcess
+    seat: int
+    heard_at: float
+
+
+class AgentProcess(Process):
+    def __init__(self, machine: "Machine") -> None:
+        super().__init__(machine.clock)
+        self.machine, self.world = machine, machine.world
+        number = next(self.world.pids)
+        self.name = f"{machine.name}/{number}"
+        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing)
+        self.children: dict[int, ChildProcess] = {}
+        self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
+        self._connections: dict[int, Connection] = {}
+        self.later(0, self.tick)
+
+    @property
+    def workers(self) -> list[WorkerProcess]:
+        return [child for child in self.children.values() if isinstance(child, WorkerProcess)]
+
+    def tick(self) -> None:
+        timing = self.world.timing
+        for seat, machine in enumerate(self.world.seats):
+            if (connection := self._connections.get(seat)) is None:
+                self._dial(seat, machine.coordinator)
+            elif self.clock.read() - connection.heard_at > timing.silence_s + timing.heartbeat_s:
+                self._send(connection, None)
+                self.hear(connection, None)
+        self.feed(s.Tick())
+        self.later(self.world.setup.tick_s, self.tick)
+
+    def hear(self, connection: Connection, message: m.FromCoordinator | None) -> None:
+        """None is the end of the stream."""
+        if self._connections.get(connection.seat) is not connection:
+            return
+        if message is None:
+            del self._connections[connection.seat]
+            self.feed(s.CoordinatorLost(connection.seat))
+        else:
+            connection.heard_at = self.clock.read()
+            self.feed(s.CoordinatorSaid(connection.seat, message))
+
+    def feed(self, event: s.Event) -> None:
+        for effect in self.core.handle(self.clock.read(), event) if self.alive else ():
+            self._perform(effect)
+
+    def kill(self) -> None:
+        super().kill()
+        for child in list(self.children.values()):
+            child.hang_up()
+            child.kill()
+        for connection in self._connections.values() if self.machine.powered else ():
+            self._send(connection, None)
+
+    def _perform(self, effect: s.Effect) -> None:
+        match effect:
+            case s.ToChild(number, message) if child := self.children.get(number):
+                child.later(LOOPBACK_S, child.receive, message)
+            case s.ToCoordinator(seat, message) if connection := self._connections.get(seat):
+                self._send(connection, message)
+            case s.Probe(number) if child := self.children.get(number):
+                self.later(0, self.feed, s.Probed(number, child.is_runnable, 0.0))
+            case s.Spawn(number, role):
+                self.later(FORK_S, self._fork, number, role)
+            case s.HangUp(number) if child := self.children.get(number):
+                child.later(LOOPBACK_S, child.hang_up)
+            case s.Kill(number) if child := self.children.get(number):
+                child.kill()
+            case s.Record(name, fields):
+                self.world.record(name, fields)
+            case s.FetchProgram():
+                address = self.copies.location if self.copies else None
+                fetched = s.ProgramFetched(self.world.PROGRAM, BATCHES_AHEAD, self.world.setup.last_step, address)
+                self.later(FETCH_S, self.feed, fetched)
+            case s.Quit():
+                self.kill()
+                self.world.agent_quit(self, effect)
+            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self.copies:
+                self.start_thread(self.copies.tend, effect)
+
+    def _fork(self, number: int, role: s.Role) -> None:
+        self.children[number] = child = (WorkerProcess if role is s.Role.WORKER else FeederProcess)(self, number)
+        self.feed(s.ChildStarted(number, child.pid))
+
+    def _dial(self, seat: int, coordinator: CoordinatorProcess | None) -> None:
+        answers = coordinator and coordinator.alive and not coordinator.pauses
+        if answers and self.world.network.connects(self.machine.name, coordinator.machine.name):
+            self._connections[seat] = connection = Connection(self, coordinator, seat, self.clock.read())
+            coordinator.accepted.append(connection)
+            self.feed(s.CoordinatorReached(seat))
+
+    def _send(self, connection: Connection, message: m.Message | None) -> None:
+        self.world.network.send(self, connection.coordinator, connection.coordinator.hear, connection, message)

@@ -1,0 +1,91 @@
+"""The simulated job: one number on each rank, which every step mixes with all the others."""
+
+import functools
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshcut import store
+from meshcut.layout import Mesh
+from meshcut.store import shard_file
+from tests.store.support import leaf
+
+
+def initial(rank: int) -> int:
+    return rank + 1
+
+
+def advance(own: int, total: int) -> int:
+    return (own * 1664525 + total * 22695477 + 1013904223) % 2**32
+
+
+@functools.cache
+def schema(ranks: int) -> store.Schema:
+    mesh = Mesh.of({"data": ranks})
+    return store.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data")])
+
+
+@functools.cache
+def _states(ranks: int) -> list[list[int]]:
+    return [[initial(rank) for rank in range(ranks)]]
+
+
+def undisturbed(ranks: int, step: int) -> list[int]:
+    states = _states(ranks)
+    while len(states) <= step:
+        total = sum(states[-1])
+        states.append([advance(own, total) for own in states[-1]])
+    return states[step]
+
+
+@functools.cache
+def digest(ranks: int, step: int) -> str:
+    checksums = [
+        shard_file.encode(schema(ranks).pieces_of(rank), [np.array([value], np.uint32)])[0]
+        for rank, value in enumerate(undisturbed(ranks, step))
+    ]
+    return store.Commit.of(store.Save(0, step), checksums).digest
+
+
+@dataclass
+class Collective:
+    total: int = 0
+    workers: list = field(default_factory=list)
+
+
+class DataPlane:
+    """Stands in for the transport, whose frames carry their epoch and whose watchdog finds a silent link."""
+
+    def __init__(self, ranks: int, silence_s: float) -> None:
+        self._ranks, self._silence_s = ranks, silence_s
+        self._collectives: dict[tuple[int, int], Collective] = {}
+        self._cuts: list[tuple[object, float]] = []
+
+    def cut(self, machine, now: float) -> None:
+        self._cuts.append((machine, now))
+
+    def mend(self, machine) -> None:
+        self._cuts.remove(next(cut for cut in self._cuts if cut[0] is machine))
+        for collective in self._collectives.values():
+            self._announce(collective)
+
+    def notices_cut(self, worker, joined_at: float) -> bool:
+        ends = (max(since, joined_at) + self._silence_s for machine, since in self._cuts if machine is worker.machine)
+        return bool(self._cuts) and any(worker.kernel.now >= end for end in ends)
+
+    def contribute(self, worker, epoch: int, step: int, value: int) -> Collective:
+        self._collectives.pop((epoch, step - 2), None)
+        collective = self._collectives.setdefault((epoch, step), Collective())
+        collective.total += value
+        collective.workers.append(worker)
+        self._announce(collective)
+        return collective
+
+    def is_complete(self, collective: Collective) -> bool:
+        if len(collective.workers) < self._ranks:
+            return False
+        return not any(worker.machine is machine for machine, _ in self._cuts for worker in collective.workers)
+
+    def _announce(self, collective: Collective) -> None:
+        for worker in collective.workers if self.is_complete(collective) else ():
+            worker.thread.unpark()

@@ -1,0 +1,209 @@
+"""Workers and feeders. A worker has the real lease and writes real shards; its loop follows `runtime/worker.py`.
+
+Its engine is a model that never notices a dead peer, so every abort has to come from the protocol.
+"""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from meshcut import store
+from meshcut.runtime.protocol import WorkerLease
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from tests.simulation import arithmetic
+from tests.simulation.copies import SimulatedPeers
+from tests.simulation.kernel import Process, park, sleep
+from tests.simulation.network import LOOPBACK_S
+
+if TYPE_CHECKING:
+    from tests.simulation.agent import AgentProcess
+
+
+class EpochOver(Exception):
+    pass
+
+
+class ChildProcess(Process):
+    def __init__(self, agent: "AgentProcess", number: int) -> None:
+        super().__init__(agent.clock)
+        self.agent, self.machine, self.world = agent, agent.machine, agent.world
+        self.number, self.pid = number, next(self.world.pids)
+        self.hangs = 0
+        """While set, the working thread is stuck and the heartbeats go on."""
+        self.pulse = 0
+        self._computing = False
+        self.later(0, self.tick)
+
+    @property
+    def is_runnable(self) -> bool:
+        return self._computing and not self.pauses and not self.hangs
+
+    def tick(self) -> None:
+        self.pulse += not (self.hangs or self._computing)
+        self.tell(m.Beat(self.pulse))
+        self.later(self.world.timing.heartbeat_s, self.tick)
+
+    def tell(self, message: m.FromChild) -> None:
+        self.agent.later(LOOPBACK_S, self.agent.feed, s.ChildSaid(self.number, message))
+
+    def hang_up(self) -> None:
+        self.kill()
+
+    def kill(self) -> None:
+        if self.alive:
+            super().kill()
+            del self.agent.children[self.number]
+            self.agent.later(LOOPBACK_S, self.agent.feed, s.ChildExited(self.number, "was killed"))
+
+
+class FeederProcess(ChildProcess):
+    def receive(self, message: m.ToFeeder) -> None:
+        if isinstance(message, m.Feed):
+            self.tell(m.Fed(message.epoch, message.last))
+
+
+class WorkerProcess(ChildProcess):
+    def __init__(self, agent: "AgentProcess", number: int) -> None:
+        super().__init__(agent, number)
+        self.lease = WorkerLease()
+        self.rank: int | None = None
+        self._joined_at = 0.0
+        self._requests: list[m.Load | m.Join] = []
+        self._shards = self.machine.open_shards()
+        self._snapshot = np.zeros(1, np.uint32)
+        self._snapshot_of: tuple[int, store.Save] | None = None
+        self._saving = False
+        self.thread = self.start_thread(self._serve)
+
+    @property
+    def epoch(self) -> int | None:
+        return self.lease.permit.epoch if self.lease.permit else None
+
+    # The tether's thread.
+
+    def tick(self) -> None:
+        if permit := self.lease.permit:
+            left_s = (permit.lease_until - self.clock.read()) / self.clock.rate
+            if left_s < self.world.timing.heartbeat_s:
+                self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
+            if self.world.data_plane.notices_cut(self, self._joined_at):
+                self.apply(m.Failed(permit.epoch, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
+        super().tick()
+
+    def receive(self, message: m.ToWorker) -> None:
+        if isinstance(message, m.Join):
+            self.rank, self._joined_at = message.rank, self.kernel.now
+            self.world.oracle.joined(self, message)
+        if not isinstance(message, m.Load):
+            self.apply(message)
+        if isinstance(message, m.Load | m.Join):
+            self._requests.append(message)
+        self.thread.unpark()
+
+    def hang_up(self) -> None:
+        if self.machine.powered and not self.pauses:
+            self.apply(s.AgentGone())
+        self.kill()
+
+    def apply(self, event) -> None:
+        for effect in self.lease.handle(self.clock.read(), event):
+            match effect:
+                case s.Tell(message):
+                    self.tell(message)
+                case s.Record(name, fields):
+                    self.world.record(name, fields)
+                    self.thread.unpark()
+
+    # The working thread.
+
+    def _wait(self, ready: Callable[[], object], epoch: int | None = None):
+        while True:
+            if not self.hangs:
+                self.pulse += 1
+                if epoch is not None and not self.lease.holds(epoch):
+                    raise EpochOver
+                if result := ready():
+                    return result
+            park()
+
+    def _serve(self) -> None:
+        self._wait(lambda: self._requests and self._requests.pop(0))
+        self._compute(self.world.setup.load_s)
+        while True:
+            self.tell(m.Ready(str(self.pid).encode()))
+            join = self._wait(lambda: self._requests and self._requests.pop(0))
+            epoch = join.permit.epoch
+            try:
+                self._run_epoch(epoch, join.rank, join.start)
+            except EpochOver:
+                pass
+            except store.Unreachable as error:
+                self.apply(m.Failed(epoch, m.Fault(m.Cause.MACHINE, str(error))))
+            except store.Damaged as error:
+                self.apply(m.Failed(epoch, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
+            if not self.world.setup.survives_abort:
+                self.tell(m.Spent())
+                self._wait(lambda: None)
+
+    def _run_epoch(self, epoch: int, rank: int, start: m.Start) -> None:
+        self._all_reduce(epoch, -1, 0)  # Connecting.
+        state = self._restore(epoch, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
+        step, saved = start.step, False
+        while True:
+            if self._await_turn(epoch, step, saved) == "save":
+                self._snapshot[0], self._snapshot_of = state, (rank, store.Save(epoch, step))
+                self._saving = saved = True
+                self.start_thread(self._write, rank, store.Save(epoch, step))
+                continue
+            step, saved = step + 1, False
+            if step == self.world.raises_at:
+                self.apply(m.Failed(epoch, m.Fault(m.Cause.ERROR, "boom", rank)))
+            self._compute(self.world.setup.step_s)
+            state = arithmetic.advance(state, self._all_reduce(epoch, step, state))
+            self.world.oracle.stepped(rank, step, state)
+            self.apply(m.StepDone(epoch, step, m.StepMetrics(step, {}) if rank == 0 else None))
+
+    def _await_turn(self, epoch: int, step: int, saved: bool) -> str:
+        def turn() -> str | None:
+            now = self.clock.read()
+            if step in self.lease.permit.saves and not saved:
+                return "save" if self.lease.allows(now, epoch, 0) and not self._saving else None
+            return "step" if self.lease.allows(now, epoch, step + 1) else None
+
+        return self._wait(turn, epoch)
+
+    def _compute(self, seconds: float) -> None:
+        """A kernel gives no pulse, and cannot be interrupted."""
+        self._computing = True
+        sleep(seconds)
+        self._computing = False
+
+    def _all_reduce(self, epoch: int, step: int, value: int) -> int:
+        self._wait(lambda: self.lease.allows(self.clock.read(), epoch, 0), epoch)
+        collective = self.world.data_plane.contribute(self, epoch, step, value)
+        self._wait(lambda: self.world.data_plane.is_complete(collective), epoch)
+        return collective.total
+
+    def _restore(self, epoch: int, rank: int, checkpoint: store.Checkpoint) -> int:
+        if self._snapshot_of != (rank, checkpoint.commit.save):
+            self._wait(lambda: not self._saving, epoch)
+            self._snapshot_of = None
+            peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
+            reader = store.Reader(checkpoint, lambda shard: self._shards.sources(checkpoint, peers, shard))
+            reader.read_blocks(self.world.schema.leaves, rank, [self._snapshot])
+            self._snapshot_of = rank, checkpoint.commit.save
+        return int(self._snapshot[0])
+
+    # The saving thread.
+
+    def _write(self, rank: int, save: store.Save) -> None:
+        checksums, error = {}, None
+        try:
+            checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
+        except store.SaveFailed as failure:
+            error = str(failure)
+        self._saving = False
+        self.tell(m.Saved(save.epoch, m.SaveReport(save.step, checksums, error, cost_s=0.002)))
+        self.thread.unpark()

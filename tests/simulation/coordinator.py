@@ -1,0 +1,90 @@
+"""The real Coordinator and commit log, in a stand-in for `meshcut.runtime.coordinator.CoordinatorShell`."""
+
+from typing import TYPE_CHECKING
+
+from meshcut import store
+from meshcut.runtime.coordinator import READ_LOG_EVERY_S, answer
+from meshcut.runtime.protocol import Coordinator
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.coordinator import Phase
+from tests.simulation.kernel import Process, sleep
+
+if TYPE_CHECKING:
+    from tests.simulation.agent import Connection
+    from tests.simulation.world import Machine
+
+
+class CoordinatorProcess(Process):
+    def __init__(self, machine: "Machine", seat: int) -> None:
+        super().__init__(machine.clock)
+        self.machine, self.world = machine, machine.world
+        self.core = Coordinator(self.clock.read(), self.world.mission(seat))
+        self.accepted: list[Connection] = []
+        self._routes: dict[str, Connection] = {}
+        self._shards = machine.open_shards()
+        self._log: store.CommitLog | None = None
+        self.later(0, self.tick)
+        if self.world.setup.seats > 1:
+            self.start_thread(self._notice_the_end)
+
+    def tick(self) -> None:
+        self.feed(s.Tick())
+        self.later(self.world.setup.tick_s, self.tick)
+
+    def feed(self, event) -> None:
+        for effect in self.core.handle(self.clock.read(), event):
+            match effect:
+                case s.ToAgent(name, message) if route := self._routes.get(name):
+                    self.world.network.send(self, route.agent, route.agent.hear, route, message)
+                case s.Record(name, fields):
+                    self.world.record(name, fields)
+                case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
+                    self.start_thread(self._ask_log, effect)
+                case s.Discard(save):
+                    self.start_thread(self._shards.discard, save)
+                case s.Conclude(outcome):
+                    self.kill()
+                    self.world.concluded(self, outcome)
+
+    def hear(self, connection: "Connection", message: m.Status | m.Finish | None) -> None:
+        """None is the end of the stream."""
+        if connection not in self.accepted:
+            return
+        name = connection.agent.name
+        if message is not None:
+            self._routes[name] = connection
+            self.feed(message)
+            return
+        self.accepted.remove(connection)
+        if self._routes.get(name) is connection:
+            del self._routes[name]
+            self.feed(s.AgentLost(name))
+
+    def kill(self) -> None:
+        super().kill()
+        for connection in self.accepted if self.machine.powered else ():
+            self.world.network.send(self, connection.agent, connection.agent.hear, connection, None)
+
+    def _ask_log(self, request: s.LogRequest) -> None:
+        try:
+            self._log = self._log or self.world.open_log()
+            result = answer(self._log, request, self.machine.name, self.world.setup.keep)
+        except store.Fenced:
+            result = s.Fenced()
+        except (store.LogUnavailable, OSError) as error:
+            result = s.LogFailed(str(error))
+        if isinstance(result, s.EpochBegun | s.Committed):
+            self.world.operator.later(0, self.world.oracle.log_answered, result)
+            self.start_thread(self._shards.collect, result.log.retained)
+        self.later(0, self.feed, result)
+
+    def _notice_the_end(self) -> None:
+        while True:
+            sleep(READ_LOG_EVERY_S)
+            try:
+                latest = self.world.open_log().latest if self.core.phase is Phase.STANDBY else None
+            except store.LogUnavailable:
+                continue
+            if latest and latest.step >= self.world.setup.last_step:
+                self.later(0, self.feed, m.Finish(self.world.PROGRAM, m.Outcome(latest.step, latest.digest)))

@@ -1,0 +1,260 @@
+"""Everything that can go wrong. Each kind strikes a victim, and undoes itself after `lasts_s`."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from meshcut import store
+from meshcut.runtime.protocol import signals as s
+from tests.simulation.agent import AgentProcess
+from tests.simulation.children import ChildProcess, WorkerProcess
+from tests.simulation.coordinator import CoordinatorProcess
+from tests.simulation.kernel import Process
+from tests.simulation.network import Condition
+from tests.simulation.oracle import ABORT_WITHIN_S
+from tests.simulation.world import Machine, World
+from tests.store.support import Node
+
+REPLACED_AFTER_S = 5.5
+"""A command kills its coordinator or agent when that has been paused for this long."""
+CANNOT_SAVE = "Cannot save step"
+
+
+@dataclass
+class Strike:
+    world: World
+    victim: Process
+    lasts_s: float
+
+    @property
+    def machine(self) -> Machine:
+        return self.victim.machine
+
+    def undo(self, action: Callable, *arguments) -> None:
+        self.world.operator.later(self.lasts_s, action, *arguments)
+
+    def must_abort(self, processes: list[Process], permanent: bool = False) -> None:
+        """Call before harming them."""
+        if permanent or self.lasts_s >= ABORT_WITHIN_S:
+            for epoch in sorted({epoch for process in processes for epoch in _epochs_needing(process)}):
+                self.world.oracle.expect_abort(epoch, f"the fault at {self.world.kernel.now:.2f} s")
+
+    def impose(self, *conditions: Condition) -> None:
+        for condition in conditions:
+            self.world.network.conditions.append(condition)
+            self.undo(self.world.network.conditions.remove, condition)
+        if self.world.setup.copies:
+            self.world.excuses.add(CANNOT_SAVE)
+
+    def cut(self, source: str | None, target: str | None) -> Condition:
+        held = self.world.random.random() < 0.5
+        return Condition(source, target, cut=True, held_until=self.world.kernel.now + self.lasts_s if held else None)
+
+
+def _epochs_needing(process: Process) -> list[int]:
+    match process:
+        case WorkerProcess() if process.epoch:
+            return [process.epoch]
+        case AgentProcess():
+            return [worker.epoch for worker in process.workers if worker.epoch]
+        case CoordinatorProcess() if process.core.epoch:
+            return [process.core.epoch]
+    return []
+
+
+# Processes.
+
+
+def kill(strike: Strike) -> None:
+    strike.must_abort([strike.victim], permanent=True)
+    strike.victim.kill()
+    strike.machine.start_soon()
+
+
+def pause(strike: Strike) -> None:
+    victim = strike.victim
+
+    def replace() -> None:
+        if victim.alive and not strike.machine.pauses:
+            victim.kill()
+            strike.machine.start_soon()
+
+    strike.must_abort([victim])
+    victim.pause()
+    strike.undo(victim.wake)
+    if strike.lasts_s > REPLACED_AFTER_S and not isinstance(victim, ChildProcess):
+        strike.world.operator.later(REPLACED_AFTER_S, replace)
+
+
+def hang(strike: Strike) -> None:
+    worker = strike.victim
+
+    def recover() -> None:
+        worker.hangs -= 1
+        worker.thread.unpark()
+
+    strike.must_abort([worker])
+    worker.hangs += 1
+    strike.undo(recover)
+
+
+def stop(strike: Strike) -> None:
+    """SIGTERM. The user starts the command again."""
+    strike.world.excuses |= {"stopped", "before stopping", "Cannot write to the commit log"}
+    strike.victim.later(0, strike.victim.feed, s.Stop())
+
+
+def read_status(strike: Strike) -> None:
+    """No fault, but whatever `meshcut status` or a repeated `meshcut train` reads in the log has been reported."""
+    world, reader = strike.world, Process(strike.machine.clock)
+    reader.machine = strike.machine
+
+    def read() -> None:
+        with suppress(store.LogUnavailable):
+            if latest := world.open_log().latest:
+                world.operator.later(0, world.oracle.committed, latest.step, latest.digest)
+
+    reader.start_thread(read)
+
+
+# Machines.
+
+
+def pause_machine(strike: Strike) -> None:
+    machine, processes = strike.machine, strike.machine.processes
+
+    def wake() -> None:
+        machine.pauses -= 1
+        for process in processes:
+            process.wake()
+        machine.start()
+
+    strike.must_abort(processes)
+    machine.pauses += 1
+    for process in processes:
+        process.pause()
+    strike.undo(wake)
+
+
+def power_loss(strike: Strike) -> None:
+    """A shared file system is another machine's, and loses nothing."""
+    _cut_power(strike, [strike.machine], [] if strike.world.shared_disk else [strike.machine.disk])
+
+
+def power_loss_everywhere(strike: Strike) -> None:
+    _cut_power(strike, list(strike.world.machines.values()), strike.world.disks)
+
+
+def _cut_power(strike: Strike, machines: list[Machine], disks: list) -> None:
+    random = strike.world.random
+    strike.must_abort([process for machine in machines for process in machine.processes], permanent=True)
+    for machine in machines:
+        machine.power_off()
+        strike.undo(machine.power_on)
+    for disk in disks:
+        chance = random.choice((0.0, 0.5))
+        disk.restart(lambda chance=chance: random.random() < chance)
+
+
+def _replace_disk(strike: Strike, content: Callable[[], Node]) -> None:
+    """No more disks are lost than the promise allows."""
+    world = strike.world
+    power_loss(strike)
+    if world.oracle.disks_lost < (world.setup.copies or 1) - 1:
+        world.oracle.disks_lost += 1
+        strike.machine.disk.root = content()
+
+
+def empty_disk(strike: Strike) -> None:
+    _replace_disk(strike, lambda: Node({}))
+
+
+def old_disk(strike: Strike) -> None:
+    backup = strike.machine.disk.backup()
+    strike.world.operator.later(strike.world.random.uniform(0.5, 4), _replace_disk, strike, lambda: backup)
+
+
+def corrupt_disk(strike: Strike) -> None:
+    def corrupted() -> Node:
+        for file in strike.machine.disk.files():
+            if file.now:
+                file.now[strike.world.random.randrange(len(file.now))] ^= 1
+        return strike.machine.disk.backup()
+
+    _replace_disk(strike, corrupted)
+
+
+def full_disk(strike: Strike) -> None:
+    _count_up(strike, strike.machine.disk, "full", 1)
+    strike.world.excuses.add(CANNOT_SAVE)
+
+
+def slow_disk(strike: Strike) -> None:
+    _count_up(strike, strike.machine.disk, "slow_s", strike.world.random.choice((0.5, 2.0, 6.0)))
+
+
+def etcd_down(strike: Strike) -> None:
+    _count_up(strike, strike.world.etcd, "down", 1)
+
+
+def slow_etcd(strike: Strike) -> None:
+    _count_up(strike, strike.world.etcd, "slow_s", strike.world.random.choice((2.0, 12.0)))
+
+
+def _count_up(strike: Strike, part: object, name: str, amount: float) -> None:
+    setattr(part, name, getattr(part, name) + amount)
+    strike.undo(lambda: setattr(part, name, getattr(part, name) - amount))
+
+
+# The network.
+
+
+def cut_data_link(strike: Strike) -> None:
+    strike.must_abort([strike.machine.agent])
+    strike.world.data_plane.cut(strike.machine, strike.world.kernel.now)
+    strike.undo(strike.world.data_plane.mend, strike.machine)
+
+
+def partition(strike: Strike) -> None:
+    _isolate(strike, strike.cut(strike.machine.name, None), strike.cut(None, strike.machine.name))
+    if strike.machine.agent and strike.world.setup.ranks > strike.machine.slots:
+        cut_data_link(strike)
+
+
+def one_way_partition(strike: Strike) -> None:
+    name = strike.machine.name
+    _isolate(strike, strike.cut(*strike.world.random.choice([(name, None), (None, name)])))
+
+
+def cut_one_link(strike: Strike) -> None:
+    other = strike.world.random.choice([*strike.world.machines, "etcd"])
+    _isolate(strike, strike.cut(strike.machine.name, other))
+
+
+def _isolate(strike: Strike, *cuts: Condition) -> None:
+    world = strike.world
+    leaders = {seat.coordinator.core.epoch: seat.name for seat in world.seats if seat.coordinator}
+    parted = [
+        worker
+        for worker in world.running_workers()
+        if (leader := leaders.get(worker.epoch))
+        and any(cut.applies(worker.machine.name, leader) or cut.applies(leader, worker.machine.name) for cut in cuts)
+    ]
+    strike.must_abort(parted)
+    strike.impose(*cuts)
+
+
+def slow_link(strike: Strike) -> None:
+    name, random = strike.machine.name, strike.world.random
+    strike.impose(Condition(*random.choice([(name, None), (None, name)]), delay_s=random.uniform(0.2, 4.4)))
+
+
+def lossy_network(strike: Strike) -> None:
+    random = strike.world.random
+    source = random.choice([strike.machine.name, None])
+    strike.impose(Condition(source, None, jitter_s=random.choice((0.1, 1.0, 4.0)), loss=random.uniform(0.05, 0.6)))
+
+
+def failed_write(strike: Strike) -> None:
+    """The write or sync at which it strikes returns an error. In etcd, that write may land all the same."""
+    strike.world.excuses.add(CANNOT_SAVE)

@@ -1,0 +1,126 @@
+"""Simulated time, processes and threads. Nothing here reads a real clock, so a seed decides everything."""
+
+import heapq
+import itertools
+from collections.abc import Callable
+
+import greenlet
+
+
+class Kernel:
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.stopped = False
+        self.threads: set[Thread] = set()
+        self._queue: list[tuple] = []
+        self._order = itertools.count()
+
+    def push(self, delay_s: float, process: "Process", action: Callable, arguments: tuple) -> None:
+        heapq.heappush(self._queue, (self.now + delay_s, next(self._order), process, action, arguments))
+
+    def run_until(self, end: float) -> None:
+        queue = self._queue
+        while queue and queue[0][0] <= end and not self.stopped:
+            self.now, _, process, action, arguments = heapq.heappop(queue)
+            if not process.alive:
+                continue
+            if process.pauses:
+                process.backlog.append((action, arguments))
+            else:
+                action(*arguments)
+        if not self.stopped:
+            self.now = end
+
+    def close(self) -> None:
+        """A thread that is suspended is never garbage."""
+        for thread in list(self.threads):
+            thread.process.alive = False
+            thread.throw()
+
+
+class Clock:
+    """One machine's monotonic clock."""
+
+    def __init__(self, kernel: Kernel, origin: float = 0.0, rate: float = 1.0) -> None:
+        self.kernel, self.origin, self.rate = kernel, origin, rate
+
+    def read(self) -> float:
+        return self.origin + self.rate * self.kernel.now
+
+
+class Process:
+    def __init__(self, clock: Clock) -> None:
+        self.clock, self.kernel = clock, clock.kernel
+        self.alive = True
+        self.pauses = 0
+        self.woke_at = 0.0
+        self.backlog: list[tuple[Callable, tuple]] = []
+
+    def later(self, delay_s: float, action: Callable, *arguments) -> None:
+        self.kernel.push(delay_s, self, action, arguments)
+
+    def start_thread(self, action: Callable, *arguments) -> "Thread":
+        thread = Thread(self, action, arguments)
+        self.later(0, thread.begin)
+        return thread
+
+    def tick(self) -> None:
+        """The process's timer."""
+
+    def pause(self) -> None:
+        self.pauses += 1
+
+    def wake(self) -> None:
+        """As in the real shells, what arrived meanwhile is read before the timer fires."""
+        self.pauses -= 1
+        if not self.pauses:
+            self.woke_at, backlog, self.backlog = self.kernel.now, self.backlog, []
+            for action, arguments in sorted(backlog, key=lambda entry: entry[0] == self.tick):
+                self.later(0, action, *arguments)
+
+    def kill(self) -> None:
+        """No thread runs again, so no `finally` tidies up."""
+        self.alive = False
+
+
+class Thread(greenlet.greenlet):
+    """Lets blocking code, such as the real store, be suspended or killed between any two system calls."""
+
+    def __init__(self, process: Process, action: Callable, arguments: tuple) -> None:
+        super().__init__()
+        self.process = process
+        self._action, self._arguments = action, arguments
+        self._parked = False
+
+    def begin(self) -> None:
+        self.parent = greenlet.getcurrent()
+        self.process.kernel.threads.add(self)
+        self.switch()
+
+    def run(self) -> None:
+        try:
+            self._action(*self._arguments)
+        finally:
+            self.process.kernel.threads.discard(self)
+
+    def unpark(self) -> None:
+        if self._parked:
+            self._parked = False
+            self.process.later(0, self.switch)
+
+
+def current_process() -> Process | None:
+    """None for the simulator's own look at things."""
+    return getattr(greenlet.getcurrent(), "process", None)
+
+
+def sleep(seconds: float) -> None:
+    thread = greenlet.getcurrent()
+    thread.process.later(seconds, thread.switch)
+    thread.parent.switch()
+
+
+def park() -> None:
+    thread = greenlet.getcurrent()
+    thread._parked = True
+    thread.parent.switch()

@@ -1,0 +1,123 @@
+"""The promises. The oracle sees everything, including what would survive a power cut, and raises Violation."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from meshcut import store
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from tests.simulation import arithmetic
+
+if TYPE_CHECKING:
+    from tests.simulation.children import WorkerProcess
+    from tests.simulation.world import World
+
+ABORT_WITHIN_S = 10.0
+WAKING_S = 0.1
+"""A worker that was frozen has this long to abort."""
+
+
+class Violation(AssertionError):
+    def __init__(self, promise: str, detail: str) -> None:
+        super().__init__(f"{promise}: {detail}")
+        self.promise = promise
+
+
+class Oracle:
+    def __init__(self, world: "World") -> None:
+        self.world = world
+        self.reported_step = -1
+        self.disks_lost = 0
+        self.slowest_abort_s = 0.0
+        self._reported_before: dict[int, int] = {}
+        """The latest step that had been reported when each epoch began."""
+        self._members: dict[int, dict[int, WorkerProcess]] = {}
+        self._aborted_at: dict[int, dict[int, float]] = {}
+        self._entries_checked = 0
+        self._writer: tuple[int, str] = (0, "")
+
+    # No mixing of steps.
+
+    def stepped(self, rank: int, step: int, state: int) -> None:
+        if state != arithmetic.undisturbed(self.world.setup.ranks, step)[rank]:
+            raise Violation("same bits", f"rank {rank} has the wrong state after step {step}")
+
+    # Fencing.
+
+    def log_answered(self, answer: s.EpochBegun | s.Committed) -> None:
+        if isinstance(answer, s.EpochBegun):
+            if answer.epoch in self._reported_before:
+                raise Violation("fencing", f"epoch {answer.epoch} was begun twice")
+            self._reported_before[answer.epoch] = self.reported_step
+        backend = self.world.backend()
+        for index in range(self._entries_checked, backend.last() + 1):
+            entry = store.entries.decode(backend.read(index), index)
+            self._entries_checked = index + 1
+            if isinstance(entry.body, store.entries.Epoch) and entry.head.epoch > self._writer[0]:
+                self._writer = entry.head.epoch, entry.writer
+            elif (entry.head.epoch, entry.writer) != self._writer:
+                raise Violation("fencing", f"entry {index} is not from the leader of epoch {self._writer[0]}")
+
+    def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
+        epoch = join.permit.epoch
+        if self._members.setdefault(epoch, {}).setdefault(join.rank, worker) is not worker or worker.epoch:
+            raise Violation("fencing", f"rank {join.rank} of epoch {epoch} was given twice, or to a busy worker")
+        resumed = join.start.step if join.start.checkpoint else -1
+        if resumed < self._reported_before[epoch]:
+            raise Violation("durability", f"epoch {epoch} goes on from {resumed}, before a reported commit")
+
+    # No reported commit is lost.
+
+    def committed(self, step: int, digest: str) -> None:
+        world = self.world
+        if digest != arithmetic.digest(world.setup.ranks, step):
+            raise Violation("same bits", f"the commit of step {step} is not that step's state")
+        self.reported_step = max(self.reported_step, step)
+        backend = world.backend()
+        index = backend.last()
+        while not world.setup.copies and not world.shared_disk.is_durable(Path(backend.place(index))):
+            index -= 1
+        latest = store.entries.decode(backend.read(index), index).head.latest
+        if latest is None or latest.step < self.reported_step:
+            raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
+        shards, needed = store.Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
+        for rank in range(world.setup.ranks):
+            path = shards.path(latest, rank)
+            if sum(disk.is_durable(path) for disk in world.disks) < needed:
+                raise Violation("durability", f"{path} is synced on fewer than {needed} disks")
+
+    def finished(self, outcome: m.Outcome) -> None:
+        """Reads the last commit as an export would."""
+        world = self.world
+        self.committed(outcome.committed_step, outcome.state_digest)
+        checkpoint = world.open_log().checkpoint()
+        shards = [store.Shards(world.run_dir, disk) for disk in world.disks]
+        reader = store.Reader(checkpoint, lambda rank: (on.local_copy(checkpoint.commit.save, rank) for on in shards))
+        if reader.read_whole("state").tolist() != arithmetic.undisturbed(world.setup.ranks, world.setup.last_step):
+            raise Violation("same bits", "the last commit is not the undisturbed run's")
+
+    # Every running worker aborts in time.
+
+    def aborted(self, epoch: int, rank: int) -> None:
+        if epoch not in self._aborted_at:
+            self.expect_abort(epoch, "the first abort", measured=False)
+        self._aborted_at.setdefault(epoch, {})[rank] = self.world.kernel.now
+
+    def expect_abort(self, epoch: int, cause: str, measured: bool = True, lasts: Callable = lambda: True) -> None:
+        """From now, unless the fault no longer `lasts` when the time is up."""
+        began_at = self.world.kernel.now
+        self.world.operator.later(ABORT_WITHIN_S, lambda: lasts() and self._check(epoch, cause, began_at, measured))
+
+    def _check(self, epoch: int, cause: str, began_at: float, measured: bool) -> None:
+        now, frozen = self.world.kernel.now, False
+        for rank, worker in self._members.get(epoch, {}).items():
+            if worker.alive and worker.epoch == epoch:
+                if not worker.pauses and now > worker.woke_at + WAKING_S:
+                    raise Violation("abort", f"rank {rank} of epoch {epoch} runs {now - began_at:.2f} s after {cause}")
+                frozen = True
+            elif measured and worker.woke_at <= began_at:
+                took_s = self._aborted_at.get(epoch, {}).get(rank, began_at) - began_at
+                self.slowest_abort_s = max(self.slowest_abort_s, took_s)
+        if frozen:
+            self.world.operator.later(1.0, self._check, epoch, cause, began_at, False)

@@ -1,0 +1,195 @@
+"""Draws a cluster and a sequence of faults from a seed, plays them, and requires that the run then ends well."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+from tests.simulation import faults
+from tests.simulation.agent import AgentProcess
+from tests.simulation.children import FeederProcess, WorkerProcess
+from tests.simulation.coordinator import CoordinatorProcess
+from tests.simulation.faults import Strike
+from tests.simulation.kernel import Process
+from tests.simulation.oracle import ABORT_WITHIN_S, Violation
+from tests.simulation.world import Setup, World
+
+RECOVER_WITHIN_S = 30.0
+"""Once the last fault is undone, the run has this long beyond what all its steps take."""
+TRIGGER_PATIENCE_S = 7.0
+HARMLESS_PAUSE_S = 4.0
+
+ANY = (WorkerProcess, AgentProcess, CoordinatorProcess)
+HOST_OR_SEAT = (AgentProcess, CoordinatorProcess)
+MENU: list[tuple[int, Callable[[Strike], None], tuple[type, ...]]] = [
+    (8, faults.kill, (*ANY, FeederProcess)),
+    (10, faults.pause, (*ANY, FeederProcess)),
+    (2, faults.hang, (WorkerProcess,)),
+    (2, faults.stop, HOST_OR_SEAT),
+    (4, faults.pause_machine, HOST_OR_SEAT),
+    (4, faults.power_loss, HOST_OR_SEAT),
+    (2, faults.power_loss_everywhere, HOST_OR_SEAT),
+    (2, faults.full_disk, HOST_OR_SEAT),
+    (1, faults.slow_disk, HOST_OR_SEAT),
+    (1, faults.cut_data_link, (AgentProcess,)),
+    (3, faults.partition, HOST_OR_SEAT),
+    (4, faults.one_way_partition, HOST_OR_SEAT),
+    (2, faults.cut_one_link, HOST_OR_SEAT),
+    (3, faults.slow_link, HOST_OR_SEAT),
+    (3, faults.lossy_network, HOST_OR_SEAT),
+    (2, faults.failed_write, ANY),
+    (2, faults.read_status, ANY),
+]
+LOCAL_DISK_MENU = [
+    (3, faults.empty_disk, (AgentProcess,)),
+    (3, faults.old_disk, (AgentProcess,)),
+    (2, faults.corrupt_disk, (AgentProcess,)),
+    (2, faults.etcd_down, HOST_OR_SEAT),
+    (3, faults.slow_etcd, HOST_OR_SEAT),
+]
+
+
+@dataclass(frozen=True)
+class Fault:
+    """It strikes `after_s` after the fault before it, or from then on at a given write or event."""
+
+    kind: Callable[[Strike], None]
+    victims: tuple[type, ...]
+    lasts_s: float
+    after_s: float
+    at_write: int | None = None
+    """The victim is whoever makes that write."""
+    at_event: str | None = None
+
+
+@dataclass
+class Report:
+    history: list[dict]
+    seconds: float
+    writes: int
+    slowest_abort_s: float
+    struck: Counter = field(default_factory=Counter)
+
+
+def draw(seed: int) -> tuple[Setup, list[Fault]]:
+    random = Random(seed)
+    setup = _draw_setup(random)
+    menu = MENU + (LOCAL_DISK_MENU if setup.copies else [])
+    menu = random.sample(menu, random.choice((2, 4, len(menu))))  # A few kinds, often, meet each other more.
+    drawn = []
+    for index in range(random.choice((1, 2, 2, 3, 3, 4, 5))):
+        _, kind, victims = random.choices(menu, [weight for weight, *_ in menu])[0]
+        lasts_s = random.uniform(*random.choice([(0.05, 1), (1, 4), (3, 4), (4, 6.5), (ABORT_WITHIN_S, 12)]))
+        after_s = random.uniform(0, setup.last_step * setup.step_s if index == 0 else random.choice((0.2, 2, 5)))
+        trigger = "write" if kind is faults.failed_write else random.choice(["time", "time", "write", "event"])
+        if trigger == "write":
+            drawn.append(Fault(kind, victims, lasts_s, after_s / 2, at_write=random.randrange(1, 40)))
+        elif trigger == "event" and index:
+            event = random.choice(["abort", "failure", "resume", "worker_started", "commit"])
+            drawn.append(Fault(kind, victims, lasts_s, 0.0, at_event=event))
+        else:
+            drawn.append(Fault(kind, victims, lasts_s, after_s))
+    return setup, drawn
+
+
+def _draw_setup(random: Random) -> Setup:
+    needed, slots = random.choice([(1, 2), (2, 1), (2, 1), (2, 1), (3, 1), (3, 1), (2, 2), (4, 1)])
+    copies = random.choice([None, 2]) if needed > 1 else None
+    step_s = random.choice((0.3, 0.6, 0.6, 1.0, 1.0, 6.0))
+    return Setup(
+        ranks=needed * slots - (slots > 1 and needed > 1 and random.random() < 0.5),
+        hosts=needed + random.choice((0, 0, 1, 1, 2)),
+        slots=slots,
+        seats=random.choice((1, 1, 2, 2, 3)),
+        seats_have_workers=random.random() < 0.5,
+        copies=copies,
+        last_step=random.randint(4, 8) if step_s < 5 else 2,
+        commit_every=random.choice((1, 2, 3, 3, None)),
+        keep=random.choice((1, 2)),
+        survives_abort=random.random() < 0.85,
+        step_s=step_s,
+        load_s=random.choice((0.05, 0.5)),
+        restart_s=random.choice((0.05, 0.3, 1.0)),
+        tick_s=random.choice((0.1, 0.25, 0.25, 0.25)),
+        latency_s=random.choice((0.0005, 0.02)),
+        disk_s=random.choice((0.002, 0.05)),
+        drift=random.choice((0.0, 0.001, 0.02)),
+    )
+
+
+class Nemesis:
+    def __init__(self, world: World, schedule: list[Fault]) -> None:
+        self.world = world
+        self.struck: Counter = Counter()
+        self.whole_at = 0.0
+        self._waiting = list(schedule)
+        self._arm_next()
+
+    @property
+    def is_done(self) -> bool:
+        return not self._waiting
+
+    def _arm_next(self) -> None:
+        if self._waiting:
+            self.world.operator.later(self._waiting[0].after_s, self._arm, self._waiting[0])
+
+    def _arm(self, fault: Fault) -> None:
+        world = self.world
+        if fault.at_write:
+            world.trap = world.writes + fault.at_write, lambda writer: self._strike(fault, writer)
+        elif fault.at_event:
+            soon_s = world.random.choice((0.0, 0.001, 0.03))
+            world.on_event = lambda event: event == fault.at_event and world.operator.later(soon_s, self._strike, fault)
+        world.operator.later(TRIGGER_PATIENCE_S if fault.at_write or fault.at_event else 0, self._strike, fault)
+
+    def _strike(self, fault: Fault, writer: Process | None = None) -> bool:
+        world = self.world
+        if not self._waiting or self._waiting[0] is not fault:
+            return False
+        self._waiting.pop(0)
+        world.trap = world.on_event = None
+        victim = writer if isinstance(writer, fault.victims) else self._choose(fault.victims, writer)
+        if victim:
+            what = {"kind": fault.kind.__name__, "victim": type(victim).__name__, "host": victim.machine.name}
+            world.record("fault", {**what, "lasts_s": fault.lasts_s, "at_write": writer and world.writes})
+            fault.kind(Strike(world, victim, fault.lasts_s))
+            self.struck[fault.kind.__name__] += 1
+        self.whole_at = max(self.whole_at, world.kernel.now + fault.lasts_s)
+        self._arm_next()
+        return fault.kind is faults.failed_write
+
+    def _choose(self, victims: tuple[type, ...], writer: Process | None) -> Process | None:
+        machines = [writer.machine] if writer else self.world.machines.values()
+        processes = [process for machine in machines for process in machine.processes]
+        kinds = [kind for kind in victims if any(isinstance(process, kind) for process in processes)]
+        if not kinds:
+            return None
+        kind = self.world.random.choice(kinds)
+        return self.world.random.choice([process for process in processes if isinstance(process, kind)])
+
+
+def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None) -> Report:
+    """Raises Violation, or whatever the system raised. `history` is filled in even then."""
+    world = World(setup, seed)
+    world.history = [] if history is None else history
+    nemesis = Nemesis(world, schedule)
+    allowed_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s
+    try:
+        while not world.kernel.stopped:
+            world.run(1.0)
+            if nemesis.is_done and world.kernel.now > nemesis.whole_at + allowed_s:
+                raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
+    finally:
+        world.kernel.close()
+    if _is_harmless(schedule) and world.events("abort"):
+        raise Violation("no false alarm", "a short pause, or nothing at all, caused an abort")
+    return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
+
+
+def _is_harmless(schedule: list[Fault]) -> bool:
+    pauses = (faults.pause, faults.pause_machine)
+    return len(schedule) <= 1 and all(one.kind in pauses and one.lasts_s < HARMLESS_PAUSE_S for one in schedule)
+
+
+def play_seed(seed: int, history: list[dict] | None = None) -> Report:
+    return play(*draw(seed), seed, history)

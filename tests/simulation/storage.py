@@ -1,0 +1,147 @@
+"""Disks that forget what was not synced, and an etcd whose writes may land after their client has given up."""
+
+import errno
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import greenlet
+
+from meshcut import store
+from tests.simulation.kernel import current_process, sleep
+from tests.store.support import FragileDisk, Node
+
+if TYPE_CHECKING:
+    from tests.simulation.world import World
+
+RUN_DIR = Path("/simulated-run")
+YIELD_CHANCE = 0.1
+"""That other threads get a turn just before a given system call."""
+ETCD_TIMEOUT_S = 8.0
+
+
+def before_write(world: "World") -> bool:
+    """Where faults strike between two system calls. Returns whether the call fails."""
+    if not (process := current_process()).alive:
+        raise greenlet.GreenletExit
+    world.writes += 1
+    if world.trap and world.writes >= world.trap[0]:
+        (_, spring), world.trap = world.trap, None
+        fails = spring(process)
+        sleep(0)
+        return fails
+    if world.random.random() < YIELD_CHANCE:
+        sleep(world.random.expovariate(1 / world.setup.disk_s))
+    return False
+
+
+class SimulatedDisk(FragileDisk):
+    def __init__(self, world: "World") -> None:
+        super().__init__()
+        self.full = 0
+        self.slow_s = 0.0
+        self._world = world
+
+    def _change(self) -> None:
+        if current_process() and before_write(self._world):
+            raise OSError(errno.EIO, "Input/output error")
+
+    def append(self, file, data) -> None:
+        if self.full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        super().append(file, data)
+
+    def sync(self, file) -> None:
+        if self.slow_s:
+            sleep(self.slow_s)
+        super().sync(file)
+
+    def sync_directory(self, directory) -> None:
+        if current_process():  # The oracle's reading must make nothing durable.
+            super().sync_directory(directory)
+
+    def rename(self, old, new) -> None:
+        self._change()
+        node = self._node(old)
+        del self._node(old.parent).now[old.name]
+        self._node(new.parent).now[new.name] = node
+
+    def remove(self, path) -> None:
+        self._change()
+        self._node(path)
+        del self._node(path.parent).now[path.name]
+
+    def remove_directory(self, directory) -> None:
+        self._change()
+        if self._node(directory).now:
+            raise OSError(errno.ENOTEMPTY, "Directory not empty")
+        del self._node(directory.parent).now[directory.name]
+
+    def is_durable(self, path: Path) -> bool:
+        node = self.root
+        for name in path.parts[1:]:
+            if (node := node.synced.get(name)) is None:
+                return False
+        return node.synced == node.now
+
+    def backup(self, node: Node | None = None) -> Node:
+        content = (node or self.root).now
+        if isinstance(content, dict):
+            return Node({name: self.backup(child) for name, child in content.items()})
+        return Node(content.copy())
+
+    def files(self, node: Node | None = None) -> list[Node]:
+        content = (node or self.root).now
+        if isinstance(content, dict):
+            return [file for child in content.values() for file in self.files(child)]
+        return [node]
+
+
+class SimulatedEtcd:
+    """A store.entries.Backend. Consensus is etcd's business, so this is one linearizable table."""
+
+    def __init__(self, world: "World") -> None:
+        self.entries: dict[int, bytes] = {}
+        self.down = 0
+        self.slow_s = 0.0
+        self._world = world
+
+    def create(self, index: int, data: bytes) -> bool:
+        if current_process() is None:
+            return self.entries.setdefault(index, data) is data
+        world = self._world
+        fails = before_write(world)
+        self._reach()
+        if fails or self.slow_s:  # The request is on its way, whatever becomes of its sender.
+            lands_in_s = world.random.uniform(0, self.slow_s or 2.0)
+            world.operator.later(lands_in_s, self._land, index, data)
+            sleep(min(lands_in_s, 0.1) if fails else min(lands_in_s, ETCD_TIMEOUT_S))
+            if fails or lands_in_s > ETCD_TIMEOUT_S:
+                raise store.LogUnavailable("etcd does not answer")
+        else:
+            self._land(index, data)
+        if before_write(world):
+            raise store.LogUnavailable("etcd's answer was lost")
+        return self.entries[index] is data
+
+    def read(self, index: int) -> bytes | None:
+        self._reach()
+        return self.entries.get(index)
+
+    def last(self) -> int:
+        self._reach()
+        return len(self.entries) - 1
+
+    def place(self, index: int) -> str:
+        return f"key {index}"
+
+    def _land(self, index: int, data: bytes) -> None:
+        self.entries.setdefault(index, data)
+
+    def _reach(self) -> None:
+        if (process := current_process()) is None:
+            return
+        deadline = process.kernel.now + ETCD_TIMEOUT_S
+        while self.down or not self._world.network.connects(process.machine.name, "etcd"):
+            if process.kernel.now >= deadline:
+                raise store.LogUnavailable("etcd does not answer")
+            sleep(1.0)

@@ -1,0 +1,190 @@
+"""Machines, their commands, and the user who starts those again. One seed decides everything that happens."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from meshcut import store
+from meshcut.runtime.program import ADMISSION
+from meshcut.runtime.protocol import Mission, Timing
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.store.file_log import FileLog
+from tests.simulation import arithmetic
+from tests.simulation.agent import AgentProcess
+from tests.simulation.children import WorkerProcess
+from tests.simulation.coordinator import CoordinatorProcess
+from tests.simulation.kernel import Clock, Kernel, Process
+from tests.simulation.network import Network
+from tests.simulation.oracle import Oracle, Violation
+from tests.simulation.storage import RUN_DIR, SimulatedDisk, SimulatedEtcd
+from tests.store.support import run_of
+
+RERUN_AFTER_S = 1.0
+
+
+@dataclass(frozen=True)
+class Setup:
+    ranks: int = 4
+    hosts: int = 2
+    slots: int = 2
+    seats: int = 1
+    seats_have_workers: bool = False
+    copies: int | None = None
+    """None for a shared file system. Otherwise disks are local, and the log is in etcd."""
+    last_step: int = 1000
+    commit_every: int | None = 10
+    keep: int = 2
+    survives_abort: bool = True
+    step_s: float = 0.05
+    load_s: float = 0.05
+    restart_s: float = 0.3
+    tick_s: float = 0.1
+    latency_s: float = 0.0005
+    disk_s: float = 0.002
+    drift: float = 0.0
+    """The most by which a clock's rate is off."""
+
+
+class Machine:
+    def __init__(self, world: "World", name: str, slots: int, seat: int | None) -> None:
+        self.world, self.name, self.slots, self.seat = world, name, slots, seat
+        self.disk = world.shared_disk or SimulatedDisk(world)
+        self.agent: AgentProcess | None = None
+        self.coordinator: CoordinatorProcess | None = None
+        self.outages = 0
+        self.pauses = 0
+        self._set_clock()
+
+    @property
+    def powered(self) -> bool:
+        return not self.outages
+
+    @property
+    def processes(self) -> list[Process]:
+        found = [self.coordinator, self.agent, *(self.agent.children.values() if self.agent else ())]
+        return [process for process in found if process and process.alive]
+
+    def open_shards(self) -> store.Shards:
+        return store.Shards(RUN_DIR, self.disk)
+
+    def start(self) -> None:
+        """Starts whatever should be running and is not, as the command's supervisor or the user would."""
+        if self.outages or self.pauses:
+            return
+        if self.seat is not None and not (self.coordinator and self.coordinator.alive):
+            self.coordinator = CoordinatorProcess(self, self.seat)
+        if self.slots and not (self.agent and self.agent.alive):
+            self.agent = AgentProcess(self)
+
+    def start_soon(self, delay_s: float | None = None) -> None:
+        self.world.operator.later(delay_s or self.world.setup.restart_s, self.start)
+
+    def power_off(self) -> None:
+        self.outages += 1
+        for process in self.processes:
+            process.kill()
+        self._set_clock()
+
+    def power_on(self) -> None:
+        self.outages -= 1
+        self.start()
+
+    def _set_clock(self) -> None:
+        random, drift = self.world.random, self.world.setup.drift
+        self.clock = Clock(self.world.kernel, random.uniform(0, 1e6), 1 + random.uniform(-drift, drift))
+
+
+class World:
+    PROGRAM = "program"
+    run_dir = RUN_DIR
+    timing = Timing()
+
+    def __init__(self, setup: Setup, seed: int = 0) -> None:
+        self.setup, self.random = setup, Random(seed)
+        self.kernel = Kernel()
+        self.operator = Process(Clock(self.kernel))
+        """Runs whatever no fault can stop."""
+        self.pids = itertools.count(1)
+        self.network = Network(self.random, setup.latency_s)
+        self.data_plane = arithmetic.DataPlane(setup.ranks, self.timing.silence_s)
+        self.schema = arithmetic.schema(setup.ranks)
+        self.oracle = Oracle(self)
+        self.history: list[dict] = []
+        self.outcomes: list[m.Outcome] = []
+        self.excuses: set[str] = set()
+        """Words of the errors with which the documents let a command end, given the faults so far."""
+        self.on_event: Callable[[str], None] | None = None
+        self.raises_at: int | None = None
+        self.writes = 0
+        self.trap: tuple[int, Callable[[Process], bool]] | None = None
+        """What happens just before the write or sync with that number."""
+        self.etcd = SimulatedEtcd(self)
+        self.shared_disk = None if setup.copies else SimulatedDisk(self)
+        self.machines = {machine.name: machine for machine in self._machines()}
+        self.seats = [machine for machine in self.machines.values() if machine.seat is not None]
+        self.disks = [self.shared_disk] if self.shared_disk else [machine.disk for machine in self.machines.values()]
+        log = self.open_log()
+        log.begin_epoch(ADMISSION)
+        log.record_run(run_of(self.schema))
+        self.disks[0].restart(lambda: True)
+        for machine in self.machines.values():
+            machine.start_soon(self.random.uniform(0.001, 0.1))
+
+    def _machines(self) -> list[Machine]:
+        setup = self.setup
+        sharing = min(setup.seats, setup.hosts) if setup.seats_have_workers else 0
+        hosts = [Machine(self, f"host{n}", setup.slots, n if n < sharing else None) for n in range(setup.hosts)]
+        return hosts + [Machine(self, f"seat{seat}", 0, seat) for seat in range(sharing, setup.seats)]
+
+    def mission(self, seat: int) -> Mission:
+        setup, ranks = self.setup, tuple(range(self.setup.ranks))
+        return Mission(self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies, seat, setup.seats)
+
+    def backend(self) -> store.entries.Backend:
+        return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd
+
+    def open_log(self) -> store.CommitLog:
+        return store.CommitLog(self.backend())
+
+    def run(self, seconds: float) -> None:
+        """Or until the last step is reported as committed."""
+        self.kernel.run_until(self.kernel.now + seconds)
+
+    def events(self, name: str) -> list[dict]:
+        return [event for event in self.history if event["event"] == name]
+
+    def running_workers(self) -> list[WorkerProcess]:
+        agents = [machine.agent for machine in self.machines.values() if machine.agent]
+        return [worker for agent in agents for worker in agent.workers if worker.epoch]
+
+    # What the processes report.
+
+    def record(self, event: str, fields: dict) -> None:
+        self.history.append({"time": self.kernel.now, "event": event, **fields})
+        if event == "commit":
+            self.oracle.committed(fields["step"], fields["digest"])
+        elif event == "abort":
+            self.oracle.aborted(fields["epoch"], fields["rank"])
+        if self.on_event:
+            self.on_event(event)
+
+    def concluded(self, coordinator: CoordinatorProcess, outcome: m.Outcome) -> None:
+        self.outcomes.append(outcome)
+        self.record("concluded", {"host": coordinator.machine.name, "outcome": outcome})
+        if outcome.committed_step == self.setup.last_step and not outcome.error:
+            self.oracle.finished(outcome)
+            self.kernel.stopped = True
+            return
+        if not any(excuse in (outcome.error or "stopped") for excuse in self.excuses):
+            raise Violation("progress", f"the run ended early: {outcome.error}")
+        if outcome.committed_step is not None:
+            self.oracle.committed(outcome.committed_step, outcome.state_digest)
+        coordinator.machine.start_soon(RERUN_AFTER_S)
+
+    def agent_quit(self, agent: AgentProcess, quit: s.Quit) -> None:
+        if quit.error:
+            raise Violation("progress", f"an agent gave up: {quit.error}")
+        self.record("agent_quit", {"host": agent.machine.name})
+        agent.machine.start_soon(RERUN_AFTER_S)
