@@ -31,6 +31,7 @@ from meshcut.planner.fitting import Fitter
 from meshcut.planner.reuse import keep_products
 from meshcut.planner.search import Search
 from meshcut.rules import Strategy, expand
+from tests.support.reference import call_on_one_device
 
 Layouts = Sequence[PartitionSpec | None] | None
 """One for each array. None leaves it open."""
@@ -98,7 +99,7 @@ def run_poisoned(program: Program, arguments: Sequence[Any], disturb: Disturb = 
 
 
 def run_on_one_device(function: Callable[..., Any], arguments: Sequence[Any]) -> list[np.ndarray]:
-    results = jax.jit(function, compiler_options=QUICK_COMPILE)(*arguments)
+    results = call_on_one_device(function, arguments, QUICK_COMPILE)
     return [np.asarray(to_stored(result)) for result in jax.tree.leaves(results)]
 
 

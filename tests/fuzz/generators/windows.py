@@ -133,9 +133,9 @@ def cumulative(d: Draws) -> None:
     d.apply(scan, x, terms=x.shape[axis], rounds=function is lax.cumlogsumexp)
 
 
-def _padding(d: Draws, size: int, extent: int, least: int, crops_low: bool = True) -> tuple[int, int]:
+def _padding(d: Draws, size: int, extent: int, least: int) -> tuple[int, int]:
     """Enough for one window, and no end below `least`. Padding of a whole extent makes the gradient crop."""
-    low = d.integer(max(least, 1 - size), extent) if crops_low else d.integer(0, extent - 1)
+    low = d.integer(max(least, 1 - size), extent)
     return low, max(d.integer(max(least, 1 - size), extent), extent - size - low)
 
 
@@ -148,9 +148,8 @@ def convolution(d: Draws) -> None:
     sizes = [d.size(24 // spatial) for _ in range(spatial)]
     taps = [d.integer(1, size if d.flag() else 3) for size in sizes]
     strides, spreads, dilations = ([_mostly_one(d) for _ in sizes] for _ in range(3))
-    # In two dimensions, XLA's own answer can be wrong when the low end is cropped (journal/range-exchange.md).
     padding = [
-        _padding(d, (size - 1) * spread + 1, (count - 1) * dilation + 1, -2, crops_low=spatial < 2)
+        _padding(d, (size - 1) * spread + 1, (count - 1) * dilation + 1, -2)
         for size, spread, count, dilation in zip(sizes, spreads, taps, dilations, strict=True)
     ]
     numbers = lax.ConvDimensionNumbers(*(d.shuffled(range(spatial + 2)) for _ in range(3)))
