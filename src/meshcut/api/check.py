@@ -16,6 +16,7 @@ from meshcut.compiler import Compiled, Options, compile_job
 from meshcut.engines.bundle import Bundle, Leaf
 from meshcut.engines.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.errors import BadInput
+from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
 from meshcut.runtime import Workers
 
@@ -90,7 +91,7 @@ def _compare_all(job: Job, bundle: Bundle, call: Call, steps: int, seed: int) ->
 
 def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) -> list[np.ndarray]:
     with user_code(f"making batch {step}"):
-        arrays = {name: np.asarray(leaf) for name, leaf in named_leaves(make_batch(step)).items()}
+        arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make_batch(step)).items()}
     found = {name: (array.shape, jax.dtypes.canonicalize_dtype(array.dtype).name) for name, array in arrays.items()}
     if found != (expected := {leaf.name: (leaf.shape, leaf.dtype) for leaf in leaves}):
         raise BadInput(f"Batch {step} has {found}, but batch 0 has {expected}. Give every batch the same arrays.")

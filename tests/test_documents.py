@@ -1,0 +1,43 @@
+"""Runs the examples in the documents as a reader would, and follows their links."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parent.parent
+BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL | re.MULTILINE)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md", "docs/api.md", "docs/recovery.md"])
+def test_the_examples_run(page, tmp_path):
+    """A block with a title is saved under that name. Shell blocks run in order, and then the Python as one script."""
+    shutil.copytree(ROOT / "examples", tmp_path / "examples")
+    scripts = {"sh": "", "python": ""}
+    for language, title, code in BLOCK.findall((ROOT / page).read_text()):
+        if title:
+            (tmp_path / title).write_text(code)
+        else:
+            scripts[language] += code
+    assert any(scripts.values())
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
+    for command in (["bash", "-ec", scripts["sh"]], [sys.executable, "-c", scripts["python"]]):
+        result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr
+
+
+def test_every_link_leads_somewhere():
+    pages = [
+        *ROOT.glob("*.md"),
+        *(page for folder in ("docs", "journal", "examples", "benchmarks") for page in (ROOT / folder).glob("*.md")),
+    ]
+    links = [
+        (page, link) for page in pages for link in re.findall(r"\]\((?!http|#)([\w./-]+)[^)]*\)", page.read_text())
+    ]
+    assert len(links) > 20
+    assert [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
