@@ -37,6 +37,7 @@ def parse_arguments():
         "--cores", nargs="+", type=int, default=sorted(os.sched_getaffinity(0))[: rows.WORKERS], help="for both systems"
     )
     add("--meshcut-flags", default="", help="added to every `meshcut train`")
+    add("--baseline", help="an earlier version's `meshcut` command, to time as well in the row 'step'")
     add("--json", type=Path, help="write the figures here, for plot.py")
     return parser.parse_args()
 
@@ -53,7 +54,11 @@ def main():
     args = parse_arguments()
     sys.path.insert(0, str(runs.EXAMPLES))
     settings = {name: value for name, value in vars(args).items() if name not in ("rows", "json", "meshcut_flags")}
-    result = {"settings": settings, "load_before": os.getloadavg()[0], "figures": []}
+    result = {
+        "settings": settings | {"baseline": bool(args.baseline)},
+        "load_before": os.getloadavg()[0],
+        "figures": [],
+    }
     print(f"{len(args.cores)} cores, {args.repeats} alternating runs, load {result['load_before']:.1f} at the start")
     print(f"{'':<58}{'median':>10}{'worst':>10}{'target':>10}")
     with tempfile.TemporaryDirectory(prefix="meshcut-bench-") as scratch:

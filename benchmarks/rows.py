@@ -56,6 +56,7 @@ class Bench:
     cores: list[int]
     scratch: Path
     meshcut: Meshcut
+    baseline: str | None
     experts: list[str]
     examples: list[str]
     repeats: int
@@ -87,13 +88,14 @@ def each(measure: str, some_runs: list[Run]) -> np.ndarray:
 
 def step_time(bench: Bench) -> Iterator[Figure]:
     """The first part of goodput: fault-free step time, against the best of JAX's expert styles in each round."""
-    systems = [bench.meshcut, *map(Jax, bench.experts)]
+    earlier = [Meshcut(name="baseline", program=bench.baseline)] if bench.baseline else []
+    systems = [bench.meshcut, *earlier, *map(Jax, bench.experts)]
     times = [
         each("median_step_s", column) for column in bench.alternate([{"system": s} for s in systems], steps=bench.steps)
     ]
     for system, seconds in zip(systems, times, strict=True):
         yield lower(f"{system.name}: step, s", seconds)
-    yield higher("speed-up over JAX's best", np.min(times[1:], axis=0) / times[0], 1.7)
+    yield higher("speed-up over JAX's best", np.min(times[-len(bench.experts) :], axis=0) / times[0], 1.7)
 
     on_one_core = ["taskset", "-c", str(bench.cores[0]), sys.executable, runs.PEER / "matmul_peak.py"]
     peak = runs.last_json_line(subprocess.check_output(on_one_core, text=True))
@@ -189,8 +191,12 @@ def short_jobs(bench: Bench) -> Iterator[Figure]:
 
 
 def prediction(bench: Bench) -> Iterator[Figure]:
-    """Pass this machine's calibrated links in --meshcut-flags."""
-    [measured] = bench.alternate([{"system": bench.meshcut}], steps=bench.steps)
+    links = str(bench.scratch / "links.json")
+    calibrate = [runs.MESHCUT, "calibrate", links, "--workers-per-machine", str(WORKERS)]
+    subprocess.run(["taskset", "-c", ",".join(map(str, bench.cores)), *calibrate], stdout=sys.stderr, check=True)
+    [measured] = bench.alternate([{"system": Meshcut(("--links", links))}], steps=bench.steps)
+    yield lower("predicted step after calibration, s", [run.summary["predicted_step_s"] for run in measured])
+    yield lower("measured step with those links, s", each("median_step_s", measured))
     errors = [abs(run.summary["predicted_step_s"] / run.median_step_s - 1) for run in measured]
     yield lower("error of the predicted step time", errors, 0.25)
 

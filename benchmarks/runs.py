@@ -43,10 +43,11 @@ class Case:
 @dataclass(frozen=True)
 class Meshcut:
     flags: tuple[str, ...] = ()
-    name = "meshcut"
+    name: str = "meshcut"
+    program: str = MESHCUT
 
     def command(self, cache: Path, commit_every: int | None, steps: int, faulty: bool) -> list[str]:
-        return [MESHCUT, "train", "--json", "--commit-every", str(commit_every or steps), *self.flags]
+        return [self.program, "train", "--json", "--commit-every", str(commit_every or steps), *self.flags]
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,7 @@ class Jax:
 
 @dataclass
 class Run:
+    system: Meshcut | Jax
     submitted: float
     finished: float = 0
     events: list[dict] = field(default_factory=list)
@@ -126,7 +128,7 @@ def watch(process: subprocess.Popen, run: Run, log: Path, steps: int, kill_every
         done = run.select("step")
         if not kill_every_s or not done or done[-1]["step"] >= steps - 1:
             continue
-        recovered = not run.kills or done[-1]["time"] > run.select("resume")[-1]["time"] > run.kills[-1]
+        recovered = not run.kills or any(run.kills[-1] < e["time"] < done[-1]["time"] for e in run.select("resume"))
         if recovered and time.time() > done[0]["time"] + (len(run.kills) + 0.5) * kill_every_s:
             pids = {event["rank"]: event["pid"] for event in run.select("worker_started")}
             run.kills.append(time.time())
@@ -151,15 +153,13 @@ def train(
         command = ["taskset", "-c", ",".join(map(str, cores))]
         command += system.command(cache, commit_every, steps, faulty=kill_every_s is not None)
         command += [*case.arguments(), "--steps", str(steps), "--seed", str(seed), "--run-dir", str(run_dir)]
-        run = Run(submitted=time.time())
+        run = Run(system, submitted=time.time())
         with subprocess.Popen(command, stdout=output, env=os.environ | {"XDG_CACHE_HOME": str(cache)}) as process:
             try:
                 watch(process, run, run_dir / "events.jsonl", steps, kill_every_s)
             finally:
                 process.terminate()
         if process.returncode:
-            for log in run_dir.glob("rank0.log"):
-                print(log.read_text()[-2000:], file=sys.stderr)
             raise subprocess.CalledProcessError(process.returncode, command)
         output.seek(0)
         run.summary = last_json_line(output.read())
@@ -178,8 +178,9 @@ def check_promises(run: Run, steps: int):
 
 def check_agreement(runs: list[Run]):
     """Runs of one job must agree: closely between the systems, and bit for bit among Meshcut's."""
-    if len({run.summary["state_digest"] for run in runs if "state_digest" in run.summary}) > 1:
-        raise WrongAnswer("two runs of Meshcut ended in different states")
+    for one, other in itertools.combinations(runs, 2):
+        if one.system == other.system and one.summary.get("state_digest") != other.summary.get("state_digest"):
+            raise WrongAnswer(f"two runs of {one.system.name} ended in different states")
     for run, step in itertools.product(runs[1:], range(1, COMPARED_STEPS + 1)):
         for name, want in runs[0].metrics[step].items():
             got = run.metrics[step][name]

@@ -76,7 +76,7 @@ class Launcher:
             for line in worker.stdout:
                 if line.startswith('{"event"'):
                     reports.put(json.loads(line))
-            reports.put({"event": "exit", "step": None, "code": worker.wait()})
+            reports.put({"event": "exit", "step": None, "code": worker.wait(), "rank": rank})
 
         threading.Thread(target=forward, daemon=True).start()
         return worker
@@ -94,6 +94,8 @@ class Launcher:
                 if report["event"] == "exit":
                     return True
                 self.record(report)
+            log = (self.args.run_dir / f"rank{report['rank']}.log").read_text()
+            print(f"Rank {report['rank']} exited with code {report['code']}.", log[-1000:], file=sys.stderr)
             return False
         finally:
             for worker in workers:
@@ -105,7 +107,7 @@ class Launcher:
         self.args.run_dir.mkdir(parents=True, exist_ok=True)
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))  # so that the workers are cleaned up
         if not any(self.attempt() for _ in range(self.args.restarts + 1)):
-            sys.exit(f"A worker failed. See the logs in {self.args.run_dir}.")
+            sys.exit("No restarts are left.")
         periods = [later - earlier for earlier, later in itertools.pairwise(self.step_ends)]
         summary = {"first_step_s": self.step_ends[0] - STARTED}
         if periods:
