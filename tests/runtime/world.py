@@ -80,7 +80,7 @@ class Host:
                     self._apply(index, child, message)
         self._apply(index, child, s.Tick())
         child.pulse += not child.hung
-        self.feed(s.ChildSaid(index, m.Beat(child.pulse)))
+        self.feed(s.ChildSaid(index, m.Beat(child.pulse, self.world.now)))
         if (permit := child.lease.permit) and not child.hung:
             self._work(index, child, permit)
 

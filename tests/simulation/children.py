@@ -42,7 +42,7 @@ class ChildProcess(Process):
 
     def tick(self) -> None:
         self.pulse += not (self.hangs or self._computing)
-        self.tell(m.Beat(self.pulse))
+        self.tell(m.Beat(self.pulse, self.clock.read()))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:

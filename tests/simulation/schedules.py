@@ -77,10 +77,10 @@ def draw(seed: int) -> tuple[Setup, list[Fault]]:
     menu = MENU + (LOCAL_DISK_MENU if setup.copies else [])
     menu = random.sample(menu, random.choice((2, 4, len(menu))))  # A few kinds, often, meet each other more.
     drawn = []
-    for index in range(random.choice((1, 2, 2, 3, 3, 4, 5))):
+    for index in range(random.choice((1, 2, 3, 3, 4, 5, 8))):
         _, kind, victims = random.choices(menu, [weight for weight, *_ in menu])[0]
         lasts_s = random.uniform(*random.choice([(0.05, 1), (1, 4), (3, 4), (4, 6.5), (ABORT_WITHIN_S, 12)]))
-        after_s = random.uniform(0, setup.last_step * setup.step_s if index == 0 else random.choice((0.2, 2, 5)))
+        after_s = random.uniform(0, 0.7 * setup.last_step * setup.step_s if index == 0 else random.choice((0.2, 2, 5)))
         trigger = "write" if kind is faults.failed_write else random.choice(["time", "time", "write", "event"])
         if trigger == "write":
             drawn.append(Fault(kind, victims, lasts_s, after_s / 2, at_write=random.randrange(1, 40)))
@@ -94,7 +94,7 @@ def draw(seed: int) -> tuple[Setup, list[Fault]]:
 
 def _draw_setup(random: Random) -> Setup:
     needed, slots = random.choice([(1, 2), (2, 1), (2, 1), (2, 1), (3, 1), (3, 1), (2, 2), (4, 1)])
-    copies = random.choice([None, 2]) if needed > 1 else None
+    copies = random.choice([None, None, 2, min(needed, 3)]) if needed > 1 else None
     step_s = random.choice((0.3, 0.6, 0.6, 1.0, 1.0, 6.0))
     return Setup(
         ranks=needed * slots - (slots > 1 and needed > 1 and random.random() < 0.5),
@@ -103,7 +103,7 @@ def _draw_setup(random: Random) -> Setup:
         seats=random.choice((1, 1, 2, 2, 3)),
         seats_have_workers=random.random() < 0.5,
         copies=copies,
-        last_step=random.randint(4, 8) if step_s < 5 else 2,
+        last_step=random.randint(4, 12) if step_s < 5 else 3,
         commit_every=random.choice((1, 2, 3, 3, None)),
         keep=random.choice((1, 2)),
         survives_abort=random.random() < 0.85,

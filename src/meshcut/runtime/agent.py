@@ -24,6 +24,7 @@ from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.messages import FromChild, FromCoordinator
 from meshcut.runtime.shell import Shell, connections, mirror_events
 from meshcut.runtime.supervisor import Done, run_supervised
+from meshcut.runtime.timeline import Traced
 
 FETCH_TIMEOUT_S = 300.0
 HEAL_AGAIN_S = 10.0
@@ -33,14 +34,14 @@ MACHINE_EVENTS = (b'"event":"abort"', b'"event":"worker_started"', b'"event":"ag
 class AgentShell(Shell):
     def __init__(self, setup: AgentSetup) -> None:
         name = f"{setup.machine}/{secrets.token_hex(6)}"
-        super().__init__(Agent(name, setup.machine, setup.slots, setup.timing).handle)
+        self._shards = store.Shards(setup.run_dir)
+        super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._shards.log_length()).handle)
         self._setup = setup
         self._network = network_towards(setup.coordinators, setup.host, setup.ports)
         self._program_file = processes.MemoryFile("program")
         self._batch_file = processes.MemoryFile("batches")
         self._forks = ForkServer(self._child_setup(name), self._on_notice)
         self._events = EventWriter(setup.run_dir)
-        self._shards = store.Shards(setup.run_dir)
         self._sweeper = ThreadPoolExecutor(1)
         self._copies: store.CopyService | None = None
         self._has_own_disk = asyncio.Event()
@@ -65,7 +66,7 @@ class AgentShell(Shell):
             case s.Probe(child) if child in self._pids:
                 self.feed(s.Probed(child, *processes.activity(self._pids[child])))
             case s.Spawn(child, role):
-                self._sockets[child] = self.spawn(wire.adopt(self._forks.fork(child, role.value), FromChild))
+                self._sockets[child] = self.spawn(wire.adopt(self._forks.fork(child, role.value), FromChild | Traced))
             case s.HangUp(child) if child in self._children:
                 self._children[child].close()
             case s.Kill(child):
@@ -126,7 +127,11 @@ class AgentShell(Shell):
         self._children[child] = channel = await self._sockets.pop(child)
         self.feed(s.ChildStarted(child, pid))
         async for message in channel:
-            self.feed(s.ChildSaid(child, message))
+            if isinstance(message, Traced):
+                for coordinator in self._coordinators.values():
+                    coordinator.send(message)
+            else:
+                self.feed(s.ChildSaid(child, message))
         del self._children[child]
 
     # Coordinators.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import socket
 import sys
@@ -19,6 +20,7 @@ from meshcut.runtime.protocol.coordinator import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
 from meshcut.runtime.shell import MIRROR_EVERY_S, Shell, connections, mirror_events
 from meshcut.runtime.supervisor import Done, run_supervised
+from meshcut.runtime.timeline import Traced, TracedAt, append_record
 
 LINGER_S = 2.0
 READ_LOG_EVERY_S = 10.0
@@ -27,9 +29,9 @@ READ_LOG_EVERY_S = 10.0
 def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
     """Carries out one request. May raise whatever the log raises."""
     match request:
-        case s.BeginEpoch(reason, takeover):
+        case s.BeginEpoch(reason, takeover, log_length):
             if takeover:
-                log.refresh()
+                log.refresh(log_length)
             is_first = log.leader in ("", ADMISSION) and log.latest is None
             log.begin_epoch(leader, reason[:1000])
             homes = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
@@ -61,7 +63,7 @@ class CoordinatorShell(Shell):
         self._channels: dict[str, wire.Channel] = {}
         self._packed: asyncio.Future[bytes] | None = None
         listener.setblocking(False)
-        incoming = Status | Finish | FetchProgram | EventLines
+        incoming = Status | Finish | FetchProgram | EventLines | Traced
         self._server = wire.Server(listener, setup.secret, incoming, self._serve)
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
@@ -92,15 +94,18 @@ class CoordinatorShell(Shell):
         await asyncio.to_thread(self._sweeper.shutdown)
 
     async def _serve(self, channel: wire.Channel) -> None:
-        agent = None
+        agent, machine, offset_s = None, "", math.inf
         try:
             async for message in channel:
                 match message:
                     case Status():
                         agent, self._channels[message.agent] = message.agent, channel
+                        machine, offset_s = message.machine, min(offset_s, time.monotonic() - message.sent_at)
                         self.feed(message)
                     case Finish():
                         self.feed(message)
+                    case Traced() if agent and (path := self._setup.timeline_path):
+                        append_record(path, TracedAt(message, machine, agent, offset_s))  # The file is in memory.
                     case FetchProgram():
                         channel.send(await self._program_for(channel))
                     case EventLines(lines) if not self._events.closed:

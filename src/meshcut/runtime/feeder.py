@@ -61,7 +61,7 @@ class Feeder:
         """Loading data may block for as long as it likes, so the feeder only has to show that it is not paused."""
         with contextlib.suppress(ChannelClosed):
             for pulse in itertools.count():
-                self._channel.send(Beat(pulse))
+                self._channel.send(Beat(pulse, time.monotonic()))
                 time.sleep(self._setup.timing.heartbeat_s)
 
     def _listen(self) -> None:

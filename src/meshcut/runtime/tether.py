@@ -16,6 +16,7 @@ from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.lease import LeaseEvent, WorkerLease
 from meshcut.runtime.protocol.messages import Beat, Failed, FromChild, Join, Load, ToWorker
 from meshcut.runtime.protocol.signals import AgentGone, Halt, Record, Tell, Tick
+from meshcut.runtime.timeline import Traced
 from meshcut.wire import BlockingChannel, ChannelClosed, frames
 
 T = TypeVar("T")
@@ -70,7 +71,7 @@ class Tether:
         with self._changed:
             self._changed.notify_all()
 
-    def tell(self, message: FromChild | None) -> None:
+    def tell(self, message: FromChild | Traced | None) -> None:
         """Never blocks: an agent that is paused must not keep its workers from aborting."""
         with self._changed:
             if message is not None:
@@ -135,4 +136,4 @@ class Tether:
             self.apply(Failed(permit.epoch, fault))
         if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._pulse += 1
-        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0)))
+        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic()))

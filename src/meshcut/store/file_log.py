@@ -1,5 +1,6 @@
 """Log entries as files. Linking a synced file to its name is "create if absent", on NFS too."""
 
+import errno
 import re
 from pathlib import Path
 
@@ -43,6 +44,7 @@ class FileLog:
                 if re.fullmatch(r"[0-9]{6}", name):
                     files = self._disk.names(self._root / name)
                     if indices := [int(file[:9]) for file in files if re.fullmatch(r"[0-9]{9}\.json", file)]:
+                        self._settle(self._root / name)
                         return max(indices)
         except OSError as error:
             raise self._unavailable(error) from None
@@ -61,6 +63,14 @@ class FileLog:
         if index:  # The previous entry's writer may have died between linking it and syncing its directory.
             self._disk.sync_directory(self._path(index - 1).parent)
         self._prepared = directory
+
+    def _settle(self, directory: Path) -> None:
+        """A reader acts on what it sees, and the last entry's writer may not have synced it yet."""
+        try:
+            self._disk.sync_directory(directory)
+        except OSError as error:
+            if error.errno not in (errno.EROFS, errno.EINVAL):  # An archive, to which nothing is being written.
+                raise
 
     def _sync(self, directory: Path) -> None:
         try:

@@ -20,6 +20,8 @@ from meshcut.store.records import Checkpoint, Commit, Placement, Retained, Run, 
 
 RUN_PART_BYTES = 1 << 19
 CACHED_ENTRIES = 64
+MAX_SKIPPED_ENTRIES = 10_000
+"""A stray file can make a log look a billion entries long."""
 
 
 class CommitLog:
@@ -40,8 +42,9 @@ class CommitLog:
         self._runs: dict[int, Run] = {}
         self.refresh()
 
-    def refresh(self) -> None:
-        length = self._backend.last() + 1
+    def refresh(self, known_length: int = 0) -> None:
+        """A log cannot tell that its newest entries are gone. Whoever has seen it longer can."""
+        length = max(self._backend.last() + 1, known_length)
         if length > self._length:
             self._head = self._head_before(length, self._skip_damaged)
             self._length = length
@@ -73,7 +76,7 @@ class CommitLog:
 
     @property
     def retained(self) -> Retained:
-        return Retained(self._head.epoch, self._head.oldest, self._head.latest)
+        return Retained(self._head.epoch, self._head.oldest, self._head.latest, self._length)
 
     def checkpoint(self, step: int | None = None) -> Checkpoint | None:
         """The latest commit, or None if there is none yet. A step that is named must be there."""
@@ -198,7 +201,7 @@ class CommitLog:
             try:
                 head = self._entry(earlier).head
             except Damaged:
-                if not skip_damaged:
+                if not skip_damaged or skipped >= MAX_SKIPPED_ENTRIES:
                     raise
             else:
                 return replace(head, epoch=head.epoch + skipped)  # Each one skipped may have begun an epoch.

@@ -8,7 +8,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 
 from meshcut.store.failures import BadCopy
-from meshcut.store.records import Checkpoint, Machine, Save
+from meshcut.store.records import Checkpoint, Machine, Placement, Save
 from meshcut.store.shard_file import SCRATCH_BYTES
 from meshcut.wire import Address, BlockingChannel, ChannelClosed, Secret, connect_blocking
 
@@ -86,14 +86,13 @@ class Peers:
 
     def copies(self, checkpoint: Checkpoint, rank: int) -> Iterator["RemoteCopy"]:
         """The likeliest first. Any machine's copy will do, since the commit's checksum is what vouches for it."""
-        current = {machine.name: machine for machine in checkpoint.current.machines} if checkpoint.current else {}
-        writers = checkpoint.written.holders(rank) if checkpoint.written else []
-        candidates = [
-            *(current[machine.name] for machine in writers if machine.name in current),
-            *(checkpoint.current.ring(rank) if checkpoint.current else []),
-            *(machine for machine in writers if machine.name not in current),
-        ]
-        for machine in dict.fromkeys(candidates):
+        written = checkpoint.written or Placement(())
+        present = [*(checkpoint.current.ring(rank) if checkpoint.current else ()), *checkpoint.spares]
+        holders, names = {machine.name for machine in written.holders(rank)}, {machine.name for machine in present}
+        present.sort(key=lambda machine: machine.name not in holders)
+        # A holder that could not take its copy was passed over, so any machine of that time may have it.
+        absent = [machine for machine in written.ring(rank) if machine.name not in names]
+        for machine in [*present, *absent]:
             yield RemoteCopy(self, machine, checkpoint.commit.save, rank)
 
     def hold(self, machines: Sequence[Machine], save: Save | None) -> None:

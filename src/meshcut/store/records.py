@@ -80,6 +80,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """Where the shards were when they were committed."""
     current: Placement | None = None
     """Where they belong now."""
+    spares: tuple[Machine, ...] = ()
+    """Machines without ranks. One that has come back may have the only copy."""
 
 
 class Retained(msgspec.Struct, frozen=True):
@@ -88,6 +90,7 @@ class Retained(msgspec.Struct, frozen=True):
     epoch: int
     oldest: Save | None
     latest: Save | None
+    log_length: int = 0
 
     def is_garbage(self, save: Save) -> bool:
         if self.oldest is not None and save < self.oldest:

@@ -32,13 +32,15 @@ def open_log(
     etcd = etcd or remembered_etcd(run_dir)
     if etcd and disk.names(run_dir / "log"):
         raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
-    saves = Shards(run_dir, disk).saves()  # Listed first, so that the log is at least as new.
+    shards = Shards(run_dir, disk)
+    saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
     log = CommitLog(EtcdLog(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
     if saves and saves[-1].epoch > log.epoch:
         raise Damaged(
             f"{run_dir} has shards from epoch {saves[-1].epoch}, but the commit log ends at epoch {log.epoch}: "
             "it has lost entries, or is another run's. Restore the log, or use a new run directory."
         )
+    log.refresh(known_length)
     return log
 
 

@@ -63,6 +63,12 @@ class Shards:
         matches = (re.fullmatch(r"step-([0-9]+)\.epoch-([0-9]+)", name) for name in self._disk.names(self._root))
         return sorted(Save(int(match[2]), int(match[1])) for match in matches if match)
 
+    def log_length(self) -> int:
+        """The log had at least this many entries when these shards were last collected."""
+        with contextlib.suppress(OSError):
+            return max(self._noted_lengths(), default=0)
+        return 0
+
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
         """Saves the rank's share of its padded blocks, durably, and returns the checksum to commit."""
         pieces, arrays = [], []
@@ -114,6 +120,8 @@ class Shards:
 
     def collect(self, retained: Retained) -> None:
         """Removes what is retired or was never committed, unless someone is reading it."""
+        with contextlib.suppress(OSError):
+            self._note_log_length(retained.log_length)
         with contextlib.suppress(OSError):  # Garbage that stays is collected next time.
             for save in self.saves():
                 if retained.is_garbage(save) and not locks.is_pinned(self.run_dir, save):
@@ -127,6 +135,22 @@ class Shards:
                 with contextlib.suppress(FileNotFoundError):
                     self._disk.remove(directory / name)
             self._disk.remove_directory(directory)
+
+    def _note_log_length(self, length: int) -> None:
+        """In the name of an empty file, which cannot be torn. A note that is lost only makes the check weaker."""
+        noted = self._noted_lengths()
+        if length > max(noted, default=0):
+            self._disk.make_directory(self._root)
+            self._disk.close(self._disk.create(self._note(length)))
+            for earlier in noted:
+                self._disk.remove(self._note(earlier))
+
+    def _noted_lengths(self) -> list[int]:
+        matches = (re.fullmatch(r"\.log-length-([0-9]{9})", name) for name in self._disk.names(self._root))
+        return [int(match[1]) for match in matches if match]
+
+    def _note(self, length: int) -> Path:
+        return self._root / f".log-length-{length:09}"
 
     def _directory(self, save: Save) -> Path:
         return self._root / f"step-{save.step:09}.epoch-{save.epoch}"

@@ -16,15 +16,17 @@ MAX_FRUITLESS_DEATHS = 10
 
 
 class Agent:
-    def __init__(self, name: str, machine: str, slots: int, timing: m.Timing) -> None:
+    def __init__(self, name: str, machine: str, slots: int, timing: m.Timing, log_length: int = 0) -> None:
         self._effects: list[s.Effect] = []
         self._crew = Crew(machine, slots, timing, self._effects)
         self._waiting = Waiting(self._effects)
         self._timing = timing
         self._status = m.Status(name, machine, slots)
+        self._log_length = log_length
         self._coordinators: set[int] = set()
         self._leader: int | None = None
         self._orders: m.Orders | None = None
+        self._ordered_at = 0.0
         self._lease_until = float("-inf")
         self._program: s.ProgramFetched | None = None
         self._shift: Shift | None = None
@@ -99,7 +101,7 @@ class Agent:
         if coordinator != self._leader:
             self._lease_until = float("-inf")
             self._heartbeat_at = float("-inf")  # The standbys must hear at once, or the next in line takes over.
-        self._orders, self._leader = orders, coordinator
+        self._orders, self._ordered_at, self._leader = orders, self._now, coordinator
         self._lease_until = max(self._lease_until, orders.lease_until)
         shift = self._running
         if shift and orders.epoch == shift.epoch and orders.pace:
@@ -109,6 +111,7 @@ class Agent:
         if orders.program != self._crew.program:
             self._effects.append(s.FetchProgram(coordinator))
         if orders.retained and orders.retained != (previous and previous.retained):
+            self._log_length = max(self._log_length, orders.retained.log_length)
             self._effects.append(s.Collect(orders.retained))
         if orders.abandoned and orders.abandoned != (previous and previous.abandoned):
             self._effects.append(s.Discard(orders.abandoned))
@@ -148,8 +151,8 @@ class Agent:
     def _hear_child(self, child: Child, message: m.FromChild) -> bool:
         shift = self._running
         match message:
-            case m.Beat(pulse):
-                child.beat(self._now, pulse)
+            case m.Beat():
+                child.beat(self._now, message)
             case m.StepDone(epoch) if shift and epoch == shift.epoch:
                 child.alive_at = self._now
                 return shift.step_done(self._now, message)
@@ -205,7 +208,7 @@ class Agent:
 
     def _tick(self) -> None:
         if self._ticked_at is not None and (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
-            self._crew.forgive(gap - self._timing.heartbeat_s)
+            self._crew.forgive(self._now, gap - self._timing.heartbeat_s)
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
             self._lose_leader(f"the lease ran out: no word from the coordinator on {self._status.machine}")
@@ -265,8 +268,10 @@ class Agent:
             listeners = [self._leader]
         else:
             return
-        quiet_s = self._crew.quiet_s(self._now)
-        self._status = msgspec.structs.replace(status, serial=status.serial + 1, sent_at=self._now, quiet_s=quiet_s)
+        if self._orders:
+            whole_at = self._orders.sent_at - self._crew.unproven_s(self._ordered_at)
+            status = msgspec.structs.replace(status, whole_at=whole_at)
+        self._status = msgspec.structs.replace(status, serial=status.serial + 1, sent_at=self._now)
         self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
 
     def _describe(self) -> m.Status:
@@ -275,6 +280,7 @@ class Agent:
             program=self._crew.program,
             copy_address=self._program.copy_address if self._program else None,
             epoch=self._orders.epoch if self._orders else 0,
+            log_length=self._log_length,
             led=self._leader is not None,
             leaving=self._leaving,
             ranks=self._crew.ranks,

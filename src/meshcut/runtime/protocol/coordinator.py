@@ -119,6 +119,8 @@ class Coordinator:
             return
         if self.epoch and status.epoch > self.epoch:
             self._step_down("the agents follow a later epoch")
+        if status.epoch == self.epoch:
+            member.whole_at = max(member.whole_at, status.whole_at)
         if (attempt := self._attempt) and status.joined == attempt.epoch:
             if self.phase is Phase.RUNNING:
                 self._follow(attempt, member)
@@ -149,10 +151,10 @@ class Coordinator:
 
     def _order(self, members: list[Member]) -> None:
         # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
-        alive_at = min((one.heard_at - one.status.quiet_s for one in self._roster.working), default=self._now)
+        whole_at = min((member.whole_at for member in self._roster.working), default=self._now)
         lease_s = self._timing.silence_s
         if self.phase is Phase.RUNNING:
-            lease_s = min(lease_s, alive_at + self._timing.abort_by_s - self._now)
+            lease_s = min(lease_s, whole_at + self._timing.abort_by_s - self._now)
         for member in members:
             member.answered_at = self._now
             answer = self._orders_for(member, lease_s) if self.epoch else m.StandingBy()
@@ -167,6 +169,7 @@ class Coordinator:
             epoch=self.epoch,
             serial=self._serial,
             lease_until=member.status.sent_at + lease_s,
+            sent_at=self._now,
             program=self._mission.program,
             ranks=member.ranks,
             pace=running.pacer.pace if running else None,
@@ -241,7 +244,9 @@ class Coordinator:
             self._quiet_since = max(self._quiet_since, self._now)
         elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
             self.phase = Phase.CLAIMING
-            self._scribe.ask(s.BeginEpoch("a coordinator took the lead", takeover=True))
+            self._scribe.ask(
+                s.BeginEpoch("a coordinator took the lead", takeover=True, log_length=self._roster.log_length)
+            )
 
     def _gather(self) -> None:
         if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):
@@ -255,6 +260,8 @@ class Coordinator:
             self._attempt, self._judged_epoch = None, self.epoch - 1
             self._learn_from(*failure)
             self._advance()
+            return
+        if self._mission.copies and self._roster.may_count_a_machine_twice(self._timing.silence_s):
             return
         self._machines = self._roster.machines()
         if self._mission.copies and (problem := self._roster.cannot_keep_copies(self._mission.copies)):
@@ -294,6 +301,7 @@ class Coordinator:
         if self._save_before is not None:
             pacer.save_at(self._save_before)
         pacer.extend(self._now)
+        checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._roster.spares())
         start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
         self._attempt = Attempt(self.epoch, start, pacer, [member.status.agent for member in self._roster.working])
         self.phase = Phase.RUNNING

@@ -7,7 +7,7 @@ import enum
 import itertools
 from dataclasses import dataclass
 
-from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Cause, Endpoint, Fault, Load, Timing
+from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Beat, Cause, Endpoint, Fault, Load, Timing
 from meshcut.runtime.protocol.signals import Effect, HangUp, Kill, Probe, Probed, Record, Role, Spawn, ToChild
 
 STANDBY_WORKERS = 1
@@ -28,6 +28,10 @@ class Child:
     id: int
     role: Role
     alive_at: float
+    """For judging it, so it gets the benefit of every doubt."""
+    proven_at: float = float("-inf")
+    """For leases, so it gets none: the working thread was surely alive at this time or later."""
+    beat_at: float = float("-inf")
     due_at: float = float("inf")
     """For loading, or for coming back from an abort."""
     state: State = State.FORKING
@@ -42,17 +46,17 @@ class Child:
     def enter(self, now: float, state: State) -> None:
         self.state, self.alive_at = state, now
 
-    def beat(self, now: float, pulse: int) -> None:
-        self.heard_at = now
-        if pulse != self.pulse:
-            self.pulse, self.alive_at = pulse, now
+    def beat(self, now: float, beat: Beat) -> None:
+        if beat.pulse != self.pulse:
+            self.pulse, self.alive_at, self.proven_at = beat.pulse, now, max(self.proven_at, self.beat_at)
+        self.heard_at, self.beat_at = now, beat.sent_at
 
     def probed(self, now: float, probe: Probed) -> None:
         """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung."""
         if probe.runnable:
-            self.alive_at = now
+            self.alive_at = self.proven_at = now
         elif probe.cpu_s > self.cpu_s:
-            self.alive_at = max(self.alive_at, self.probed_at)
+            self.alive_at, self.proven_at = max(self.alive_at, self.probed_at), max(self.proven_at, self.probed_at)
         self.probed_at, self.cpu_s = now, probe.cpu_s
 
     def __str__(self) -> str:
@@ -79,9 +83,10 @@ class Crew:
         ready = {rank: child.endpoint for rank, child in workers if child.state is State.IDLE and child.endpoint}
         return ready if len(ready) == len(self.ranks) else {}
 
-    def quiet_s(self, now: float) -> float:
+    def unproven_s(self, moment: float) -> float:
+        """How long before that moment all running workers were last surely alive."""
         running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
-        return max((now - child.alive_at for child in running), default=0.0)
+        return max([0.0, *(moment - child.proven_at for child in running)])
 
     def staff(self, now: float, with_standby: bool) -> None:
         if self.feeder is None:
@@ -133,10 +138,10 @@ class Crew:
             self._effects.append(HangUp(child.id))
             self._zombies[child.id] = now + self._timing.zombie_s
 
-    def forgive(self, seconds: float) -> None:
+    def forgive(self, now: float, seconds: float) -> None:
         """The agent itself was not running for this long, so it cannot say that others were silent."""
         for child in self.children.values():
-            child.alive_at += seconds
+            child.alive_at = min(child.alive_at + seconds, now)
 
     def inspect(self, now: float) -> list[tuple[Child, Fault]]:
         """The children that have to go, and why."""

@@ -108,8 +108,10 @@ class Status(Message, frozen=True):
     ranks: tuple[int, ...] = ()
     endpoints: dict[int, Endpoint] = {}
     """Of each rank's worker, once all of them are idle."""
-    quiet_s: float = 0.0
-    """The age of the oldest sign of life among its running workers."""
+    whole_at: float = float("-inf")
+    """On the clock of that epoch's coordinator: when it was last surely heard here, with all workers alive."""
+    log_length: int = 0
+    """The commit log is known to have had this many entries."""
     joined: int = 0
     """The latest epoch that it was started in. The remaining fields are about that epoch."""
     finished: int = 0
@@ -143,6 +145,8 @@ class Orders(Message, frozen=True):
     serial: int
     lease_until: float
     """On the agent's own clock, counted from when it sent the status that this answers."""
+    sent_at: float
+    """On the coordinator's clock."""
     program: str
     ranks: tuple[int, ...]
     pace: Pace | None = None
@@ -210,6 +214,7 @@ class Feed(Message, frozen=True):
 class Beat(Message, frozen=True):
     pulse: int
     """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
+    sent_at: float
 
 
 class Ready(Message, frozen=True):

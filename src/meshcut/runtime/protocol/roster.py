@@ -12,12 +12,19 @@ from meshcut.wire import Address
 class Member:
     status: Status
     heard_at: float
+    arrived_at: float
+    whole_at: float = float("-inf")
+    """The latest that it has reported. How long a status took to arrive is unknown, so `heard_at` will not do."""
     answered_at: float = float("-inf")
     ranks: tuple[int, ...] = ()
     shunned: bool = False
     """It is given ranks only if no other machine can take them."""
     leaves_after: int | None = None
     """The save that an agent which was told to stop is waiting for."""
+
+    @property
+    def machine(self) -> Machine:
+        return Machine(self.status.machine, self.status.copy_address or Address(), self.ranks)
 
     @property
     def free_slots(self) -> int:
@@ -43,6 +50,10 @@ class Roster:
         return max(len(self._rank_order) - slots, 0)
 
     @property
+    def log_length(self) -> int:
+        return max((member.status.log_length for member in self.members.values()), default=0)
+
+    @property
     def has_leader(self) -> bool:
         return any(member.status.led for member in self.members.values())
 
@@ -53,7 +64,7 @@ class Roster:
 
     def hear(self, now: float, status: Status) -> Member | None:
         """None for a status that has been overtaken."""
-        member = self.members.setdefault(status.agent, Member(status, now))
+        member = self.members.setdefault(status.agent, Member(status, now, now))
         if status.serial < member.status.serial:
             return None
         member.status, member.heard_at = status, now
@@ -108,12 +119,22 @@ class Roster:
 
     def machines(self) -> tuple[Machine, ...]:
         working = sorted(self.working, key=lambda member: min(member.ranks))
-        return tuple(Machine(one.status.machine, one.status.copy_address or Address(), one.ranks) for one in working)
+        return tuple(member.machine for member in working)
+
+    def spares(self) -> tuple[Machine, ...]:
+        return tuple(one.machine for one in self.members.values() if not one.ranks and one.status.copy_address)
 
     def describe_shortage(self) -> str:
         absent = sorted(self.homes.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
         return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
+
+    def may_count_a_machine_twice(self, silence_s: float) -> bool:
+        """A machine can be back from a power cut before its last agent is given up. Twins outlast that wait."""
+        working = self.working
+        if len({member.status.machine for member in working}) == len(working):
+            return False
+        return min(one.heard_at for one in working) < max(one.arrived_at for one in working) + silence_s
 
     def cannot_keep_copies(self, copies: int) -> str | None:
         names = [member.status.machine for member in self.working]

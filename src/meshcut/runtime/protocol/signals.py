@@ -92,6 +92,8 @@ class BeginEpoch(Effect, frozen=True):
     reason: str
     takeover: bool
     """Whether to read what others have written first. Otherwise any such entry fences this coordinator."""
+    log_length: int = 0
+    """By the agents' account. A log that is shorter has lost entries."""
 
 
 class RecordPlacement(Effect, frozen=True):
