@@ -67,7 +67,9 @@ bool Epoch::finish(Buffers buffers) {
     finishing_ = true;
     changed_.wait(lock, [&] { return job->done || alarm_.raised(); });
     finishing_ = false;
-    status_->stalled_ns += now_ns() - start_ns;
+    int64_t end_ns = now_ns();
+    status_->stalled_ns += end_ns - start_ns;
+    status_->spans.add({job->call.site, false, start_ns, end_ns, end_ns - start_ns, std::nullopt});
     if (job->done) spare_jobs_.splice(spare_jobs_.end(), jobs_, job);
   }
   lock.unlock();

@@ -11,7 +11,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at=""):
+def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0"):
     """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs."""
 
     def init(key):
@@ -25,7 +25,7 @@ def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at=""):
         if str(step) == fails_at:
             raise KeyError("no such shard")
         x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))
-        return {"x": x, "spins": np.int32(2**30 if str(step) == busy_at else 0)}
+        return {"x": x, "spins": np.int32(2**30 if str(step) == busy_at else int(spins))}
 
     def loss(weights, x):
         return ((jnp.tanh(x @ weights["up"]) @ weights["down"] - jnp.sin(x)) ** 2).mean()

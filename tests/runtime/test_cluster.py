@@ -119,6 +119,16 @@ def test_a_standby_that_is_stopped_leaves_and_one_that_missed_the_end_finds_it(t
             assert command["state_digest"] == undisturbed["state_digest"]
 
 
+def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path, slowly):
+    with Lab(tmp_path, hosts=2, seats=2, job_flags=slowly) as lab:
+        commands = [lab.start(0), lab.start(1)]
+        commands[0].await_event("commit")
+        eventually(lambda: len(commands[0].events("coordinator_started")) == 2)
+        commands[0].await_event("commit", time.time() + 1)
+        commands[int(commands[0].events("leading")[-1]["host"][-1])].process.terminate()
+        assert len({command.result(exit_code=143)["committed_step"] for command in commands}) == 1
+
+
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
     with Lab(tmp_path, hosts=2, seats=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
         run, agent = lab.start(0), lab.start(1)

@@ -1,6 +1,5 @@
 """`meshcut.train`: the command of the same name, from Python."""
 
-import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -11,8 +10,10 @@ from meshcut.api.planning import cap_from, sizes_of
 from meshcut.errors import BadInput
 from meshcut.job import Job
 from meshcut.layout import Links
+from meshcut.report.monitor import Monitor
+from meshcut.report.trace import tracing_to
+from meshcut.report.vitals import Vitals
 from meshcut.runtime.events import Observer
-from meshcut.runtime.progress import Progress
 
 
 def train(
@@ -25,6 +26,10 @@ def train(
     links: Links = Links(),
     cluster: runtime.Cluster | None = None,
     observers: Sequence[Observer] | None = None,
+    tensorboard: str | Path | None = None,
+    metrics_port: str | int | None = None,
+    trace: str | Path | None = None,
+    trace_steps: tuple[int, int] | None = None,
     **choices: Any,
 ) -> runtime.TrainResult:
     """Trains until `steps` is committed in `run_dir`, recovering from failures. Call it again to resume.
@@ -38,8 +43,15 @@ def train(
     elif mesh is None:
         raise BadInput('Say where the job file should run, with mesh={"data": 4, "model": 2}.')
     compiler_options = {"memory": cap_from(memory), "links": links}
-    training = runtime.Training(
-        job, sizes_of(mesh or job.mesh), steps, run_dir, compiler_options=compiler_options, **choices
-    )
-    with contextlib.closing(Progress(steps)) as progress:
-        return runtime.train(training, cluster or runtime.Cluster(), [progress] if observers is None else observers)
+    with Monitor(Vitals(steps), observers is None, tensorboard, metrics_port) as monitor:
+        tracing = None if trace is None else tracing_to(Path(trace), trace_steps, monitor.say)
+        training = runtime.Training(
+            job,
+            sizes_of(mesh or job.mesh),
+            steps,
+            run_dir,
+            compiler_options=compiler_options,
+            tracing=tracing,
+            **choices,
+        )
+        return runtime.train(training, cluster, [monitor, *(observers or ())])

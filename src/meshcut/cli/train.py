@@ -1,6 +1,5 @@
 """`meshcut train`."""
 
-import contextlib
 import dataclasses
 import json
 import socket
@@ -16,9 +15,11 @@ from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput
 from meshcut.layout import Links
+from meshcut.report.monitor import Monitor
+from meshcut.report.trace import tracing_to
+from meshcut.report.vitals import Vitals
 from meshcut.runtime.addresses import parse_ports
 from meshcut.runtime.processes import process_age_s
-from meshcut.runtime.progress import Progress
 from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
 from meshcut.runtime.request import CHANGES
 from meshcut.wire import Address
@@ -26,6 +27,10 @@ from meshcut.wire import Address
 
 def _saving(help: str, **more: Any) -> Any:
     return typer.Option(help=help, rich_help_panel="Saving and resuming", **more)
+
+
+def _watching(help: str, **more: Any) -> Any:
+    return typer.Option(help=help, rich_help_panel="Watching", **more)
 
 
 def _cluster(help: str, **more: Any) -> Any:
@@ -59,6 +64,14 @@ def train(
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
     ] = "",
+    tensorboard: Annotated[Path | None, _watching("Write metrics here for TensorBoard.", metavar="DIR")] = None,
+    metrics_port: Annotated[str | None, _watching("Let Prometheus scrape the run.", metavar="[HOST:]PORT")] = None,
+    trace: Annotated[
+        Path | None, _watching("Write a Perfetto timeline, and name the straggler.", metavar="FILE")
+    ] = None,
+    trace_steps: Annotated[
+        str | None, _watching("By default, the first few that are run.", metavar="FIRST-LAST")
+    ] = None,
     listen: Annotated[str, _cluster("Where agents reach this coordinator.", metavar="HOST:PORT")] = "127.0.0.1:0",
     coordinators: machines.Coordinators = "",
     secret_file: machines.SecretFile = None,
@@ -110,10 +123,10 @@ def train(
         bundle = runtime.preview(training, cluster, print)
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
-    with contextlib.closing(
-        Progress(steps, standby_on=cluster.machine if cluster.coordinators[1:] else None)
-    ) as progress:
-        result = runtime.train(training, cluster, [progress], started_at)
+    vitals = Vitals(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
+    with Monitor(vitals, tensorboard=tensorboard, metrics_port=metrics_port) as monitor:
+        tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
+        result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
@@ -128,6 +141,15 @@ def _compiler_options(memory: str | None, links: Path | None, replay: Path | Non
             described if links else Links.for_machines(per_machine), devices_per_machine=per_machine
         )
     return {"memory": flags.parse_memory(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
+
+
+def _step_range(text: str | None) -> tuple[int, int] | None:
+    if text is None:
+        return None
+    first, _, last = text.partition("-")
+    if not (first.isdecimal() and last.isdecimal() and int(first) <= int(last)):
+        raise BadInput(f"--trace-steps {text} is not a range of steps. Write it as FIRST-LAST, such as 100-104.")
+    return int(first), int(last)
 
 
 def _summary(result: runtime.TrainResult, run_dir: Path) -> str:

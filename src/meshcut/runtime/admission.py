@@ -74,6 +74,7 @@ def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callab
         step_deadline_s=training.step_deadline_s,
         eval_every=training.eval_every,
         init_from=init_from,
+        traced_steps=training.tracing.window(bundle, _first_commit(training, log)) if training.tracing else None,
         etcd=cluster.etcd,
     )
     return Candidate(run, program, recorded)
@@ -101,6 +102,13 @@ def admit(training: Training, cluster: Cluster, candidate: Candidate) -> store.C
 def verify(run_dir: str | Path, checkpoint: store.Checkpoint) -> None:
     with store.Shards(run_dir).reader(checkpoint) as reader:
         reader.verify()
+
+
+def _first_commit(training: Training, log: store.CommitLog) -> int:
+    """The step that training will go on from."""
+    if training.from_step is not None:
+        return training.from_step
+    return latest.step if (latest := log.latest) else 0
 
 
 def _open_log(training: Training, cluster: Cluster) -> store.CommitLog:

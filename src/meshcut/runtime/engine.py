@@ -19,6 +19,10 @@ ADAPTERS = {"native": "meshcut.runtime.native_engine", "jax": "meshcut.runtime.j
 """Each module has `start(setup) -> Engine`. The fork server imports it, so that must start no thread or backend."""
 
 
+CollectiveTime = tuple[int, bool, float, float, float, int | None]
+"""Its index, whether it ran in the background, its start and end, how long it waited, and for which rank most."""
+
+
 class Engine(Protocol):
     endpoint: Endpoint
     survives_abort: bool
@@ -43,6 +47,11 @@ class Engine(Protocol):
 
     def stalled_s(self) -> float:
         """How long it has waited for other workers so far, or 0 if it cannot tell."""
+
+    def record_collectives(self, capacity: int) -> None:
+        """From now on, keeps the times of that many of the latest, if it can see them."""
+
+    def take_collectives(self) -> Sequence[CollectiveTime]: ...
 
     # These are called from another thread, and never block.
 

@@ -22,7 +22,7 @@ from meshcut.engines.native import numerics
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
 from meshcut.runtime import jax_sockets
-from meshcut.runtime.engine import Block
+from meshcut.runtime.engine import Block, CollectiveTime
 from meshcut.runtime.program import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 from meshcut.wire import Address
@@ -75,6 +75,12 @@ class JaxEngine:
 
     def stalled_s(self) -> float:
         return 0.0
+
+    def record_collectives(self, capacity: int) -> None:
+        """They happen inside XLA, out of sight."""
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        return []
 
     def extend_lease(self, until: float) -> None:
         """The worker's own timer ends the lease. Gloo has none."""

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import os
+import signal
 import socket
 import time
 from collections.abc import Callable, Sequence
@@ -18,12 +19,14 @@ from meshcut.layout import Mesh
 from meshcut.runtime.addresses import open_listener
 from meshcut.runtime.engine import check_engine
 from meshcut.runtime.events import EventTail, Observer, append_lines, decode_events, encode_event
+from meshcut.runtime.processes import MemoryFile
 from meshcut.runtime.program import AgentSetup, CoordinatorSetup, JobSource
 from meshcut.runtime.protocol import Mission, Timing
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.request import Cluster, Training
 from meshcut.runtime.result import Tally, TrainResult
 from meshcut.runtime.supervisor import Done, Interrupted, Signals, Supervised, supervise
+from meshcut.runtime.timeline import read_timeline
 from meshcut.store.run_dir import remembered_etcd
 
 if TYPE_CHECKING:
@@ -122,7 +125,9 @@ class _Launch:
             if agent and self._has_standbys:  # Its workers may be training already, under another coordinator.
                 _see_out(agent, signals)
             raise
-        self._notify("compiled", plan_hash=candidate.run.plan_hash, peak_bytes=candidate.program.bundle.peak_bytes)
+        bundle = candidate.program.bundle
+        examples = next((leaf.shape[0] for leaf in bundle.batch if leaf.shape), None)
+        self._notify("compiled", plan_hash=bundle.plan_hash, peak_bytes=bundle.peak_bytes, examples_per_step=examples)
         if (latest := log.latest) and latest.step >= self._training.steps and self._slots >= self._mesh.size:
             self._verify(log)
             append_lines(self._run_dir, encode_event("resume", {"step": latest.step, "epoch": log.epoch}))
@@ -135,7 +140,9 @@ class _Launch:
                 log.refresh()
                 self._verify(log)  # Names every lost shard, where a worker knows only of its own.
             raise MeshcutError(outcome.error)
-        return self._result(candidate, outcome, signals.received)
+        # A standby hears that the leader was stopped, and must not look as if the run were done.
+        is_unfinished = outcome.committed_step is None or outcome.committed_step < self._training.steps
+        return self._result(candidate, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
 
     def _check(self) -> None:
         cluster = self._cluster
@@ -193,8 +200,24 @@ class _Launch:
         others = tuple(address for address in cluster.coordinators if address != cluster.listen)
         program = msgspec.msgpack.encode(candidate.program)
         return CoordinatorSetup(
-            mission, program, secret, cluster.machine, self._run_dir, training.keep, cluster.etcd, others
+            mission,
+            program,
+            secret,
+            cluster.machine,
+            self._run_dir,
+            training.keep,
+            cluster.etcd,
+            others,
+            self._timeline_path(bundle),
         )
+
+    def _timeline_path(self, bundle: Bundle) -> str | None:
+        """Where coordinators put what workers record. It is read and delivered as the run ends."""
+        if (tracing := self._training.tracing) is None:
+            return None
+        file = self._stack.enter_context(contextlib.closing(MemoryFile("timeline")))
+        self._stack.callback(lambda: tracing.deliver(read_timeline(file.path, bundle)))
+        return file.path
 
     def _watch(self, coordinator: Supervised, agent: Supervised | None, signals: Signals, tail: EventTail) -> Outcome:
         children = [coordinator, *([agent] if agent else [])]

@@ -9,7 +9,7 @@ from meshcut.engines.bundle import Bundle
 from meshcut.engines.native import device
 from meshcut.engines.native.transport import Address, Transport
 from meshcut.errors import BadInput
-from meshcut.runtime.engine import Block
+from meshcut.runtime.engine import Block, CollectiveTime
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 
@@ -74,6 +74,12 @@ class NativeEngine:
 
     def stalled_s(self) -> float:
         return self.transport.progress().stalled_s
+
+    def record_collectives(self, capacity: int) -> None:
+        self.transport.record_spans(capacity)
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        return self.transport.take_spans()
 
     def extend_lease(self, until: float) -> None:
         self.transport.lease_until(until)

@@ -33,6 +33,7 @@ class Program(Message, frozen=True):
     step_deadline_s: float
     eval_every: int | None = None
     init_from: str | None = None
+    traced_steps: tuple[int, int] | None = None
     etcd: Etcd | None = None
     """Set when machines share no file system."""
 
@@ -107,3 +108,4 @@ class CoordinatorSetup(msgspec.Struct, frozen=True):
     etcd: Etcd | None
     others: tuple[Address, ...]
     """The other coordinators."""
+    timeline_path: str | None = None

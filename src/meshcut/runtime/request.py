@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from meshcut.errors import BadInput
 from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
+from meshcut.runtime.timeline import Tracing
 from meshcut.store import Etcd
 from meshcut.wire import Address
 
@@ -44,6 +45,7 @@ class Training:
     """Go back to this commit, and give up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
     """Which of CHANGES may differ from what the run has recorded."""
+    tracing: Tracing | None = None
     step_deadline_s: float = STEP_DEADLINE_S
     """A step that keeps a worker busy for longer counts as a fault."""
 

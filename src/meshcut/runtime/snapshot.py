@@ -9,17 +9,19 @@ from msgspec.structs import replace
 
 from meshcut.runtime import processes
 from meshcut.runtime.protocol.messages import Saved, SaveReport
+from meshcut.runtime.timeline import Recorder
 from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards
 from meshcut.wire import Secret
 
 
 class Snapshot:
-    def __init__(self, schema: Schema, shards: Shards, on_saved: Callable[[Saved], None]) -> None:
+    def __init__(self, schema: Schema, shards: Shards, recorder: Recorder, on_saved: Callable[[Saved], None]) -> None:
         self.blocks = [np.zeros(leaf.block_shape, leaf.dtype) for leaf in schema.leaves]
         self.in_use = False
         """While this is set, the blocks are being written and must not change."""
         self._schema = schema
         self._shards = shards
+        self._recorder = recorder
         self._on_saved = on_saved
         self._holds: tuple[int, Save] | None = None
         self._jobs: queue.SimpleQueue[tuple[int, Save, SaveReport]] = queue.SimpleQueue()
@@ -54,7 +56,8 @@ class Snapshot:
             cpu_began_s = time.thread_time()
             checksums, error = {}, None
             try:
-                checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
+                with self._recorder.span("write", save.step):
+                    checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             cost_s, process_bytes = so_far.cost_s + time.thread_time() - cpu_began_s, processes.memory_bytes("VmHWM")

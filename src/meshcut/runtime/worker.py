@@ -23,6 +23,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.snapshot import Snapshot
 from meshcut.runtime.tether import EpochOver, Tether
+from meshcut.runtime.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 
 CROWDED_NICENESS = 10
 MAX_METRIC_SIZE = 1 << 14
@@ -45,7 +46,9 @@ class Worker:
         """Of a step, not counting waits for other workers. Older steps count for less and less."""
         engine.load(bundle)
         self._is_limited = False
-        self._snapshot = Snapshot(store.Schema.of(bundle.mesh, bundle.state), store.Shards(setup.run_dir), self._saved)
+        self._recorder = Recorder(program.traced_steps, tether.tell)
+        schema = store.Schema.of(bundle.mesh, bundle.state)
+        self._snapshot = Snapshot(schema, store.Shards(setup.run_dir), self._recorder, self._saved)
 
     def serve(self) -> None:
         while True:
@@ -67,20 +70,25 @@ class Worker:
     def _run_epoch(self, epoch: int, join: m.Join) -> None:
         rank, start = join.rank, join.start
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
-        with self._tether.patience():
+        self._recorder.rank, span = rank, self._recorder.span
+        with self._tether.patience(), span("connect", start.step + 1):
             self._engine.connect(self._program.id, epoch, rank, start.endpoints)
         if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
             self._is_limited = True
-        if start.checkpoint:
-            self._restore(epoch, rank, start.checkpoint)
-        else:
-            self._initialise(epoch, rank)
+        with span("restore", start.step + 1):
+            if start.checkpoint:
+                self._restore(epoch, rank, start.checkpoint)
+            else:
+                self._initialise(epoch, rank)
         step, saved = start.step, False
         while True:
-            if self._await_turn(epoch, step, saved) == "save":
-                views = map(self._engine.view, self._state)
-                self._snapshot.save(rank, store.Save(epoch, step), views, self._sent_bytes, self._busy_s)
+            with span("wait", step + 1):
+                turn = self._await_turn(epoch, step, saved)
+            if turn == "save":
+                with span("snapshot", step):
+                    views = map(self._engine.view, self._state)
+                    self._snapshot.save(rank, store.Save(epoch, step), views, self._sent_bytes, self._busy_s)
                 saved = True
             else:
                 step, saved = step + 1, False
@@ -100,7 +108,7 @@ class Worker:
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         engine, count = self._engine, len(self._state)
         sent_before, stalled_before_s, began_at = engine.sent_bytes(), engine.stalled_s(), time.monotonic()
-        results = engine.call("step", [*self._state, *map(engine.put, batches.read(step, "step"))])
+        results = self._call("step", step, batches)
         self._state = results[:count]
         self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
@@ -108,9 +116,25 @@ class Worker:
         metrics, evaluation = self._plain(rank, self._bundle.metrics, results[count:]), None
         del results
         if self._program.evaluates_after(step):
-            values = engine.call("evaluate", [*self._state, *map(engine.put, batches.read(step, "evaluate"))])
+            values = self._call("evaluate", step, batches)
             evaluation = self._plain(rank, self._bundle.functions["evaluate"].outputs, values)
         return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+
+    def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
+        engine = self._engine
+        inputs = [*self._state, *map(engine.put, batches.read(step, function))]
+        if not self._recorder.wants(step):
+            return engine.call(function, inputs)
+        engine.record_collectives(MAX_COLLECTIVES_A_CALL)
+        stalled_before_s, start_s = engine.stalled_s(), time.monotonic()
+        results = engine.call(function, inputs)
+        call = Span("call", step, start_s, time.monotonic(), function, waited_s=engine.stalled_s() - stalled_before_s)
+        collectives = [
+            Span("transfer" if background else "collective", step, began_s, ended_s, function, index, waited_s, peer)
+            for index, background, began_s, ended_s, waited_s, peer in engine.take_collectives()
+        ]
+        self._recorder.add([call, *collectives])
+        return results
 
     def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> m.Metrics:
         """Metrics are replicated, so only rank 0 reports them."""

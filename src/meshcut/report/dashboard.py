@@ -1,0 +1,102 @@
+"""A few lines at the foot of a terminal that are redrawn as the run goes. News scrolls by above them."""
+
+import datetime
+import math
+import threading
+import time
+
+from rich.console import Console, Group, RenderableType
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.spinner import Spinner
+from rich.table import Table
+from rich.text import Text
+
+from meshcut.report.progress import METRICS_SHOWN, describe_metrics, health, news
+from meshcut.report.vitals import Vitals
+from meshcut.runtime.events import Event
+
+BAR_WIDTH = 36
+LEVELS = "▁▂▃▄▅▆▇█"
+STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow"}
+
+
+class Curve:
+    """One metric over a whole run, in a fixed number of points: when it is full, neighbours are merged."""
+
+    def __init__(self) -> None:
+        self._means: list[float] = []
+        self._pending: list[float] = []
+        self._stride = 1
+        self._last_step = 0
+
+    def add(self, step: int, value: float) -> None:
+        if step <= self._last_step or not math.isfinite(value):
+            return
+        self._last_step = step
+        self._pending.append(value)
+        if len(self._pending) == self._stride:
+            self._means, self._pending = [*self._means, sum(self._pending) / self._stride], []
+        if len(self._means) == BAR_WIDTH:
+            self._means = [(one + other) / 2 for one, other in zip(self._means[::2], self._means[1::2], strict=True)]
+            self._stride *= 2
+
+    def __str__(self) -> str:
+        low, high = min(self._means, default=0.0), max(self._means, default=0.0)
+        return "".join(LEVELS[round((mean - low) / (high - low or 1) * (len(LEVELS) - 1))] for mean in self._means)
+
+
+class Dashboard:
+    """It is drawn from another thread, under the `lock` that is held while events are observed."""
+
+    def __init__(self, vitals: Vitals, lock: threading.Lock) -> None:
+        self._vitals = vitals
+        self._lock = lock
+        self._curve = Curve()
+        self._spinner = Spinner("dots", "Compiling")
+        self._news: list[Text] = []
+        self._console = Console(stderr=True, highlight=False)
+        self._live = Live(console=self._console, redirect_stdout=False, auto_refresh=False)
+        self._closed = threading.Event()
+        self._drawing = threading.Thread(target=self._draw_until_closed, name="meshcut-dashboard", daemon=True)
+        self._live.start()
+        self._drawing.start()
+
+    def __call__(self, event: Event) -> None:
+        if line := news(event, self._vitals):
+            self._news.append(Text(line, STYLES.get(event["event"], "")))
+        if event["event"] == "compiled":
+            self._spinner.update(text="Starting workers")
+        if event["event"] == "step" and self._vitals.metrics:
+            self._curve.add(event["step"], next(iter(self._vitals.metrics.values())))
+
+    def close(self) -> None:
+        self._closed.set()
+        self._drawing.join()
+        self._draw()
+        if self._vitals.stepped_at is None:
+            self._live.update(Text(), refresh=True)
+        self._live.stop()
+
+    def _draw_until_closed(self) -> None:
+        while not self._closed.wait(0.1):
+            self._draw()
+
+    def _draw(self) -> None:
+        with self._lock:
+            lines, self._news, view = self._news, [], self._view()
+        for line in lines:
+            self._console.print(line)
+        self._live.update(view, refresh=True)
+
+    def _view(self) -> RenderableType:
+        vitals = self._vitals
+        if vitals.stepped_at is None:
+            return self._spinner
+        left = f"  {datetime.timedelta(seconds=round(vitals.remaining_s))} left" if vitals.remaining_s else ""
+        grid = Table.grid(padding=(0, 2))
+        bar = ProgressBar(vitals.last_step, vitals.step or 0, BAR_WIDTH)
+        grid.add_row(bar, Text(f"step {vitals.step}/{vitals.last_step}{left}"))
+        grid.add_row(Text(str(self._curve), "cyan"), Text(describe_metrics(vitals.metrics, METRICS_SHOWN), "bold"))
+        now = vitals.stepped_at if self._closed.is_set() else time.time()
+        return Group(grid, Text("  ".join(health(vitals, now)), "dim"))

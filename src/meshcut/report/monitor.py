@@ -1,0 +1,64 @@
+"""Every view of a running job, as one observer. Each imports its library only if it is asked for."""
+
+import contextlib
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from meshcut.errors import BadInput
+from meshcut.report.progress import PlainProgress
+from meshcut.report.tensorboard import TensorBoard
+from meshcut.report.vitals import Vitals
+from meshcut.runtime.events import Event, Observer
+from meshcut.wire import Address
+
+
+class Monitor(contextlib.ExitStack):
+    def __init__(
+        self,
+        vitals: Vitals,
+        progress: bool = True,
+        tensorboard: str | Path | None = None,
+        metrics_port: str | int | None = None,
+    ) -> None:
+        super().__init__()
+        self._lock = threading.Lock()
+        self._observers: list[Observer] = [vitals]
+        with contextlib.ExitStack() as views:
+            if tensorboard is not None:
+                self._add(views, TensorBoard(vitals, Path(tensorboard)))
+            if metrics_port is not None:
+                views.callback(self._open_port(vitals, str(metrics_port)).close)
+            if progress and sys.stderr.isatty():
+                from meshcut.report.dashboard import Dashboard
+
+                self._add(views, Dashboard(vitals, self._lock))
+            elif progress:
+                self._add(views, PlainProgress(vitals))
+            self.push(views.pop_all())
+
+    def __call__(self, event: Event) -> None:
+        with self._lock:
+            for observer in list(self._observers):
+                try:
+                    observer(event)
+                except OSError as error:  # A full disk or a closed pipe ends that view, and not the run.
+                    self._observers.remove(observer)
+                    with contextlib.suppress(OSError):
+                        print(f"meshcut: {type(observer).__name__} has stopped: {error}", file=sys.stderr)
+
+    def say(self, text: str) -> None:
+        self({"time": time.time(), "event": "note", "text": text})
+
+    def _add(self, views: contextlib.ExitStack, view: Any) -> None:
+        views.callback(view.close)
+        self._observers.append(view)
+
+    def _open_port(self, vitals: Vitals, text: str) -> Any:
+        try:
+            from meshcut.report.prometheus import MetricsPort
+        except ImportError:
+            raise BadInput("--metrics-port needs prometheus-client. Run: pip install 'meshcut[monitoring]'") from None
+        return MetricsPort(vitals, self._lock, Address.parse(text if ":" in text else f":{text}"))

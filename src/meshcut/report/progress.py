@@ -1,0 +1,73 @@
+"""A run's progress for the person who watches it: plain lines, or on a terminal a dashboard."""
+
+import sys
+from typing import TextIO
+
+from meshcut.layout.units import describe_bytes
+from meshcut.report.vitals import Vitals, scalars
+from meshcut.runtime.events import Event
+
+LINE_EVERY_S = 2.0
+METRICS_SHOWN = 3
+
+
+class PlainProgress:
+    def __init__(self, vitals: Vitals, stream: TextIO | None = None) -> None:
+        self._vitals = vitals
+        self._stream = stream or sys.stderr
+        self._shown_at = float("-inf")
+
+    def __call__(self, event: Event) -> None:
+        vitals = self._vitals
+        if line := news(event, vitals):
+            print(line, file=self._stream, flush=True)
+        is_due = abs(event["time"] - self._shown_at) >= LINE_EVERY_S or event.get("step") == vitals.last_step
+        if event["event"] == "step" and vitals.leads and is_due:
+            self._shown_at = event["time"]
+            parts = [f"step {vitals.step}/{vitals.last_step}", describe_metrics(vitals.metrics, METRICS_SHOWN)]
+            print("  ".join(filter(None, [*parts, *health(vitals, event["time"])])), file=self._stream, flush=True)
+
+    def close(self) -> None:
+        pass
+
+
+def news(event: Event, vitals: Vitals) -> str | None:
+    """A line for what should stay on the screen."""
+    match event["event"]:
+        case "compiled":
+            return f"Plan {event['plan_hash'][:12]} needs {describe_bytes(event['peak_bytes'])} a worker."
+        case "note":
+            return event["text"]
+        case "waiting":
+            return f"Waiting: {event['reason']}"
+        case "leading" if vitals.has_standbys:
+            return f"The coordinator on {event['host']} leads."
+        case _ if not vitals.leads:
+            return None
+        case "eval":
+            return f"step {event['step']}  evaluation: {describe_metrics(scalars(event['metrics']))}"
+        case "failure":
+            return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
+        case "resume":
+            return f"Resuming from step {event['step']}."
+        case "save_failed":
+            return f"Step {event['step']} was not saved: {event['reason']}"
+    return None
+
+
+def describe_metrics(metrics: dict[str, float], most: int | None = None) -> str:
+    return "  ".join(f"{name} {value:.4g}" for name, value in list(metrics.items())[:most])
+
+
+def health(vitals: Vitals, now: float) -> list[str]:
+    parts = []
+    if step_s := vitals.step_s:
+        parts.append(f"{step_s:.3g} s a step" if step_s >= 1 else f"{step_s * 1e3:.3g} ms a step")
+    if examples_per_s := vitals.examples_per_s:
+        parts.append(f"{examples_per_s:,.{0 if examples_per_s >= 100 else 1}f} examples/s")
+    if (goodput := vitals.goodput(now)) is not None:
+        parts.append(f"goodput {goodput:.0%}")
+    parts.append("no commit yet" if vitals.committed is None else f"committed {vitals.committed}")
+    if count := vitals.failures.total():
+        parts.append(f"{count} failure{'s' * (count > 1)}")
+    return parts

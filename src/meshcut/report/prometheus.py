@@ -1,0 +1,79 @@
+"""A read-only port from which Prometheus scrapes a run."""
+
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
+
+from prometheus_client import CollectorRegistry, make_wsgi_app
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from meshcut.errors import BadInput
+from meshcut.report.vitals import Vitals
+from meshcut.wire import Address
+
+
+class MetricsPort(Collector):
+    """Anyone may connect, so it serves one connection at a time: strangers can delay a scrape, and nothing else."""
+
+    def __init__(self, vitals: Vitals, lock: threading.Lock, address: Address) -> None:
+        self._vitals = vitals
+        self._lock = lock
+        registry = CollectorRegistry()
+        registry.register(self)
+        try:
+            self._server = make_server(*address, make_wsgi_app(registry), _QuietServer, _QuietHandler)
+        except OSError as error:
+            raise BadInput(f"Cannot serve metrics on {address}: {error.strerror}. Choose another port.") from None
+        threading.Thread(target=self._server.serve_forever, args=(0.1,), name="meshcut-metrics", daemon=True).start()
+
+    def collect(self) -> list[Metric]:
+        with self._lock:
+            return list(_families(self._vitals))
+
+    def close(self) -> None:
+        stopping = threading.Thread(target=self._server.shutdown, daemon=True)
+        stopping.start()
+        stopping.join(0.5)  # A slow client must not hold up the exit.
+        self._server.server_close()
+
+
+def _families(vitals: Vitals) -> Iterator[Metric]:
+    gauges = [
+        ("step", vitals.step, "The last step that every worker finished"),
+        ("target_step", vitals.last_step, "The step at which the run ends"),
+        ("committed_step", vitals.committed, "The latest commit"),
+        ("step_seconds", vitals.step_s, "The median of recent steps"),
+        ("last_step_timestamp_seconds", vitals.stepped_at, "When the last step ended"),
+        ("examples_per_second", vitals.examples_per_s, "By the batch's first dimension"),
+        ("goodput_ratio", vitals.goodput(time.time()), "The share of the time that went into steps which were kept"),
+        ("waiting", vitals.waiting is not None, "1 while the run waits for machines, its log or a batch"),
+        ("leading", vitals.leads, "0 while this coordinator stands by"),
+    ]
+    yield from (
+        GaugeMetricFamily(f"meshcut_{name}", text, float(value)) for name, value, text in gauges if value is not None
+    )
+    yield CounterMetricFamily("meshcut_failed_saves", "Saves that were abandoned", vitals.failed_saves)
+    failures = CounterMetricFamily("meshcut_failures", "Aborted steps", labels=["cause"])
+    for cause, count in vitals.failures.items():
+        failures.add_metric([cause], count)
+    yield failures
+    metrics = GaugeMetricFamily("meshcut_job_metric", "The job's own scalar metrics", labels=["function", "name"])
+    for function, values in (("step", vitals.metrics), ("evaluate", vitals.evaluation)):
+        for name, value in values.items():
+            metrics.add_metric([function, name], value)
+    yield metrics
+
+
+class _QuietServer(WSGIServer):
+    def handle_error(self, *_: Any) -> None:
+        pass
+
+
+class _QuietHandler(WSGIRequestHandler):
+    timeout = 2.0
+
+    def log_message(self, *_: Any) -> None:
+        pass
