@@ -53,7 +53,7 @@ bool Regions::fits(std::span<const size_t> buffer_bytes) const {
 }
 
 Cursor::Cursor(const Regions& regions, Buffers buffers)
-    : left_(regions.bytes()), region_(regions.list().data()), buffers_(buffers) {
+    : size_(regions.bytes()), left_(size_), region_(regions.list().data()), buffers_(buffers) {
   if (left_ > 0) seek(region_->first_byte);
 }
 

@@ -46,9 +46,10 @@ class Regions {
 class Cursor {
  public:
   Cursor() = default;
-  explicit Cursor(Bytes plain) : run_(plain), left_(plain.size()) {}
+  explicit Cursor(Bytes plain) : run_(plain), size_(plain.size()), left_(size_) {}
   Cursor(const Regions& regions, Buffers buffers);
 
+  size_t size() const { return size_; }
   size_t left() const { return left_; }
   // The contiguous bytes that come next. Empty only at the end.
   Bytes run() const { return run_; }
@@ -68,7 +69,7 @@ class Cursor {
   void seek(size_t byte);
 
   Bytes run_;
-  size_t left_ = 0;
+  size_t size_ = 0, left_ = 0;
   const Region* region_ = nullptr;
   Buffers buffers_;
   size_t next_byte_ = 0;         // Within the region, of the run after this one.

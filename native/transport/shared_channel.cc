@@ -15,8 +15,9 @@ namespace meshcut {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64, kPageBytes = 4096;
-constexpr size_t kChunkBytes = 32 * 1024;  // Of a ring, published at a time, so that both ends work at once.
-constexpr size_t kLoanBytes = 32 * 1024;   // A shorter run is not worth a system call.
+constexpr size_t kChunkBytes = 32 * 1024;         // Of a ring, published at a time, so that both ends work at once.
+constexpr size_t kLoanBytes = 32 * 1024;          // A shorter run is not worth a system call.
+constexpr size_t kLoanMessageBytes = 128 * 1024;  // A smaller message is not worth waiting for its reader.
 constexpr size_t kBounceBytes = 128 * 1024;
 constexpr size_t kDirectBytes = 16 * 1024;  // A loan goes straight into a run this long.
 constexpr size_t kPullBytes = 4 << 20;      // At a time, so that an abort is noticed soon.
@@ -55,7 +56,8 @@ class SharedChannel final : public Channel {
   }
 
   size_t write(Cursor& from) override {
-    if (from.run().size() >= kLoanBytes && out_->reader_borrows) return lend(from);
+    bool is_long = from.size() >= kLoanMessageBytes && from.run().size() >= kLoanBytes;
+    if (is_long && out_->reader_borrows) return lend(from);
     size_t at = written_ % capacity_;
     size_t room = std::min({capacity_ - (written_ - out_->consumed), capacity_ - at, kChunkBytes});
     size_t bytes = from.gather({data(out_) + at, room});

@@ -15,6 +15,8 @@ from meshcut.partition.traffic import traffic
 from meshcut.partition.verifier import InvalidProgram, verify
 from meshcut.planner.fitting import Fitter
 from meshcut.planner.search import Search
+from meshcut.runtime import Workers
+from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, problem_of, run_on_one_device, run_poisoned
 
 MESH = {"data": 3, "model": 2}
@@ -97,6 +99,16 @@ def test_weights_come_ahead_and_gradients_go_behind(case):
     assert any(isinstance(each, Begin) for each in forward.bodies[0].instructions)
     assert any(isinstance(each, Begin) for each in backward.bodies[2].instructions)
     assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
+
+
+@pytest.mark.processes
+def test_real_workers_get_the_answer_and_send_nothing_for_trips_that_do_not_exist():
+    with Workers() as workers:
+        for case in ("scan", "reversed checkpointed scan", "unrolled"):
+            (function, arguments, _), (_, program) = CASES[case], programs(case, None)
+            got = run_on_workers(program, arguments, LINKS, workers)
+            assert_all_close(got, run_on_one_device(function, arguments), 1e-4, outline(program))
+            assert workers.sent_bytes == traffic(program, LINKS).sent_bytes
 
 
 def test_products_run_while_an_unrolled_programs_transfers_travel():

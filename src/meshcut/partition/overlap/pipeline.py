@@ -43,7 +43,7 @@ def _sink_inputs(body: Body, scan: Control, estimates: Estimates) -> None:
             assert isinstance(hop, Reshard)
             chain.append(hop)
             array = hop.operands[0]
-        layer, hops = inner.params[position], []
+        layer, hops = inner.params[position], list[Instruction]()
         for hop in _through_last_slow(chain, estimates):
             if len(users[hop.results[0]]) > 1:
                 inner.results.append(layer)

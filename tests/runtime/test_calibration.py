@@ -1,0 +1,37 @@
+"""`meshcut calibrate` writes links that the planner takes, and that reproduce what it measured."""
+
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from meshcut.layout import Layout, Link, Links, Mesh, Transfer
+from meshcut.planner.cost import transfer_seconds
+from meshcut.runtime.calibration import fit, probes
+
+
+def test_the_fit_recovers_the_links_behind_the_times():
+    mesh, true = Mesh.of({"between": 4, "inside": 8}), Links(8, Link(5e9, 3e-6), Link(4e7, 7e-4), 9e10, 3e10)
+    between, inside = mesh.parts_of("between"), mesh.parts_of("inside")
+    each_s = {
+        "products": 2 * probes.ROWS * probes.WIDTH**2 / true.flops_per_s,
+        "memory": 8 * probes.STREAMED_ELEMENTS / true.memory_bytes_per_s,
+    }
+    for axis, gathered, other in (("inside", inside, between), ("between", between, inside)):
+        for name in (f"{axis} small", f"{axis} large"):
+            shape = probes.probes(mesh.sizes)[name].shape
+            gather = Transfer(shape, Layout((other, gathered, ())), Layout((other, (), ())))
+            each_s[name] = transfer_seconds(gather, 4, mesh, true)
+    assert fit(each_s, mesh, Links(8, inner_axis="inside")) == true
+
+
+@pytest.mark.processes
+def test_the_command_measures_this_machine(tmp_path):
+    command = [sys.executable, "-m", "meshcut.cli", "calibrate", tmp_path / "links.json", "--workers-per-machine", "2"]
+    subprocess.run(command, check=True, timeout=300)
+    links, guess = msgspec.json.decode((tmp_path / "links.json").read_bytes(), type=Links), Links.for_machines(2)
+    assert (links.devices_per_machine, links.between) == (2, guess.between)
+    assert links.inside != guess.inside
+    # No core comes near these. A probe that had been optimised away would.
+    assert 0 < links.flops_per_s < 1e13 and 0 < links.inside.bytes_per_s < 1e12 and 0 < links.memory_bytes_per_s < 1e13
