@@ -110,3 +110,21 @@ Eight workers on four cores ran "tiny" for 14,000 steps with no false abort, and
 threads did not change in any process. A surviving worker grew by 3 MB at its first recovery and by 0.1 MB over the other
 59. The agent grew by 100 bytes a step, which looked like a leak. `tracemalloc` traced it to tuples that are built from
 generators and end up on CPython's free lists, which are bounded. That was minutes, not the hour that we would like.
+
+## A connection that comes back from the dead
+
+An independent check saw, in one run of 24, a false abort shortly after a one-way partition had healed, and then an agent
+that never learnt that the job was over. The agent had given up its connection and made a new one. Two seconds later TCP
+delivered what was still queued on the old one. The state machine rightly ignored those stale statuses, but the shell took
+any status to mean "answer here", and the close that followed to mean "this agent is gone". The shell now follows serial
+numbers too. The lesson: the pure protocol was indifferent to order, and we had assumed that this covered its shell.
+
+The same check found that a standby exited with 0 when the leader was stopped. It now exits with 143.
+
+## Tracing
+
+Spans could have gone to files in the run directory, but machines with local disks would then need collecting. They ride
+the control connections instead, into a file in the command's memory, and the statuses on the same connections give each
+machine's clock offset for nothing. The cost is that a large trace delays heartbeats, so the default window shrinks with
+the mesh. On "tiny" at a load of 80, the cost of tracing was lost in the noise (6.8 and 13.4 ms a step without, 8.5 and
+10.5 with), and `VmHWM` moved by less than 0.5 MB. The format is tested, but we had no copy of Perfetto to open it in.

@@ -61,6 +61,9 @@ class CoordinatorShell(Shell):
         self._log_thread = ThreadPoolExecutor(1)
         self._sweeper = ThreadPoolExecutor(1)
         self._channels: dict[str, wire.Channel] = {}
+        self._serials: dict[str, int] = {}
+        self._farewell: Finish | None = None
+        """For agents that turn up while the others are being told."""
         self._packed: asyncio.Future[bytes] | None = None
         listener.setblocking(False)
         incoming = Status | Finish | FetchProgram | EventLines | Traced
@@ -74,6 +77,7 @@ class CoordinatorShell(Shell):
         match effect:
             case s.ToAgent(agent, message) if agent in self._channels:
                 self._channels[agent].send(message)
+                self._farewell = message if isinstance(message, Finish) else self._farewell
             case s.Record(event, fields):
                 self._events.record(event, fields)
             case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
@@ -98,7 +102,11 @@ class CoordinatorShell(Shell):
         try:
             async for message in channel:
                 match message:
-                    case Status():
+                    case Status() if self._farewell:
+                        channel.send(self._farewell)
+                    case Status() if message.serial >= self._serials.get(message.agent, 0):
+                        # Only then, because a connection that the agent has given up may still deliver.
+                        self._serials[message.agent] = message.serial
                         agent, self._channels[message.agent] = message.agent, channel
                         machine, offset_s = message.machine, min(offset_s, time.monotonic() - message.sent_at)
                         self.feed(message)
