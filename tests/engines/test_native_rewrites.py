@@ -144,3 +144,19 @@ def test_a_folded_slice_is_clamped(index):
         np.array(index, np.int32)
     ]
     np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])
+
+
+@pytest.mark.parametrize("index", [-1, 0, 2])
+def test_an_index_outside_a_slice_does_not_reach_its_neighbours(index):
+    """Under `jax.jit` these go wrong, so the reference runs one operation at a time."""
+
+    def function(x, start, i):
+        block = lax.dynamic_slice_in_dim(x, start, 2, 1, allow_negative_indices=False)
+        return [
+            lax.dynamic_slice_in_dim(block, i, 1, 1, allow_negative_indices=False),
+            lax.scatter(block, i[None], jnp.zeros(2), lax.ScatterDimensionNumbers((0,), (1,), (1,)), mode="drop"),
+        ]
+
+    arrays = np.arange(12, dtype=np.float32).reshape(2, 6), np.array(2, np.int32), np.array(index, np.int32)
+    for got, want in zip(run(function, *arrays), function(*map(jnp.asarray, arrays)), strict=True):
+        np.testing.assert_array_equal(got, want)

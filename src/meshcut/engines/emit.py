@@ -158,7 +158,8 @@ class _Emitter:
                 block = lax.dynamic_slice_in_dim(
                     jnp.pad(block, padding), block_index(added, self.device) * size, size, dim
                 )
-        return block
+        # XLA would merge this slice with one that follows, and lose that one's clamping of its index.
+        return lax.optimization_barrier(block)
 
     def control_barrier(self, _: Control, blocks: list[Block]) -> list[Block]:
         return lax.optimization_barrier(blocks)

@@ -21,6 +21,7 @@ def rewrite(module: ir.Module) -> None:
         copies.skip_filling_stacks(module)
         reduce.stage_reductions(module)
         narrow.move_as_integers(module)
+        order.keep_slices_apart(module)
         order.chain_calls(module)
         # Source lines would be shipped and loaded with the code, and nothing reads them.
         hlo.run_pass(module, "strip-debuginfo")

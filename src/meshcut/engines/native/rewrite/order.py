@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 import jax
 import jax.numpy as jnp
 from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.engines.native.rewrite import hlo
 
@@ -69,3 +70,12 @@ def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
         return any(user.name not in _NEVER_MERGED for user in hlo.users(value))
 
     return used_by_xla(before) and used_by_xla(after)
+
+
+def keep_slices_apart(module: ir.Module) -> None:
+    """XLA merges a dynamic slice of a dynamic slice and forgets to clamp the second, which then reads its neighbour's
+    elements. It also makes such slices itself, out of a gather or scatter of one point."""
+    for op in hlo.operations(module, "stablehlo.dynamic_slice"):
+        with ir.InsertionPoint.after(op):
+            barrier = stablehlo.OptimizationBarrierOp([op.result])
+        op.result.replace_all_uses_except(barrier.results[0], barrier.operation)
