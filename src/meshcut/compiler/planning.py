@@ -11,13 +11,14 @@ from meshcut.compiler.meshes import placed
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.job.tracing import Function
 from meshcut.layout import Links, Mesh
-from meshcut.planner import Pin, Problem
+from meshcut.planner import Pin, Problem, reuse
 from meshcut.planner.fitting import QUICK, Fitter
-from meshcut.planner.reuse import recomputed_bytes
 from meshcut.planner.search import Search, Solution
 
 ROOM_SHARE = 0.9
 """Of the spare memory, for kept products. They may turn out less finely split than the mesh allows."""
+WORTH_PLANNING_AGAIN = 0.01
+"""The least share of the step that keeping them must promise to save."""
 
 
 def main_name(functions: Mapping[str, object]) -> str:
@@ -38,7 +39,8 @@ class Planner:
         """The fastest plan found, or else the smallest, and its estimated memory."""
         best = self._solved(0, budget_bytes)
         spare_bytes = 0 if budget_bytes is None else budget_bytes - best[1].peak_bytes
-        if kept_bytes := recomputed_bytes(self.function.graph, int(ROOM_SHARE * spare_bytes * self.mesh.size)):
+        kept_bytes, flops = reuse.offer(self.function.graph, int(ROOM_SHARE * spare_bytes * self.mesh.size))
+        if flops / self.mesh.size / self.links.flops_per_s > WORTH_PLANNING_AGAIN * best[1].seconds:
             keeping = self._solved(kept_bytes, budget_bytes)
             if keeping[1].peak_bytes <= (budget_bytes or 0) and keeping[1].seconds < best[1].seconds:
                 best = keeping

@@ -7,6 +7,7 @@ arrays that one scan stacks and another unstacks.
 
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from meshcut.ir import Op, Region, Value
 from meshcut.ir.printer import describe_constant, likeness
@@ -30,6 +31,12 @@ class _Repeat:
     original: _Place
     repeat: _Place
     flops_per_byte: float
+    trips: int
+    """Of the loops around both places."""
+
+    @property
+    def flops_saved(self) -> float:
+        return self.flops_per_byte * self.kept_bytes * self.trips
 
     @property
     def kept_bytes(self) -> int:
@@ -37,9 +44,15 @@ class _Repeat:
         return self.original.op.results[0].type.bytes * (loop.params["length"] if loop else 1)
 
 
-def recomputed_bytes(graph: Region, room_bytes: int) -> int:
-    """How much of this room, counted over whole arrays, `keep_products` would use."""
-    return sum(found.kept_bytes for found in _best_bargains(graph, room_bytes))
+class Offer(NamedTuple):
+    kept_bytes: int
+    flops_saved: float
+
+
+def offer(graph: Region, room_bytes: int) -> Offer:
+    """What `keep_products` would do with this room. Both figures are for whole arrays."""
+    bargains = _best_bargains(graph, room_bytes)
+    return Offer(sum(each.kept_bytes for each in bargains), sum(each.flops_saved for each in bargains))
 
 
 def keep_products(graph: Region, room_bytes: int) -> None:
@@ -77,19 +90,20 @@ def _reuse(original: _Place, repeat: _Place) -> None:
     repeat.op.results = [Value(again.type)]
 
 
-def _repeats(region: Region) -> Iterator[_Repeat]:
-    numbering = _Numbering()
+def _repeats(region: Region, trips: int = 1) -> Iterator[_Repeat]:
+    numbering = _Numbering(trips)
     numbering.visit(region, None)
     yield from numbering.repeats
     for op in region.ops:
         for inner in op.regions:
-            yield from _repeats(inner)
+            yield from _repeats(inner, trips * op.params.get("length", 1))
 
 
 class _Numbering:
     """Equal numbers mean equal values. Inside scans they mean equal at the same position of the stack."""
 
-    def __init__(self) -> None:
+    def __init__(self, trips: int) -> None:
+        self.trips = trips
         self.numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
         self.firsts: dict[tuple[int, int | None], _Place] = {}
@@ -138,4 +152,4 @@ class _Numbering:
         ):
             return
         if (first.loop is None or first.loop is not place.loop) and (rule := rule_for(op)) and rule.flops:
-            self.repeats.append(_Repeat(first, place, rule.flops / op.results[0].type.bytes))
+            self.repeats.append(_Repeat(first, place, rule.flops / op.results[0].type.bytes, self.trips))
