@@ -96,7 +96,7 @@ class Record:
 def parse_line(text: bytes) -> Line | None:
     """None for what a full disk or a power cut left of a line."""
     try:
-        line = json.loads(text)
+        line = json.loads(text.lstrip(b"\0"))
     except ValueError:
         return None
     return line if isinstance(line, dict) and "time" in line else None

@@ -50,9 +50,11 @@ def _make(cluster: Cluster, move: Move) -> None:
                 _hold(cluster, move[0], first, since)
                 return
             _await_recovery(cluster, move[0], since)
+            cluster.under_fault = True
             faults.enter_context(_recorded(cluster, move[1], after=move[0]))
         except Missed:
             cluster.log.write({"saw": "miss", "time": time.time(), "move": move})
+        cluster.under_fault = False
         if len(move) > 1:
             time.sleep(ABORT_WAIT_S)
 

@@ -26,6 +26,7 @@ COMBINED_IN_A_ROUND = 4
 SECOND_FAULTS = ["kill-worker", "pause-worker", "kill-agent", "kill-coordinator", "kill-machine", "partition"]
 FIRST_FAULTS = [*SECOND_FAULTS, "hang-worker", "pause-machine", "cut-data-link", "one-way-partition", "power-loss"]
 BACKGROUND_FAULTS = ["slow-disk", "slow-link", "clock-jump", "kill-etcd", "pause-etcd", "partition-etcd"]
+BEFORE_AN_OUTAGE = ["empty-disk", "old-disk", "corrupt-disk", "power-loss", "partition", "kill-coordinator"]
 
 Move = list[str]
 """One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
@@ -55,14 +56,31 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
         pair = [draws.choice(BACKGROUND_FAULTS if turn % 4 == 3 else FIRST_FAULTS), draws.choice(SECOND_FAULTS)]
         if places := _places(pair, ordinary):
             moves[draws.choice(places)].append(pair)
+    scenarios = _in_runs(str(seed), moves, draws)
+    if not only or "combined" in only:
+        scenarios += _in_runs(f"{seed}-outage", _draw_outages(rounds, ordinary, draws), draws)
+    if "heavy" in (layouts or ([] if only else LAYOUTS)):
+        scenarios.append(Scenario(f"{seed}-heavy", "heavy", HEAVY_MOVES))
+    return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
+
+
+def _draw_outages(rounds: int, layouts: list[str], draws: random.Random) -> dict[str, list[Move]]:
+    """All power fails while the run is still recovering from something else."""
+    moves: dict[str, list[Move]] = defaultdict(list)
+    for _ in range(rounds):
+        pair = [draws.choice(BEFORE_AN_OUTAGE), "power-loss-everywhere"]
+        if places := _places(pair, layouts):
+            moves[draws.choice(places)].append(pair)
+    return moves
+
+
+def _in_runs(prefix: str, moves: dict[str, list[Move]], draws: random.Random) -> list[Scenario]:
     scenarios = []
     for layout, its_moves in moves.items():
         draws.shuffle(its_moves)
         runs = -(-len(its_moves) // MOVES_IN_A_RUN)
-        scenarios += [Scenario(f"{seed}-{layout}-{run}", layout, its_moves[run::runs]) for run in range(runs)]
-    if "heavy" in (layouts or ([] if only else LAYOUTS)):
-        scenarios.append(Scenario(f"{seed}-heavy", "heavy", HEAVY_MOVES))
-    return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
+        scenarios += [Scenario(f"{prefix}-{layout}-{run}", layout, its_moves[run::runs]) for run in range(runs)]
+    return scenarios
 
 
 def _places(move: Move, layouts: list[str]) -> list[str]:

@@ -72,9 +72,13 @@ def power_loss(cluster: Cluster):
 
 @fault("power-loss-everywhere")
 def power_loss_everywhere(cluster: Cluster):
-    """In a worker's save, or on the heels of a commit's report. etcd goes down too."""
-    strike, worker = Strike(lasts=False), any_worker(cluster)
-    if cluster.random.random() < 0.5:
+    """In a worker's save, on the heels of a commit's report, or in a recovery. etcd goes down too."""
+    strike = Strike(lasts=False)
+    if cluster.under_fault:
+        time.sleep(cluster.random.uniform(0, 1))
+        strike.time = time.time()
+    elif cluster.random.random() < 0.5:
+        worker = any_worker(cluster)
         strike.time = trapped(cluster, worker.machine, worker.pid, shim.SYNC, SIGSTOP)
     else:
         cluster.await_commits(1)
@@ -148,7 +152,7 @@ def damage_every_copy(cluster: Cluster):
     cluster.start_what_is_down()
     since = cluster.mark()
     trains = cluster.machines[:2]
-    cluster.wait(lambda: cluster.events("commit", since) or not all(each.is_up for each in trains), PATIENCE_S)
+    cluster.wait(lambda: cluster.events("step", since) or not all(each.is_up for each in trains), PATIENCE_S)
     if not cluster.etcd:
         cluster.export()
     for machine in cluster.machines:

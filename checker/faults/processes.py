@@ -46,8 +46,9 @@ def pause_worker(cluster: Cluster):
 def hang_worker(cluster: Cluster):
     worker = any_worker(cluster)
     which = cluster.random.choice(["main", "busiest"])
+    thread = worker.pid if which == "main" else threads.busiest_thread(worker.pid)
     strike = Strike(ranks=[worker.rank], survivable=True, details={"thread": which})
-    with threads.frozen(worker.pid if which == "main" else threads.busiest_thread(worker.pid)):
+    with threads.frozen(thread):
         yield strike
 
 

@@ -2,14 +2,12 @@
 
 import math
 
-from checker.judge.history import SKEW_S, Worker, between, last_resume_time, members
+from checker.judge.history import SKEW_S, Worker, between, last_resume_time, members, next_commit_time
 from checker.judge.verdict import Verdict
 from checker.kinds import Abort, Victims
 from checker.record import Fault, Line, Record
 
 ABORT_LIMIT_S = 10.0
-WAKING_S = 1.0
-"""The least time that a woken worker is given to report, before a harmless fault is blamed for its report."""
 
 
 def check_reports(record: Record, verdict: Verdict) -> None:
@@ -42,15 +40,18 @@ def check_no_false_aborts(record: Record, verdict: Verdict) -> None:
     verdict.checked["no-false-abort"] += sum(fault.kind.abort is Abort.NEVER for fault in record.faults)
     first_of_epoch = {event.get("epoch", event["step"]): event for event in reversed(record.events("abort"))}
     for event in first_of_epoch.values():
-        during = [fault.name for fault in record.faults if fault.time <= event["time"] <= fault.until + WAKING_S]
+        during = [fault.name for fault in record.faults if fault.time <= event["time"] <= fault.until]
         detail = f"rank {event['rank']} aborted during {during or 'no fault'}: {event['reason']}"
         excused = any(start <= event["time"] <= end for start, end in excuses)
         verdict.require(excused, "no-false-abort", event["time"], detail)
 
 
 def _blamed_until(record: Record, fault: Fault) -> float:
-    harmless = [other.time for other in record.faults if other.kind.abort is Abort.NEVER]
-    return min([fault.until + ABORT_LIMIT_S, *(time for time in harmless if time > fault.until + WAKING_S)])
+    """A fault that is over, and has been recovered from, excuses nothing more."""
+    resumed = min((event["time"] for event in between(record.events("resume"), fault.time)), default=math.inf)
+    recovered = next_commit_time(record, max(resumed, fault.until))
+    harmless = [other.time for other in record.faults if other.kind.abort is Abort.NEVER and other.time > fault.until]
+    return min(fault.until + ABORT_LIMIT_S, recovered, *harmless)
 
 
 def _victims(record: Record, fault: Fault) -> set[Worker]:

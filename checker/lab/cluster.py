@@ -47,6 +47,7 @@ class Cluster:
         self.random = random.Random(seed)
         self.log = Log(out / "record.jsonl")
         self.steps = ENDLESS
+        self.under_fault = False
         self.swapping_disks = threading.Lock()
         self._scratch, self._out = scratch, out
         self._environment = {**system.environment(), "LD_PRELOAD": str(shim.build(scratch))}
@@ -60,7 +61,8 @@ class Cluster:
         self.recorder = Recorder(self.log, list({machine.run_dir for machine in self.machines}))
 
     def start(self, machine: Machine, *flags: str) -> None:
-        machine.command = self.launch(machine, *flags)
+        if not machine.is_up:
+            machine.command = self.launch(machine, *flags)
 
     def launch(self, machine: Machine, *flags: str) -> Command:
         argv = [*self.system.command, *self._arguments(machine), *flags]
@@ -68,8 +70,7 @@ class Cluster:
 
     def start_what_is_down(self) -> None:
         for machine in (*self.etcd, *self.machines):
-            if not machine.is_up:
-                self.start(machine)
+            self.start(machine)
 
     def export(self) -> None:
         if self.layout.local_disks:

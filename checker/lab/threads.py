@@ -13,9 +13,16 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def busiest_thread(pid: int) -> int:
-    """Of those that the process started. It is the one that does the arithmetic and the collectives."""
-    tasks = [task for task in Path(f"/proc/{pid}/task").iterdir() if task.name != str(pid)]
-    return int(max(tasks, key=lambda task: int((task / "schedstat").read_text().split()[0])).name)
+    """Of those that the process started, right now. It is the one that does the arithmetic and the collectives."""
+    before = _running_time_ns(pid)
+    time.sleep(0.5)
+    after = _running_time_ns(pid)
+    return max(before.keys() & after.keys() - {pid}, key=lambda thread: after[thread] - before[thread])
+
+
+def _running_time_ns(pid: int) -> dict[int, int]:
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    return {int(task.name): int((task / "schedstat").read_text().split()[0]) for task in tasks}
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""The fixed-seed share of the campaign: every kind of fault once, and some pairs. docs/promises.md has the long form."""
+"""The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/promises.md."""
 
 import os
 

@@ -88,6 +88,7 @@ SPOILED = {
     "a woken worker carries on": ("abort", {"woken": None, "alive": usage(150, 100, pid=12)}),
     "a woken worker's report hides nothing": ("abort", {"kill": KILL_AFTER_WAKING}),
     "abort for no reason": ("no-false-abort", {"extra": abort(145, 0, epoch=2)}),
+    "abort after the recovery": ("no-false-abort", {"c": commit(131, 6), "extra": abort(132, 0, epoch=2)}),
     "abort for a brief pause": (
         "no-false-abort",
         {"pause": {"fault": "brief-pause", "time": 133, "until": 135}, "extra": abort(134, 0, epoch=2)},
