@@ -13,3 +13,4 @@ pytest.register_assert_rewrite("tests.support")
 
 def pytest_addoption(parser):
     parser.addoption("--every-mesh", action="store_true", help="check each example on all its meshes, not on one")
+    parser.addoption("--every-pair", action="store_true", help="reshard every pair of layouts on the jax engine too")

@@ -2,15 +2,20 @@
 
 import re
 from dataclasses import replace
+from functools import partial
 
 import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from jax.sharding import PartitionSpec as P
 
-from meshcut.engines.jax import axes
+from meshcut.engines.bundle import Leaf
+from meshcut.engines.emit import emit
+from meshcut.engines.jax import axes, build
 from meshcut.engines.jax.backend import Backend
 from meshcut.layout import Combiner, Kind, Layout, Mesh, Transfer, Window, ways
+from tests.support.partitioned import planned_program, problem_of
 from tests.support.transfers import all_layouts, check_on_jax
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
@@ -99,3 +104,15 @@ def test_collectives_that_share_no_data_still_wait_for_each_other():
         before = max((longest_chain.get(used, 0) for used in re.findall(r"%[\w.-]+", definition)), default=0)
         longest_chain[name] = before + bool(re.search(r" (while|collective-permute)\(", definition))
     assert max(longest_chain.values()) == 3
+
+
+@pytest.mark.parametrize("platform", ["cuda", "tpu"])
+def test_a_program_for_512_accelerators_needs_only_standard_collectives(platform):
+    def gradient(w, x):
+        return jax.grad(lambda w: jnp.tanh(x @ w).sum())(w)
+
+    shapes, mesh = [jax.ShapeDtypeStruct((1 << 14, 1 << 14), jnp.bfloat16)] * 2, {"data": 64, "model": 8}
+    program = planned_program(problem_of(gradient, shapes, mesh, [P("data", "model"), P("data")], [P("data", "model")]))
+    inputs = [Leaf("", each.type.shape, "bfloat16", each.layout) for each in program.main.params]
+    code = str(build.lower(partial(emit, program), inputs, inputs[:1], 1, program.mesh, platform))
+    assert "stablehlo.all_gather" in code and "stablehlo.reduce_scatter" in code and "custom_call" not in code

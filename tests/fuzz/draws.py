@@ -173,7 +173,7 @@ class Draws:
             var
             for var in reversed(self.pool)
             if any(var.dtype == jax.dtypes.canonicalize_dtype(dtype, allow_extended_dtype=True) for dtype in dtypes)
-            and (var.shape == tuple(shape) if shape is not None else low <= var.rank <= high)
+            and (var.shape == tuple(shape) if shape is not None else var.size and low <= var.rank <= high)
             and (not var.epsilon or (rounded_ok and not self.differentiated))
         ]
         if fitting and self.integer(0, 5) < 5:

@@ -40,28 +40,39 @@ def draw_terms(transfer: Transfer, dtype, rng: np.random.Generator) -> np.ndarra
 
 
 def source_blocks(transfer: Transfer, terms: np.ndarray, mesh: Mesh) -> np.ndarray:
-    stacks = [blocks.split(np.asarray(term), transfer.source, mesh, poison=True) for term in terms]
-    return np.stack([stacks[block_index(transfer.source.partial, device)][device] for device in range(mesh.size)])
+    devices = np.arange(mesh.size)
+    stack = blocks.poisonous((mesh.size, *transfer.source_shape), terms.dtype)
+    regions = _regions(Transfer(transfer.shape, transfer.source, transfer.source), devices)
+    for device, term, (in_whole, in_block) in zip(
+        devices, block_index(transfer.source.partial, devices), regions, strict=True
+    ):
+        stack[device, *in_block] = terms[term, *in_whole]
+    return stack
 
 
 def assert_delivered(transfer: Transfer, terms: np.ndarray, got: np.ndarray, mesh: Mesh) -> None:
     """Each device must hold exactly its window of the terms that agree with it, combined."""
     story = f"{transfer.source.describe(transfer.shape)} -> {transfer.target.describe(transfer.shape)}"
     assert got.shape == (mesh.size, *transfer.target_shape), story
-    kept = transfer.target.partial
-    for device in range(mesh.size):
-        peers = [peer for peer in range(mesh.size) if block_index(kept, peer) == block_index(kept, device)]
-        mine = sorted({block_index(transfer.source.partial, peer) for peer in peers})
-        whole = _combine(terms[mine], transfer.source.combiner)
-        in_whole, in_block = [], []
-        for dim, size in enumerate(transfer.shape):
-            window = transfer.target_window(dim)
-            positions = window.starts[block_index(transfer.target.dims[dim], device)] + np.arange(window.size)
-            inside = (positions >= 0) & (positions < size)
-            in_whole.append(positions[inside])
-            in_block.append(np.flatnonzero(inside))
-        held, wanted = got[device][np.ix_(*in_block)], whole[np.ix_(*in_whole)]
+    devices = np.arange(mesh.size)
+    term, group = (block_index(layout.partial, devices) for layout in (transfer.source, transfer.target))
+    wholes = {each: _combine(terms[np.unique(term[group == each])], transfer.source.combiner) for each in set(group)}
+    for device, (in_whole, in_block) in enumerate(_regions(transfer, devices)):
+        held, wanted = got[device, *in_block], wholes[group[device]][in_whole]
         assert _bits(held) == _bits(wanted), f"{story} {transfer.windows}, device {device}:\n{held}\n{wanted}"
+
+
+def _regions(transfer: Transfer, devices: np.ndarray) -> list[tuple[tuple[slice, ...], tuple[slice, ...]]]:
+    """For each device, the part of its target window that is inside the array: in the array, and in its block."""
+    regions = [((), ())] * len(devices)
+    for dim, size in enumerate(transfer.shape):
+        window = transfer.target_window(dim)
+        for device, index in enumerate(block_index(transfer.target.dims[dim], devices)):
+            start, (in_whole, in_block) = window.starts[index], regions[device]
+            low = max(start, 0)
+            high = max(min(start + window.size, size), low)
+            regions[device] = (*in_whole, slice(low, high)), (*in_block, slice(low - start, high - start))
+    return regions
 
 
 def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
@@ -146,5 +147,5 @@ def convert(d: Draws) -> None:
 def bitcast(d: Draws) -> None:
     x = d.array(INTEGERS)
     widths = {x.dtype.itemsize, 1, *(x.dtype.itemsize * size for size in x.shape[-1:])}
-    dtype = d.choice(dtype for dtype in INTEGERS if dtype.itemsize in widths)
+    dtype = d.choice(dtype for dtype in map(jax.dtypes.canonicalize_dtype, INTEGERS) if dtype.itemsize in widths)
     d.apply(lambda x: lax.bitcast_convert_type(x, dtype), x)

@@ -196,8 +196,8 @@ def gradient(d: Draws) -> None:
 
 
 def _record_if_jax_can(d: Draws, function: Any, operands: list[Var], results: list[Var]) -> None:
-    """JAX has no batching or differentiation rule for some forms of some operations."""
-    with contextlib.suppress(NotImplementedError):
+    """JAX cannot batch or differentiate some forms of some operations, such as a pad by its value alone."""
+    with contextlib.suppress(NotImplementedError, TypeError):
         jax.eval_shape(function, *(var.abstract for var in operands))
         d.record(function, operands, results)
 

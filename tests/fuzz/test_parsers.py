@@ -1,0 +1,201 @@
+"""Garbage from a file or a peer gives a clear error or is ignored. journal/simulation.md lists all the parsers."""
+
+import contextlib
+import json
+import resource
+from typing import Any
+
+import jax.numpy as jnp
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshcut import store, wire
+from meshcut.cli.options import read_links
+from meshcut.compiler import Options, cache, compile_function
+from meshcut.compiler.plan_file import PlanFile
+from meshcut.compiler.planning import Planner, replayed
+from meshcut.data import TokenFiles
+from meshcut.errors import BadInput
+from meshcut.layout import Links, Mesh
+from meshcut.runtime import events
+from meshcut.runtime.protocol import messages as m
+from meshcut.store import entries
+from meshcut.wire import frames
+from tests.store.support import FragileDisk, assert_holds_step, save_step, small_schema, start_run
+
+fuzz = settings(max_examples=300, deadline=None, derandomize=True)
+MOST_GROWTH_KB = 500_000
+
+NUMBERS = st.integers(-2, 9) | st.sampled_from([2**31, 2**63 - 1, 2**64 - 1, 1e-320, 0.5, 1e308])
+SCALARS = NUMBERS | st.sampled_from([None, True, "", "x", [], {}])
+CHOICES = st.data()
+
+
+@pytest.fixture(autouse=True)
+def no_huge_allocation():
+    before_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    yield
+    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before_kb < MOST_GROWTH_KB
+
+
+def spliced(choices, data: bytes, within: int | None = None) -> bytes:
+    start = choices.draw(st.integers(0, within or len(data)))
+    noise = choices.draw(st.binary(max_size=5) | st.sampled_from([b"\xdd\xff\xff\xff\xff", b"\x91" * 5000, b"9" * 30]))
+    return data[:start] + noise + data[start + choices.draw(st.integers(0, 5) | st.just(len(data))) :]
+
+
+def altered(choices, value: Any) -> Any:
+    """With one value somewhere inside it replaced, so that it gets past the syntax."""
+    if isinstance(value, dict) and value:
+        key = choices.draw(st.sampled_from(list(value)))
+        return {**value, key: altered(choices, value[key])}
+    if isinstance(value, list | tuple) and value and choices.draw(st.integers(0, 5)):
+        index = choices.draw(st.integers(0, len(value) - 1))
+        return [*value[:index], altered(choices, value[index]), *value[index + 1 :]]
+    return choices.draw(SCALARS)
+
+
+def garbled_json(choices, text: bytes) -> bytes:
+    if choices.draw(st.integers(0, 3)):
+        return json.dumps(altered(choices, json.loads(text))).encode()
+    return spliced(choices, text)
+
+
+CHECKPOINT = store.Checkpoint(store.Commit(1, 2, bytes(32)), small_schema())
+START = m.Start(2, CHECKPOINT, store.Placement((store.Machine("m", wire.Address(), (0,)),)), (b"endpoint",))
+CONTROL_MESSAGES = [
+    m.Orders(1, 1, 5.0, 0.0, "program", (0,), m.Pace(4, (4,), 2, 2), START, m.Fault(m.Cause.LINK, "cut")),
+    m.Status("agent", "m", 1, endpoints={0: b"e"}, metrics=(m.StepMetrics(1, {"loss": 1.0}),)),
+    m.Join(0, START, m.Permit(1, 5.0, 4, (4,)), (0,)),
+    m.Saved(1, m.SaveReport(4, {0: 1})),
+    m.Finish("program", m.Outcome(4, "digest"), store.Retained(1, None, store.Save(1, 4))),
+]
+
+
+@pytest.mark.parametrize("message", CONTROL_MESSAGES, ids=lambda message: type(message).__name__)
+@fuzz
+@given(CHOICES)
+def test_a_control_message_is_well_typed_or_closes_the_channel(message, choices):
+    body = msgspec.msgpack.encode(message)
+    fields = altered(choices, msgspec.msgpack.decode(body))
+    for garbage in (spliced(choices, body), msgspec.msgpack.encode(fields)):
+        with contextlib.suppress(wire.ChannelClosed):
+            assert isinstance(frames.decode(garbage, type(message)), type(message))
+
+
+@fuzz
+@given(CHOICES)
+def test_a_run_directory_with_any_file_changed_gives_its_last_step_or_an_error(choices):
+    """This covers the run's record, which is compressed inside log entries."""
+    disk = FragileDisk()
+    log, shards = start_run("/run", small_schema(), disk=disk), store.Shards("/run", disk)
+    for step in (1, 2):
+        save_step(log, shards, step)
+    folders = [disk.root]
+    for folder in folders:
+        folders += [node for node in folder.now.values() if isinstance(node.now, dict)]
+    files = [(folder.now, name) for folder in folders for name in folder.now if folder.now[name] not in folders]
+    names, name = files[choices.draw(st.integers(0, len(files) - 1))]
+    if choices.draw(st.integers(0, 3)):
+        names[name].now = bytearray(spliced(choices, bytes(names[name].now)))
+    else:
+        del names[name]
+    with contextlib.suppress(store.Damaged), shards.reader(store.open_log("/run", disk=disk).checkpoint()) as reader:
+        assert reader.commit.step == 2
+        assert_holds_step(reader)
+
+
+@fuzz
+@given(CHOICES)
+def test_a_log_entry_that_is_wrong_under_a_right_checksum_is_an_error_and_no_hang(choices):
+    """As another version might write, or someone who edits the log."""
+    disk = FragileDisk()
+    log = start_run("/run", small_schema(), disk=disk)
+    log.record_placement(START.placement)
+    for step in (1, 2):
+        log.commit(step, [1] * 4)
+    file = choices.draw(st.sampled_from(list(disk._node("/run/log/000000").now.values())))
+    file.now = entries._sealed(garbled_json(choices, bytes(file.now).partition(b"\n")[0]))
+    with contextlib.suppress(store.Damaged):
+        log = store.open_log("/run", disk=disk)
+        assert len(log.commits) <= 2
+        if checkpoint := log.checkpoint():
+            assert len(checkpoint.commit.shards) <= 4
+
+
+MESH = {"a": 2, "b": 3}
+ARGUMENTS = [np.zeros((12, 6), np.float32), np.zeros((6, 18), np.float32)]
+
+
+def product(x, w):
+    return jnp.tanh(x @ w).sum(0)
+
+
+@pytest.fixture(scope="module")
+def compiled():
+    return compile_function(product, ARGUMENTS, MESH, options=Options(cache=False))
+
+
+@pytest.fixture(scope="module")
+def traced():
+    return {"call": trace_function(product, ARGUMENTS, MESH, None, None)}
+
+
+@fuzz
+@given(CHOICES)
+def test_a_plan_file_gives_a_verified_program_or_bad_input(compiled, traced, choices):
+    with contextlib.suppress(BadInput):
+        plan = PlanFile.decode(garbled_json(choices, compiled.plan_file))
+        verify(replayed(traced, Mesh.of(MESH), plan)["call"].program)
+
+
+@settings(fuzz, max_examples=60)
+@given(CHOICES)
+def test_a_links_file_gives_a_plan_or_bad_input(tmp_path_factory, traced, choices):
+    path = tmp_path_factory.getbasetemp() / "links.json"
+    path.write_bytes(garbled_json(choices, msgspec.json.encode(Links.for_machines(2))))
+    with contextlib.suppress(BadInput):
+        links, mesh = read_links(path), Mesh.of(MESH)
+        assert sorted(links.placement(mesh)) == list(range(mesh.size))
+        verify(Planner(traced, mesh, links).within(None)[0]["call"].program)
+
+
+@fuzz
+@given(CHOICES)
+def test_a_changed_cache_entry_is_a_miss(tmp_path_factory, compiled, choices):
+    entry = cache.Entry("key", compiled.bundle, compiled.plan_file)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.getbasetemp()))
+        cache.store(entry)
+        path = cache._folder() / "key"
+        intact = path.read_bytes()
+        path.write_bytes(spliced(choices, intact))
+        assert cache.load("key") == (entry if path.read_bytes() == intact else None)
+
+
+@settings(fuzz, max_examples=1500)
+@given(CHOICES)
+def test_a_token_file_with_any_header_gives_batches_or_bad_input(tmp_path_factory, choices):
+    path = tmp_path_factory.getbasetemp() / "tokens.npy"
+    np.save(path, np.arange(100, dtype=np.uint16))
+    path.write_bytes(spliced(choices, path.read_bytes(), within=80))
+    with contextlib.suppress(BadInput):
+        assert np.asarray(TokenFiles([path], 2, 4)(3)["targets"]).shape == (2, 4)
+
+
+@pytest.mark.parametrize("token", [2**31, 2**32 + 5, -(2**31) - 1])
+def test_a_token_that_int32_cannot_hold_is_refused(tmp_path, token):
+    np.save(tmp_path / "tokens.npy", np.full(9, token, np.int64))
+    with pytest.raises(BadInput, match=str(token)):
+        np.asarray(TokenFiles([tmp_path / "tokens.npy"], 2, 4)(0)["inputs"])
+
+
+@fuzz
+@given(CHOICES, st.sampled_from(["step", "failure", "commit"]))
+def test_any_line_of_the_history_is_an_event_or_is_skipped(choices, kind):
+    line = events.encode_event(kind, {"step": 1, "metrics": {"loss": 1.0}, "cause": "crash", "digest": "d"})
+    for event in events.decode_events([garbled_json(choices, line), b'{"a":' + b"[" * 5000]):
+        assert isinstance(event["event"], str) and isinstance(event["time"], float | int)
