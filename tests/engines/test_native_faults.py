@@ -19,7 +19,7 @@ from meshcut.engines.bundle import Bucket, Move
 from meshcut.engines.native.collectives import TOKEN, Collectives
 from meshcut.engines.native.dialing import CHALLENGE_BYTES, GREETING, SIGNATURE_BYTES
 from meshcut.engines.native.transport import Aborted, Fault, Transport
-from meshcut.layout import Layout, Links, Mesh, Parts, Transfer
+from meshcut.layout import Layout, Links, Mesh, Parts, Transfer, Window
 from tests.support.ranks import SECRET, Ranks
 
 PAIR, FOUR = Mesh.of({"x": 2}), Mesh.of({"x": 2, "y": 2})
@@ -119,7 +119,8 @@ def test_aborts_at_random_moments_never_give_a_wrong_sum(per_machine):
 @both_channels
 def test_what_an_aborted_worker_offered_cannot_be_taken_any_more(per_machine):
     size = 1 << 24  # More than the kernel buffers.
-    bucket = Bucket((Move(Transfer((size,), Layout((PAIR.parts,)), Layout.replicated(1)), "int32"),))
+    halves, first_half = Layout((PAIR.parts,)), Window((0, 0), size // 2)  # Only rank 0 has anything to send.
+    bucket = Bucket((Move(Transfer((size,), halves, halves, (first_half,)), "int32"),))
     block = np.ones(size // 2, np.int32)
     with connected(PAIR, per_machine, bucket) as ranks:
         first = ranks.start(0, lambda _, transport: transport.transfer(bucket, [block]))
