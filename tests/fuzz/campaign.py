@@ -16,7 +16,7 @@ from tests.fuzz.search import Tally, search
 
 BATCH = 100
 """Cases for one process. A fresh one drops what JAX has cached."""
-ROTATION = ("forced", "planned", "forced_native", "forced", "planned", "compiled_native", "forced", "planned")
+ROTATION = (*WAYS, "forced", "planned", "planned", "compiled_native")
 
 
 def run_batch(way: str, seed: int, shrink: bool) -> Tally | str:

@@ -39,18 +39,27 @@ def planned(case: Case) -> tuple[list[np.ndarray], Program]:
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
     program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
-    return native.run_on_workers(program, case.arguments(), _links(case), _workers(), _disturb), program
+    return native.run_on_workers(program, case.arguments(), _links(case), _workers("native"), _disturb), program
 
 
-def compiled_native(case: Case) -> tuple[list[np.ndarray], Program]:
-    """Exactly what a user gets."""
-    options = Options(links=_links(case), cache=False)
+def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray], Program]:
+    """Exactly what a user gets. Poisoning keeps operations apart, which can hide what XLA does when it merges them."""
+    options = Options(links=_links(case), engine=engine, cache=False)
     compiled = compile_function(case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, options)
-    _workers().load(compiled.bundle)
-    return _workers().call([to_stored(argument) for argument in case.arguments()]), compiled.program
+    _workers(engine).load(compiled.bundle)
+    return _workers(engine).call([to_stored(argument) for argument in case.arguments()]), compiled.program
 
 
-WAYS = {way.__name__: way for way in (forced, planned, forced_native, compiled_native)}
+def compiled_jax(case: Case) -> tuple[list[np.ndarray], Program]:
+    return compiled_native(case, "jax")
+
+
+def forced_unpoisoned(case: Case) -> tuple[list[np.ndarray], Program]:
+    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
+    return partitioned.run_poisoned(program, case.arguments(), None), program
+
+
+WAYS = {way.__name__: way for way in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax)}
 
 
 def check(case: Case, way: str) -> None:
@@ -97,7 +106,7 @@ def _links(case: Case) -> Links:
 
 
 @functools.cache
-def _workers() -> Workers:
-    workers = Workers()
+def _workers(engine: str) -> Workers:
+    workers = Workers(engine)
     atexit.register(workers.close)
     return workers

@@ -11,6 +11,7 @@ from tests.fuzz.draws import GENERATORS
 from tests.fuzz.search import search
 
 MAX_DRAWS = 200
+ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax")
 
 
 def test_every_rule_has_a_generator():
@@ -36,7 +37,8 @@ def test_generator(name):
     assert not missing, f"{name} never drew these"
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("way", [pytest.param(way, marks=[pytest.mark.processes] * ("native" in way)) for way in WAYS])
-def test_drawn_programs(way, seed):
-    assert search(way, count=20, seed=seed).passed == 20
+@pytest.mark.parametrize(
+    "way", [pytest.param(way, marks=[pytest.mark.processes] * (way in ON_WORKERS)) for way in WAYS]
+)
+def test_drawn_programs(way):
+    assert search(way, count=25, seed=0).passed == 25

@@ -94,7 +94,9 @@ def _program(problem: Problem, strategies: Sequence[Strategy], links: Links, ove
     return program
 
 
-def run_poisoned(program: Program, arguments: Sequence[Any], disturb: Disturb = poison_padding) -> list[np.ndarray]:
+def run_poisoned(
+    program: Program, arguments: Sequence[Any], disturb: Disturb | None = poison_padding
+) -> list[np.ndarray]:
     return VirtualMesh(program, disturb, QUICK_COMPILE)(*map(to_stored, arguments))
 
 

@@ -1,7 +1,8 @@
-"""Plain JAX on one device, around a fault of its own.
+"""Plain JAX on one device, around two faults of its own.
 
 On CPUs, XLA's convolution can give wrong answers when padding is negative at the low end. Here such an input is padded
-and cropped first, by `lax.pad`. `tests/fuzz/test_reference.py` checks this against NumPy.
+and cropped first, by `lax.pad`. `tests/fuzz/test_reference.py` checks this against NumPy. XLA also merges nested
+dynamic slices wrongly, so they are kept apart.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,10 +14,13 @@ from jax import lax
 from jax._src.interpreters import mlir
 from jax._src.lax.convolution import _conv_general_dilated_lower
 
+from meshcut.engines.jax.build import protect_slices
+
 
 def call_on_one_device(function: Callable[..., Any], arguments: Sequence[Any], compiler_options: dict) -> Any:
     parameters = mlir.LoweringParameters(override_lowering_rules=((lax.conv_general_dilated_p, _lower_convolution),))
     lowered = jax.jit(function).trace(*arguments).lower(_private_parameters=parameters)
+    protect_slices(lowered.compiler_ir("stablehlo"))
     return lowered.compile(compiler_options)(*arguments)
 
 

@@ -34,14 +34,20 @@ def first(x):
     return x[(0,) * (x.ndim - 2)]
 
 
+def schur_undone(x):
+    form, vectors = linalg.schur(x)
+    return jnp.sort(jnp.diagonal(form, axis1=-2, axis2=-1)), vectors @ form @ vectors.mT
+
+
+# Workers pin LAPACK's kernels, so where rounding decides an eigenvector's sign or place, they may choose otherwise.
 FACTORIZATIONS = {
     "cholesky": linalg.cholesky,
     "lu": linalg.lu,
     "qr": linalg.qr,
-    "eigh": linalg.eigh,
-    "eig": lambda x: linalg.eig(x, compute_left_eigenvectors=False, compute_right_eigenvectors=False),
-    "svd": linalg.svd,
-    "schur": linalg.schur,
+    "eigh": lambda x: [jnp.abs(each) for each in linalg.eigh(x)],
+    "eig": lambda x: jnp.sort(jnp.linalg.eigvals(x).real),
+    "svd": lambda x: [jnp.abs(each) for each in linalg.svd(x)],
+    "schur": schur_undone,
     "hessenberg": linalg.hessenberg,
     "tridiagonal": linalg.tridiagonal,
     "geqrf": lambda x: jnp.linalg.qr(x, mode="raw"),

@@ -14,7 +14,7 @@ from meshcut.engines.jax import axes
 from meshcut.engines.jax.backend import Backend
 from meshcut.engines.native import build as native_build
 from meshcut.engines.native import memory, xla
-from meshcut.engines.native.rewrite import hlo
+from meshcut.engines.native.rewrite import hlo, order, rewrite
 from meshcut.layout import Links, Mesh
 
 Trace = Callable[[Backend], Callable[..., Sequence[jax.Array]]]
@@ -66,4 +66,13 @@ def lower(
     has_64_bits = any(jax.dtypes.canonicalize_dtype(leaf.dtype) != leaf.dtype for leaf in (*inputs, *outputs))
     with jax.enable_x64(True) if has_64_bits else contextlib.nullcontext():
         jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-        return jitted.trace(*stacks).lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
+        module = jitted.trace(*stacks).lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
+    # On CPUs, local arithmetic is the native engine's, with its pinned numerics and its bounds on memory.
+    (rewrite if platform == "cpu" else protect_slices)(module)
+    return module
+
+
+def protect_slices(module: ir.Module) -> None:
+    """The one rewrite without which XLA gives wrong answers."""
+    with module.context, ir.Location.unknown():
+        order.keep_slices_apart(module)

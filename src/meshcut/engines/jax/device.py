@@ -6,7 +6,7 @@ import jax
 import numpy as np
 
 from meshcut.engines.bundle import Bundle
-from meshcut.engines.native import memory
+from meshcut.engines.native import kernels, memory  # noqa: F401  (registers FFI targets)
 from meshcut.ir.jax_internals import GlooRuntime
 
 

@@ -13,6 +13,7 @@ from meshcut.engines import blocks
 from meshcut.engines.emit import emit
 from meshcut.engines.jax import axes
 from meshcut.engines.jax.backend import Backend
+from meshcut.engines.jax.build import protect_slices
 from meshcut.errors import BadInput
 from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.partition.program import Array, Program
@@ -50,7 +51,9 @@ class VirtualMesh:
         backend = Backend(program.mesh)
         observe = functools.partial(disturb, backend) if disturb else None
         on_stacks = axes.on_stacks(emit(program, backend, observe), self.sharding)
-        self.function = jax.jit(on_stacks, compiler_options=compiler_options)
+        self.lower = jax.jit(on_stacks).lower
+        self.compiler_options = compiler_options
+        self.function: Callable[..., list[jax.Array]] | None = None
 
     def __call__(self, *arguments: Any) -> list[np.ndarray]:
         main, mesh = self.program.main, self.program.mesh
@@ -58,7 +61,12 @@ class VirtualMesh:
             blocks.split(np.asarray(whole), stored_layout(param.layout, param.type), mesh, poison=True)
             for whole, param in zip(arguments, main.params, strict=True)
         ]
-        results = jax.device_get(self.function(*jax.device_put(stacks, self.sharding)))
+        placed = jax.device_put(stacks, self.sharding)
+        if self.function is None:
+            lowered = self.lower(*placed)
+            protect_slices(lowered.compiler_ir("stablehlo"))
+            self.function = lowered.compile(self.compiler_options)
+        results = jax.device_get(self.function(*placed))
         return [
             blocks.join(stack, stored_type(result.type).shape, stored_layout(result.layout, result.type))
             for stack, result in zip(results, main.results, strict=True)
