@@ -107,4 +107,4 @@ Four planted faults together (no flag before freeing, no wait for the background
 counting silence with a full window) failed seven tests, among them both sanitizer runs. One test that should have failed
 did not: the reader was also waiting for its own loan to come back. It now sends one way only, and fails as it should.
 
-Sums run at 27 GB/s of terms for `float32`, 11 for `bfloat16` and 1.5 for `float16`, whose conversions are not vectorised.
+In the cache, sums run at 27 GB/s of terms for `float32`, 11 for `bfloat16` and 1.5 for `float16`, whose conversions are not vectorised.

@@ -6,6 +6,8 @@ going early both hold memory, so each is limited to a small share of what the pr
 """
 
 from collections import deque
+from collections.abc import Iterable
+from typing import TypeGuard
 
 from meshcut.partition.program import Array, Begin, Body, Compute, Control, Finish, Instruction, Program, Reshard
 
@@ -44,7 +46,7 @@ class _Scheduler:
                 self.upcoming.popleft()
                 if self.early.pop(instruction, None) is None:
                     self.wait(instruction)
-            elif _is_light(instruction) and not self.is_ready(instruction):
+            elif is_light(instruction) and not self.is_ready(instruction):
                 self.wait(instruction)
             else:
                 while not self.is_ready(instruction):
@@ -68,13 +70,13 @@ class _Scheduler:
             self.send_bucket()
 
     def held_by(self, instruction: Instruction) -> int:
-        return _bytes([each for each in instruction.operands if each in self.made and each not in self.params])
+        return block_bytes([each for each in instruction.operands if each in self.made and each not in self.params])
 
     def send_bucket(self) -> None:
         bucket = [each for each in self.waiting if isinstance(each, Reshard) and self.is_ready(each)]
         still_waiting = [each for each in self.waiting if each not in bucket]
         for _, later in zip(range(LOOKAHEAD), self.upcoming, strict=False):
-            size = _bytes(later.results)
+            size = block_bytes(later.results)
             if later not in self.early and self.is_ready(later) and sum(self.early.values()) + size <= self.slack_bytes:
                 self.early[later] = size
                 bucket.append(later)
@@ -89,28 +91,29 @@ class _Scheduler:
         self.waiting_bytes = sum(map(self.held_by, self.waiting))
 
 
-def _communicates(instruction: Instruction) -> bool:
+def _communicates(instruction: Instruction) -> TypeGuard[Reshard]:
     return type(instruction) is Reshard and not instruction.is_local
 
 
-def _is_light(instruction: Instruction) -> bool:
+def is_light(instruction: Instruction) -> bool:
+    """Whether it can be moved to another place without moving real work, or a rule's own collectives."""
     if isinstance(instruction, Compute):
         return not instruction.rule.flops and not instruction.transfers
     return not isinstance(instruction, Control | Begin | Finish)
 
 
-def _bytes(arrays: list[Array]) -> int:
+def block_bytes(arrays: Iterable[Array]) -> int:
     return sum(array.block_type.bytes for array in arrays)
 
 
 def live_bytes(body: Body) -> int:
     """Roughly the most that the body holds at once."""
-    live, held_bytes, peak_bytes = set(body.results), _bytes(body.results), 0
+    live, held_bytes, peak_bytes = set(body.results), block_bytes(body.results), 0
     for instruction in reversed(body.instructions):
         added = [operand for operand in dict.fromkeys(instruction.operands) if operand not in live]
         live.update(added)
-        held_bytes += _bytes(added)
+        held_bytes += block_bytes(added)
         inside = map(live_bytes, instruction.bodies) if isinstance(instruction, Control) else ()
         peak_bytes = max(peak_bytes, held_bytes + max(inside, default=0))
-        held_bytes -= _bytes([result for result in instruction.results if result in live])
+        held_bytes -= block_bytes([result for result in instruction.results if result in live])
     return peak_bytes

@@ -12,6 +12,7 @@ from meshcut.partition.overlap.pipeline import pipeline_scans
 from meshcut.partition.overlap.prefetch import prefetch, skip_barriers
 from meshcut.partition.program import Body, Control, Program
 from meshcut.partition.schedule import live_bytes
+from meshcut.partition.traffic import trips_of
 
 MEMORY_SHARE = 0.2
 
@@ -27,5 +28,5 @@ def _overlap(body: Body, estimates: Estimates) -> float:
     for control in (each for each in body.instructions if isinstance(each, Control)):
         inner = control.bodies[1:2] if control.op.name == "pipeline" else control.bodies
         saved = [_overlap(each, estimates) for each in inner]
-        saved_s += estimates.trips(control) * (max(saved) if control.op.name == "cond" else sum(saved))
+        saved_s += trips_of(control) * (max(saved) if control.op.name == "cond" else sum(saved))
     return saved_s + prefetch(body, estimates)

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from meshcut.layout import Links, Mesh, flows
-from meshcut.partition.program import Array, Compute, Control, Instruction, Reshard
+from meshcut.partition.program import Compute, Control, Instruction, Reshard
 from meshcut.partition.traffic import trips_of
 from meshcut.planner.cost import transfer_seconds
 
@@ -17,8 +17,6 @@ class Estimates:
     mesh: Mesh
     links: Links
     room_bytes: float
-
-    trips = staticmethod(trips_of)
 
     @property
     def least_work_s(self) -> float:
@@ -42,14 +40,3 @@ class Estimates:
             )
         flops = instruction.rule.flops if isinstance(instruction, Compute) else 0
         return flops / self.mesh.size / self.links.flops_per_s
-
-
-def is_light(instruction: Instruction) -> bool:
-    """Whether it can be moved to another place without moving real work, or a rule's own collectives."""
-    if isinstance(instruction, Compute):
-        return not instruction.rule.flops and not instruction.transfers
-    return not isinstance(instruction, Control)
-
-
-def block_bytes(arrays: Iterable[Array]) -> int:
-    return sum(array.block_type.bytes for array in arrays)

@@ -12,9 +12,10 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from meshcut.ir import ArrayType, Value
-from meshcut.partition.overlap.estimates import Estimates, block_bytes, is_light
+from meshcut.partition.overlap.estimates import Estimates
 from meshcut.partition.overlap.prefetch import in_background, skip_barriers
 from meshcut.partition.program import Array, Body, Constant, Control, Instruction, Reshard
+from meshcut.partition.schedule import block_bytes, is_light
 
 FEWEST_TRIPS = 3
 

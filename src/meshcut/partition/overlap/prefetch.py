@@ -3,8 +3,9 @@
 import itertools
 from collections.abc import Sequence
 
-from meshcut.partition.overlap.estimates import Estimates, block_bytes, is_light
+from meshcut.partition.overlap.estimates import Estimates
 from meshcut.partition.program import Array, Begin, Body, Control, Finish, Instruction, Reshard
+from meshcut.partition.schedule import block_bytes, is_light
 
 LOOKAHEAD = 16
 """How many of the coming slow reshards are considered before each piece of real work."""
