@@ -47,6 +47,8 @@ class _Prefetcher:
         """The work before each position."""
         self.needed_at = self._first_needs()
         self.unsent = dict.fromkeys(filter(estimates.is_slow, body.instructions))
+        self.travel_s = {each: estimates.travel_s([each]) for each in self.unsent}
+        self.held_bytes = {each: block_bytes([*each.operands, *each.results]) for each in self.unsent}
         self.ordered: list[Instruction] = []
         self.issued: set[Instruction] = set()
         self.flying: dict[Instruction, Finish] = {}
@@ -117,7 +119,7 @@ class _Prefetcher:
             assert isinstance(reshard, Reshard)
             is_overdue = self.position[reshard] < position
             spare_s = self.clock_s[self.needed_at[reshard]] - self.clock_s[position]
-            worth_it = min(spare_s, self.estimates.travel_s([reshard])) >= self.estimates.least_work_s
+            worth_it = min(spare_s, self.travel_s[reshard]) >= self.estimates.least_work_s
             before = self._closure(reshard, only_quick=True) if worth_it else None
             if before is not None and self._make_room(reshard, is_overdue):
                 self._begin(reshard, before, position)
@@ -126,12 +128,9 @@ class _Prefetcher:
 
     def _make_room(self, reshard: Reshard, is_overdue: bool) -> bool:
         """A reshard that is overdue holds memory while it waits, so older ones are finished to let it go."""
-
-        def held_bytes(reshards: Sequence[Instruction]) -> int:
-            return sum(block_bytes([*each.operands, *each.results]) for each in reshards)
-
-        while held_bytes([*self.flying, reshard]) > self.estimates.room_bytes:
-            if not is_overdue or not self.flying or held_bytes([reshard]) > self.estimates.room_bytes:
+        spare_bytes = self.estimates.room_bytes - self.held_bytes[reshard]
+        while sum(map(self.held_bytes.__getitem__, self.flying)) > spare_bytes:
+            if not is_overdue or spare_bytes < 0:
                 return False
             self._issue(next(iter(self.flying)))
         return True
@@ -148,5 +147,5 @@ class _Prefetcher:
         loops = (self.position[each] for each in between if isinstance(each, Control) and each.op.name == "pipeline")
         start_s = max(self.link_free_s, self.clock_s[position])
         deadline_s = self.clock_s[next(loops, self.needed_at[reshard])]
-        self.link_free_s = max(start_s, min(start_s + self.estimates.travel_s([reshard]), deadline_s))
+        self.link_free_s = max(start_s, min(start_s + self.travel_s[reshard], deadline_s))
         self.saved_s += self.link_free_s - start_s
