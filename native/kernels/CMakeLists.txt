@@ -3,7 +3,8 @@
 function(add_gemm name)
   add_library(gemm_${name} OBJECT gemm.cc)
   target_compile_definitions(gemm_${name} PRIVATE MESHCUT_GEMM=gemm_${name})
-  target_compile_options(gemm_${name} PRIVATE -O3 -Wall -Wextra -Wno-psabi -ffp-contract=off -fvisibility=hidden ${ARGN})
+  target_compile_options(gemm_${name} PRIVATE -O3 -Wall -Wextra -Wno-psabi -ffp-contract=off -fvisibility=hidden)
+  target_compile_options(gemm_${name} PRIVATE ${ARGN})
   target_link_libraries(_kernels PRIVATE gemm_${name})
 endfunction()
 

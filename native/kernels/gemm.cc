@@ -153,7 +153,7 @@ class Gemm {
     for (int64_t row = row_begin; row < row_end; ++row) {
       const T* sums = sums_ + (row - row_begin) * column_block_;
       Out* out = out_ + Offsets::offset_of(product_.rows, &Axis::out, row);
-      for (int64_t column = 0; column < columns; ++column) narrow(sums[column], out[dense ? at[0] + column : at[column]]);
+      for (int64_t i = 0; i < columns; ++i) narrow(sums[i], out[dense ? at[0] + i : at[i]]);
     }
   }
 

@@ -117,7 +117,14 @@ inline float widen(BFloat16 value) {
   return from_bytes<float>(&bits);
 }
 
-inline float widen(Float16 value) { return from_bytes<_Float16>(&value.bits); }
+// By hand, because GCC before 12 has no 16-bit float on x86.
+inline float widen(Float16 value) {
+  const uint32_t sign = (value.bits & 0x8000u) << 16, magnitude = value.bits & 0x7fffu;
+  const float subnormal = magnitude * 0x1p-24f;
+  const uint32_t rebiased = (magnitude << 13) + (magnitude >= 0x7c00 ? 224u << 23 : 112u << 23);
+  const uint32_t bits = sign | (magnitude < 0x400 ? from_bytes<uint32_t>(&subnormal) : rebiased);
+  return from_bytes<float>(&bits);
+}
 
 template <class T>
 void narrow(T value, T& to) {
@@ -129,7 +136,14 @@ inline void narrow(float value, BFloat16& to) {
   to.bits = value != value ? 0x7fc0 : (bits + 0x7fff + (bits >> 16 & 1)) >> 16;
 }
 
-inline void narrow(float value, Float16& to) { store(&to.bits, static_cast<_Float16>(value)); }
+inline void narrow(float value, Float16& to) {
+  const uint32_t bits = from_bytes<uint32_t>(&value), magnitude = bits & 0x7fffffff;
+  const float shifted = __builtin_fabsf(value) + 0.5f;  // The sum's last place is that of a subnormal.
+  const uint32_t subnormal = from_bytes<uint32_t>(&shifted) - (126u << 23);
+  const uint32_t normal = (magnitude - (112u << 23) + 0xfff + (magnitude >> 13 & 1)) >> 13;
+  const uint32_t rounded = magnitude < 113u << 23 ? subnormal : normal < 0x7c00 ? normal : 0x7c00;
+  to.bits = value != value ? 0x7e00 : (bits >> 16 & 0x8000) | rounded;
+}
 
 template <class Stored>
 Vector<Wide<Stored>> load(const Stored* from) {

@@ -77,7 +77,6 @@ def test_growth_stays_within_the_bound(family):
     functions = {name: compiled(*case) for name, case in CASES[family].items()}
     measured = measure(one_device.bundle_of(**functions))
     figures = {name: (measured[name]["growth_bytes"], each.peak_bytes) for name, each in functions.items()}
-    print({name: f"{grown / MIB:.1f} of {bound / MIB:.1f} MiB" for name, (grown, bound) in figures.items()})
     assert not {name: pair for name, pair in figures.items() if pair[0] > pair[1]}
 
 
@@ -91,7 +90,7 @@ def test_steps_reuse_their_memory_and_the_bound_is_tight():
 
     executable = compiled(step, f32(8, 256, 256), f32(2048, 256), donated=1)
     report = measure(one_device.bundle_of(step=executable), calls=30)["step"]
-    assert report["mappings_made"][-1] == report["mappings_made"][0]
+    assert report["mappings_made"][-1] == report["mappings_made"][0] > 0
     assert report["resident_bytes"][-1] - report["resident_bytes"][2] < MIB // 4
     assert 0.9 * executable.peak_bytes < report["growth_bytes"] <= executable.peak_bytes
 

@@ -182,3 +182,16 @@ def test_threefry_gives_jaxs_bits(shape):
     words = [rng.integers(0, 2**32, dims, np.uint32) for dims in ((), (), shape, shape)]
     executable = one_device.compile_local(lambda *words: list(kernels.threefry2x32(*words)), words)
     np.testing.assert_array_equal(one_device.run(executable, words), threefry2x32_p.bind(*words))
+
+
+@pytest.mark.parametrize("dtype", [jnp.float16, jnp.bfloat16])
+def test_every_16_bit_float_is_widened_and_rounded_as_numpy_does(dtype, instruction_sets):
+    every = np.arange(1 << 16, dtype=np.uint16).view(dtype)
+    with np.errstate(all="ignore"):
+        every = every[~(np.abs(every.astype(np.float32)) < 1e-30)]  # XLA flushes what is subnormal in f32.
+        rows, factors = np.stack([every, every], 1), np.array([[1, 0.5, 1, 1], [1 / 3, 1 / 512, 1 / 2048, 1]], dtype)
+        wide = every.astype(np.float64)[:, None] * factors.astype(np.float64).sum(0)
+        expected = wide.astype(np.float32).astype(dtype).astype(np.float32)
+    executable = one_device.compile_local(lambda a, b: [a @ b], [rows, factors])
+    for _ in instruction_sets():
+        np.testing.assert_array_equal(one_device.run(executable, [rows, factors])[0].astype(np.float32), expected)

@@ -46,7 +46,7 @@ class Device:
             _kernels.return_free_memory()
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
-        """Returns when it has finished, and does not hold the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
+        """Waits for the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
         extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
         try:
             return self._runtime.execute(self._functions[name], [*blocks, *extras])

@@ -1,6 +1,6 @@
 """Upper bounds on a worker's memory. They are computed from the program alone, so every machine gets the same figures.
 
-XLA's buffer assignment covers arrays and temporaries. The rest is here; docs/memory.md says how each term was found.
+XLA's buffer assignment covers arrays and temporaries. The rest is here; journal/worker-memory.md has the measurements.
 """
 
 import math
