@@ -65,6 +65,7 @@ class TokenFiles:
         dtype: Any = np.uint16,
     ) -> None:
         paths = sorted(glob.glob(str(files))) if isinstance(files, str | Path) else [str(file) for file in files]
+        self._paths = paths
         self._files = [_map_tokens(path, dtype) for path in paths]
         self._firsts = [0, *itertools.accumulate(max(len(tokens) - 1, 0) // length for tokens in self._files)]
         self._batch_size, self._length, self._seed = batch_size, length, seed
@@ -86,7 +87,10 @@ class TokenFiles:
             index = _shuffled(index, self.sequences, f"{self._seed} {passes}")
         file = bisect.bisect_right(self._firsts, index) - 1
         start = (index - self._firsts[file]) * self._length
-        return self._files[file][start : start + self._length + 1]
+        tokens = self._files[file][start : start + self._length + 1]
+        if (beyond := tokens[tokens != tokens.astype(np.int32)]).size:
+            raise BadInput(f"{self._paths[file]} has the token {beyond[0]}, which int32 cannot hold. Check its dtype.")
+        return tokens
 
 
 class Examples:
@@ -162,7 +166,7 @@ class Stream:
 def _map_tokens(path: str, dtype: Any) -> np.ndarray:
     try:
         tokens = np.load(path, mmap_mode="r") if path.endswith(".npy") else np.memmap(path, dtype, mode="r")
-    except (OSError, ValueError, EOFError) as error:
+    except Exception as error:  # NumPy parses the header as Python, and so fails in many ways.
         raise BadInput(
             f"Cannot read tokens from {path}: {error}. Name a .npy file, or raw {np.dtype(dtype)}."
         ) from None

@@ -3,6 +3,8 @@
 import contextlib
 import json
 import resource
+import socket
+import tracemalloc
 from typing import Any
 
 import jax.numpy as jnp
@@ -19,12 +21,14 @@ from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.planning import Planner, replayed
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
+from meshcut.job.tracing import trace_function
 from meshcut.layout import Links, Mesh
 from meshcut.runtime import events
 from meshcut.runtime.protocol import messages as m
-from meshcut.store import entries
+from meshcut.store import entries, orbax, shard_file, tensor_format
+from meshcut.store.failures import BadCopy
 from meshcut.wire import frames
-from tests.store.support import FragileDisk, assert_holds_step, save_step, small_schema, start_run
+from tests.store.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
 
 fuzz = settings(max_examples=300, deadline=None, derandomize=True)
 MOST_GROWTH_KB = 500_000
@@ -149,7 +153,7 @@ def traced():
 def test_a_plan_file_gives_a_verified_program_or_bad_input(compiled, traced, choices):
     with contextlib.suppress(BadInput):
         plan = PlanFile.decode(garbled_json(choices, compiled.plan_file))
-        verify(replayed(traced, Mesh.of(MESH), plan)["call"].program)
+        assert replayed(traced, Mesh.of(MESH), plan)["call"].program  # Making it runs the verifier.
 
 
 @settings(fuzz, max_examples=60)
@@ -160,7 +164,7 @@ def test_a_links_file_gives_a_plan_or_bad_input(tmp_path_factory, traced, choice
     with contextlib.suppress(BadInput):
         links, mesh = read_links(path), Mesh.of(MESH)
         assert sorted(links.placement(mesh)) == list(range(mesh.size))
-        verify(Planner(traced, mesh, links).within(None)[0]["call"].program)
+        assert Planner(traced, mesh, links).within(None)[0]["call"].program
 
 
 @fuzz
@@ -194,8 +198,62 @@ def test_a_token_that_int32_cannot_hold_is_refused(tmp_path, token):
 
 
 @fuzz
-@given(CHOICES, st.sampled_from(["step", "failure", "commit"]))
-def test_any_line_of_the_history_is_an_event_or_is_skipped(choices, kind):
-    line = events.encode_event(kind, {"step": 1, "metrics": {"loss": 1.0}, "cause": "crash", "digest": "d"})
+@given(CHOICES)
+def test_any_line_of_the_history_is_an_event_or_is_skipped(choices):
+    line = b'{"time":1.5,"event":"step","step":1,"metrics":{"loss":1.0}}'
     for event in events.decode_events([garbled_json(choices, line), b'{"a":' + b"[" * 5000]):
         assert isinstance(event["event"], str) and isinstance(event["time"], float | int)
+
+
+@contextlib.contextmanager
+def allocating_under(most_bytes: int):
+    tracemalloc.start()
+    try:
+        yield
+        assert tracemalloc.get_traced_memory()[1] < most_bytes
+    finally:
+        tracemalloc.stop()
+
+
+def test_a_frame_that_only_claims_to_be_large_gets_little_memory():
+    ours, theirs = socket.socketpair()
+    with theirs:
+        theirs.sendall(frames.LENGTH.pack(frames.MAX_FRAME_BYTES) + b"little")
+    with allocating_under(10**7), pytest.raises(wire.ChannelClosed):
+        wire.BlockingChannel(ours, m.ToWorker).receive()
+
+
+def test_a_shard_header_that_only_claims_to_be_large_gets_little_memory(tmp_path, monkeypatch):
+    mesh, save, shards = Mesh.of({"a": 1}), store.Save(1, 1), store.Shards(tmp_path)
+    schema = store.Schema.of(mesh, [leaf(mesh, "w", (1 << 25,), "uint8")])
+    checksum = shards.write(schema, save, 0, [np.zeros(1 << 25, np.uint8)])
+    with monkeypatch.context() as patch:  # A true header may be long too.
+        patch.setattr(shard_file, "SCRATCH_BYTES", 100)
+        shard_file.ShardFile(shards.local_copy(save, 0), checksum).verify()
+    with shards.path(save, 0).open("r+b") as file:
+        file.write(tensor_format.LENGTH.pack(1 << 24))
+    with allocating_under(store.SCRATCH_BYTES), pytest.raises(BadCopy):
+        shard_file.ShardFile(shards.local_copy(save, 0), checksum)
+
+
+@pytest.fixture(scope="module")
+def orbax_directory(tmp_path_factory):
+    checkpointer = pytest.importorskip("orbax.checkpoint").PyTreeCheckpointer()
+    directory = tmp_path_factory.mktemp("orbax") / "weights"
+    checkpointer.save(directory, {"w": np.arange(6.0)})
+    return directory
+
+
+@settings(fuzz, max_examples=12)
+@given(CHOICES)
+def test_an_orbax_checkpoint_with_any_description_gives_its_weights_or_bad_input(orbax_directory, choices):
+    path, mesh = orbax_directory / orbax._TREE_FILE, Mesh.of({"a": 1})
+    intact, out = path.read_bytes(), np.zeros(6)
+    path.write_bytes(garbled_json(choices, intact))
+    try:
+        with contextlib.suppress(BadInput), store.open_weights(str(orbax_directory)) as weights:
+            if "w" in weights.names:
+                weights.read_block(leaf(mesh, "w", (6,), "float64"), 0, out)
+                assert out.tolist() == list(range(6))
+    finally:
+        path.write_bytes(intact)

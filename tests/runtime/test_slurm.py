@@ -135,11 +135,10 @@ def test_a_job_commits_when_it_must_yield_and_resumes_later(slurm, tmp_path, hur
     commit = job.await_event("commit")
     assert commit["step"] == job.events("step")[-1]["step"] < STEPS
     job.await_requeue()
-    requeued_at = time.time()
     hurry.touch()
     slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
     assert job.result()["state_digest"] == digest
-    assert job.events("resume", requeued_at)[0]["step"] == commit["step"]
+    assert job.events("resume")[0]["step"] == commit["step"]
 
 
 def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_path, hurry):

@@ -99,7 +99,9 @@ class AgentProcess(Process):
                 address = self.copies.location if self.copies else None
                 fetched = s.ProgramFetched(self.world.PROGRAM, BATCHES_AHEAD, self.world.setup.last_step, address)
                 self.later(FETCH_S, self.feed, fetched)
-            case s.Quit():
+            case s.Quit(finish):
+                for child in list(self.children.values()) if finish else ():
+                    child.kill()
                 self.kill()
                 self.world.agent_quit(self, effect)
             case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self.copies:
@@ -117,4 +119,4 @@ class AgentProcess(Process):
             self.feed(s.CoordinatorReached(seat))
 
     def _send(self, connection: Connection, message: m.Message | None) -> None:
-        self.world.network.send(self, connection.coordinator, connection.coordinator.hear, connection, message)
+        self.world.network.send(self, connection.coordinator, connection, message)

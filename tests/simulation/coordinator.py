@@ -22,6 +22,7 @@ class CoordinatorProcess(Process):
         self.core = Coordinator(self.clock.read(), self.world.mission(seat))
         self.accepted: list[Connection] = []
         self._routes: dict[str, Connection] = {}
+        self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
         self._log: store.CommitLog | None = None
         self.later(0, self.tick)
@@ -36,7 +37,7 @@ class CoordinatorProcess(Process):
         for effect in self.core.handle(self.clock.read(), event):
             match effect:
                 case s.ToAgent(name, message) if route := self._routes.get(name):
-                    self.world.network.send(self, route.agent, route.agent.hear, route, message)
+                    self.world.network.send(self, route.agent, route, message)
                 case s.Record(name, fields):
                     self.world.record(name, fields)
                 case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
@@ -53,7 +54,8 @@ class CoordinatorProcess(Process):
             return
         name = connection.agent.name
         if message is not None:
-            self._routes[name] = connection
+            if isinstance(message, m.Status) and message.serial >= self._serials.get(name, 0):
+                self._routes[name], self._serials[name] = connection, message.serial
             self.feed(message)
             return
         self.accepted.remove(connection)
@@ -64,7 +66,7 @@ class CoordinatorProcess(Process):
     def kill(self) -> None:
         super().kill()
         for connection in self.accepted if self.machine.powered else ():
-            self.world.network.send(self, connection.agent, connection.agent.hear, connection, None)
+            self.world.network.send(self, connection.agent, connection, None)
 
     def _ask_log(self, request: s.LogRequest) -> None:
         try:

@@ -16,7 +16,7 @@ from tests.simulation.world import Machine, World
 from tests.store.support import Node
 
 REPLACED_AFTER_S = 5.5
-"""A command kills its coordinator or agent when that has been paused for this long."""
+"""A command kills its coordinator or agent when that has been paused for this long, unless it is paused too."""
 CANNOT_SAVE = "Cannot save step"
 
 
@@ -82,7 +82,8 @@ def pause(strike: Strike) -> None:
     strike.must_abort([victim])
     victim.pause()
     strike.undo(victim.wake)
-    if strike.lasts_s > REPLACED_AFTER_S and not isinstance(victim, ChildProcess):
+    is_supervised = not isinstance(victim, ChildProcess) and strike.world.random.random() < 0.5
+    if strike.lasts_s > REPLACED_AFTER_S and is_supervised:
         strike.world.operator.later(REPLACED_AFTER_S, replace)
 
 

@@ -1,6 +1,5 @@
 """Messages between machines. The protocol says that any may be lost, repeated or overtaken, so here they are."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
@@ -33,9 +32,10 @@ class Network:
     def connects(self, one: str, other: str) -> bool:
         return not any(c.cut and (c.applies(one, other) or c.applies(other, one)) for c in self.conditions)
 
-    def send(self, sender, receiver, deliver: Callable, *arguments) -> None:
+    def send(self, sender, receiver, connection, message) -> None:
+        """None ends the stream. Only a fault lets that overtake what was sent before it."""
         source, target, random = sender.machine.name, receiver.machine.name, self._random
-        delays_s = [LOOPBACK_S if source == target else self._latency_s * (1 + random.random())]
+        delays_s = [LOOPBACK_S if source == target else self._latency_s * (1 + random.random() if message else 2)]
         for condition in self.conditions:
             if not condition.applies(source, target):
                 continue
@@ -46,4 +46,4 @@ class Network:
             extra_s = max(condition.held_until - sender.kernel.now, 0) if condition.cut else condition.delay_s
             delays_s = [delay_s + extra_s + random.random() * condition.jitter_s for delay_s in delays_s]
         for delay_s in delays_s:
-            receiver.later(delay_s, deliver, *arguments)
+            receiver.later(delay_s, receiver.hear, connection, message)

@@ -174,13 +174,11 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
     allowed_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s
-    try:
+    with world:
         while not world.kernel.stopped:
             world.run(1.0)
             if nemesis.is_done and world.kernel.now > nemesis.whole_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
-    finally:
-        world.kernel.close()
     if _is_harmless(schedule) and world.events("abort"):
         raise Violation("no false alarm", "a short pause, or nothing at all, caused an abort")
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
@@ -189,6 +187,13 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
 def _is_harmless(schedule: list[Fault]) -> bool:
     pauses = (faults.pause, faults.pause_machine)
     return len(schedule) <= 1 and all(one.kind in pauses and one.lasts_s < HARMLESS_PAUSE_S for one in schedule)
+
+
+def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: int | None) -> None:
+    """One short run for each write or sync that it makes, with the fault just before that one."""
+    setup = Setup(ranks=2, hosts=3, slots=1, seats=2, copies=copies, last_step=3, commit_every=1, keep=1, step_s=0.3)
+    for write in range(1, play(setup, [], seed=0).writes + 1):
+        assert play(setup, [Fault(kind, ANY, lasts_s, after_s=0.0, at_write=write)], seed=0).struck, write
 
 
 def play_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -27,7 +27,7 @@ def before_write(world: "World") -> bool:
     if world.trap and world.writes >= world.trap[0]:
         (_, spring), world.trap = world.trap, None
         fails = spring(process)
-        sleep(0)
+        sleep(0.001)
         return fails
     if world.random.random() < YIELD_CHANCE:
         sleep(world.random.expovariate(1 / world.setup.disk_s))

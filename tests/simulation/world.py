@@ -45,6 +45,8 @@ class Setup:
     disk_s: float = 0.002
     drift: float = 0.0
     """The most by which a clock's rate is off."""
+    attended: bool = True
+    """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
 
 class Machine:
@@ -130,7 +132,13 @@ class World:
         log.record_run(run_of(self.schema))
         self.disks[0].restart(lambda: True)
         for machine in self.machines.values():
-            machine.start_soon(self.random.uniform(0.001, 0.1))
+            machine.start_soon(self.random.uniform(0.001, 0.1) if setup.attended else 0.001)
+
+    def __enter__(self) -> "World":
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.kernel.close()
 
     def _machines(self) -> list[Machine]:
         setup = self.setup
@@ -173,6 +181,8 @@ class World:
     def concluded(self, coordinator: CoordinatorProcess, outcome: m.Outcome) -> None:
         self.outcomes.append(outcome)
         self.record("concluded", {"host": coordinator.machine.name, "outcome": outcome})
+        if not self.setup.attended:
+            return
         if outcome.committed_step == self.setup.last_step and not outcome.error:
             self.oracle.finished(outcome)
             self.kernel.stopped = True
@@ -187,4 +197,5 @@ class World:
         if quit.error:
             raise Violation("progress", f"an agent gave up: {quit.error}")
         self.record("agent_quit", {"host": agent.machine.name})
-        agent.machine.start_soon(RERUN_AFTER_S)
+        if self.setup.attended:
+            agent.machine.start_soon(RERUN_AFTER_S)

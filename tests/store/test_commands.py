@@ -175,11 +175,11 @@ def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the
         assert "--secret-file" in meshcut("export", run.run_dir, tmp_path / "out", exit_code=2)
         meshcut("export", run.run_dir, tmp_path / "during", "--secret-file", secret, "--step", 10)
 
-        emptied_at = time.time()
+        reported, emptied_at = run.events("commit")[-1]["step"], time.time()
         machines[1].kill_all()
         shutil.rmtree(tmp_path / "b")
         agent("b")
-        assert run.await_event("resume", emptied_at)["step"] >= 20
+        assert run.await_event("resume", emptied_at)["step"] >= reported >= 20
         eventually(lambda: len(list(tmp_path.glob("b/shards/step-000000010.*/rank*"))) == 4)
         hurry.touch()
         digest = run.result()["state_digest"]

@@ -140,6 +140,26 @@ def test_a_missing_commit_behind_an_intact_entry_is_named(tmp_path):
         store.open_log(tmp_path).checkpoint()
 
 
+def test_a_log_that_has_lost_its_newest_entries_is_named_and_passed_only_on_request(tmp_path):
+    log, shards = start_run(tmp_path, small_schema()), store.Shards(tmp_path)
+    for step in (1, 2, 3):
+        save_step(log, shards, step, keep=None)
+    for entry in sorted(tmp_path.glob("log/*/*"))[-2:]:
+        entry.unlink()
+    with pytest.raises(store.Damaged, match=r"000000004\.json, is missing"):
+        store.open_log(tmp_path)
+    store.open_log(tmp_path, skip_damaged=True).begin_epoch("user", back_to_step=1)
+    assert store.open_log(tmp_path).latest.step == 1
+
+
+def test_a_stray_file_far_beyond_the_end_of_the_log_is_an_error_and_no_hang(tmp_path):
+    start_run(tmp_path, small_schema())
+    (tmp_path / "log/999999").mkdir()
+    (tmp_path / "log/999999/999999999.json").touch()
+    with pytest.raises(store.Damaged):
+        store.open_log(tmp_path, skip_damaged=True)
+
+
 def test_a_damaged_older_entry_does_not_stop_the_run(tmp_path):
     run_with_steps(tmp_path, 3, keep=3)
     flip_byte(entry_path(tmp_path, 3), 60)

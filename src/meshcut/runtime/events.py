@@ -30,9 +30,9 @@ def decode_events(lines: Iterable[bytes]) -> list[Event]:
     """Skips what a power cut or a full disk left unfinished."""
     events = []
     for line in lines:
-        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             event = msgspec.json.decode(line, type=Event)
-            if "event" in event and "time" in event:
+            if isinstance(event.get("event"), str) and isinstance(event.get("time"), float | int):
                 events.append(event)
     return events
 

@@ -67,7 +67,7 @@ class _Started(msgspec.Struct):
 
 
 def run_status(run_dir: Path, etcd: store.Etcd | None = None) -> RunStatus:
-    events = [event for event in read_events(run_dir) if isinstance(event["time"], float | int)]
+    events = read_events(run_dir)
     run, commits, problem = _read_log(run_dir, etcd)
     live, jobs = store.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
     if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):

@@ -81,7 +81,19 @@ def decode(data: bytes, index: int) -> Entry:
         raise ValueError(f"has format {entry.format}, and this version of Meshcut reads format {FORMAT}")
     if entry.index != index:
         raise ValueError(f"is a copy of entry {entry.index}")
+    if not _is_consistent(entry):
+        raise ValueError("contradicts itself")
     return entry
+
+
+def _is_consistent(entry: Entry) -> bool:
+    """Entries point only backwards, so following them ends."""
+    head, body = entry.head, entry.body
+    if isinstance(body, RunPart) and body.previous_at is not None and body.previous_at >= entry.index:
+        return False
+    if isinstance(body, Commit) and len(body.checksums) % 8:
+        return False
+    return all(at is None or at <= entry.index for at in (head.run_at, head.placement_at, head.latest_at))
 
 
 def _sealed(text: bytes) -> bytes:

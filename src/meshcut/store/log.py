@@ -8,6 +8,7 @@ import itertools
 import secrets
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -22,6 +23,8 @@ RUN_PART_BYTES = 1 << 19
 CACHED_ENTRIES = 64
 MAX_SKIPPED_ENTRIES = 10_000
 """A stray file can make a log look a billion entries long."""
+
+B = TypeVar("B", bound=Body)
 
 
 class CommitLog:
@@ -84,7 +87,8 @@ class CommitLog:
         if found is None:
             return None
         entry, commit = found
-        assert entry.head.run_at is not None
+        if entry.head.run_at is None:
+            raise self._damaged(entry.index, "names no run")
         return Checkpoint(commit, self._run(entry.head.run_at).schema, self._placement(entry.head), self.placement)
 
     def begin_epoch(self, leader: str, reason: str = "", back_to_step: int | None = None) -> int:
@@ -183,15 +187,14 @@ class CommitLog:
         oldest, head, step = self._head.oldest, self._head, None
         while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
             try:
-                entry = self._entry(head.latest_at)
+                commit = self._body(head.latest_at, Commit)
             except Damaged:
                 if not skip_damaged:
                     raise
             else:
-                assert isinstance(entry.body, Commit)
-                if entry.body.step != step:
-                    yield entry, entry.body
-                step = entry.body.step
+                if commit.step != step:
+                    yield self._entry(head.latest_at), commit
+                step = commit.step
             if head.latest == oldest:
                 return
             head = self._head_before(head.latest_at, skip_damaged)
@@ -208,19 +211,14 @@ class CommitLog:
         return Head(epoch=index)
 
     def _placement(self, head: Head) -> Placement | None:
-        if head.placement_at is None:
-            return None
-        placement = self._entry(head.placement_at).body
-        assert isinstance(placement, Placement)
-        return placement
+        return None if head.placement_at is None else self._body(head.placement_at, Placement)
 
     def _run(self, index: int) -> Run:
         if index not in self._runs:
             data = b""
             part_at: int | None = index
             while part_at is not None:
-                part = self._entry(part_at).body
-                assert isinstance(part, RunPart)
+                part = self._body(part_at, RunPart)
                 data, part_at = part.data + data, part.previous_at
             try:
                 self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
@@ -240,10 +238,18 @@ class CommitLog:
                 raise ValueError("is missing")
             return self._remember(entries.decode(data, index))
         except ValueError as problem:
-            raise Damaged(
-                f"The commit log is damaged: entry {index}, {self._backend.place(index)}, {problem}. Restore it "
-                "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
-            ) from None
+            raise self._damaged(index, str(problem)) from None
+
+    def _body(self, index: int, kind: type[B]) -> B:
+        if not isinstance(body := self._entry(index).body, kind):
+            raise self._damaged(index, "is not what another entry says it is")
+        return body
+
+    def _damaged(self, index: int, problem: str) -> Damaged:
+        return Damaged(
+            f"The commit log is damaged: entry {index}, {self._backend.place(index)}, {problem}. Restore it "
+            "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
+        )
 
     def _remember(self, entry: Entry) -> Entry:
         self._entries[entry.index] = entry

@@ -136,6 +136,8 @@ def _read_header(source: Source, size: int, checksum: int) -> bytearray:
     length = len(prefix) + tensor_format.LENGTH.unpack(prefix)[0]
     if length > min(size, tensor_format.MAX_HEADER_BYTES):
         raise BadCopy("has a damaged header")
+    if length > SCRATCH_BYTES and not _begins_with_header(source, length, checksum):
+        raise BadCopy("has a damaged header")
     header = bytearray(length)
     source.read_into(0, memoryview(header))
     if _header_checksum(header) != checksum:
@@ -143,5 +145,18 @@ def _read_header(source: Source, size: int, checksum: int) -> bytearray:
     return header
 
 
+def _begins_with_header(source: Source, length: int, checksum: int) -> bool:
+    """In little memory, so that a damaged length cannot break a worker's bound."""
+    running, scratch = xxhash.xxh3_64(), memoryview(bytearray(SLAB_BYTES))
+    for start in range(0, length, SLAB_BYTES):
+        source.read_into(start, part := scratch[: length - start])
+        running.update(part)
+    return _as_checksum(running.intdigest()) == checksum
+
+
 def _header_checksum(header: Bytes) -> int:
-    return xxhash.xxh3_64_intdigest(header) or NO_FILE + 1
+    return _as_checksum(xxhash.xxh3_64_intdigest(header))
+
+
+def _as_checksum(digest: int) -> int:
+    return digest or NO_FILE + 1

@@ -11,6 +11,9 @@ from meshcut.wire.channel import connection_failure
 from meshcut.wire.frames import ChannelClosed
 from meshcut.wire.secret import Secret, tls_context
 
+GROWTH_BYTES = 1 << 22
+"""A frame gets memory as it arrives, whatever length it announces."""
+
 
 class BlockingChannel:
     """Any thread may send, and one may receive. Over TLS, only one thread may use it at a time."""
@@ -43,13 +46,14 @@ class BlockingChannel:
         self._socket.close()
 
     def _read(self, size: int) -> bytearray:
-        data = bytearray(size)
-        rest = memoryview(data)
-        while rest:
-            count = self._socket.recv_into(rest)
+        data, filled = bytearray(min(size, GROWTH_BYTES)), 0
+        while filled < size:
+            if filled == len(data):
+                data += bytes(min(size - filled, GROWTH_BYTES))
+            count = self._socket.recv_into(memoryview(data)[filled:])
             if not count:
                 raise ChannelClosed("the peer hung up")
-            rest = rest[count:]
+            filled += count
         return data
 
 

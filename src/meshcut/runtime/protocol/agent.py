@@ -82,10 +82,15 @@ class Agent:
                 self._abort(Fault(Cause.COORDINATOR, "the coordinator has another program"))
                 self._program = event
                 self._crew.load(self._now, program)
+                if (
+                    self._orders and self._orders.retained
+                ):  # Only the program says that this disk is the agent's to tend.
+                    self._effects.append(s.Collect(self._orders.retained))
             case s.Replicated(save, error, took_s) if self._shift and save.epoch == self._shift.epoch:
                 report = self._shift.copying.pop(save.step)
                 cost_s = report.cost_s + took_s  # Copies share the links with training.
                 self._shift.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
+                self._copy_oldest(self._shift)
             case s.Stop():
                 self._leaving = True
             case s.Tick():
@@ -185,8 +190,15 @@ class Agent:
             shift.saves[report.step] = report
             return True
         shift.copying[report.step] = report
-        self._effects.append(s.Replicate(shift.start.placement, Save(shift.epoch, report.step), report.checksums))
+        if len(shift.copying) == 1:
+            self._copy_oldest(shift)
         return False
+
+    def _copy_oldest(self, shift: Shift) -> None:
+        """One save at a time. Sharing the links would make the first commit as late as the last."""
+        if shift.copying and shift.start.placement and not shift.fault:
+            report = next(iter(shift.copying.values()))
+            self._effects.append(s.Replicate(shift.start.placement, Save(shift.epoch, report.step), report.checksums))
 
     def _bury(self, child: Child, how: str) -> None:
         reason = f"{child} on {self._status.machine} {how}"

@@ -75,6 +75,9 @@ class Coordinator:
         self._now = self._ticked_at = self._quiet_since = self._not_before = now
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
+        if self._mission.seats > 1 and now - self._now > 2 * self._timing.heartbeat_s:
+            # It was paused. What it knows and what it reads next are old, and no reason to take over.
+            self._quiet_since = max(self._quiet_since, now + self._timing.heartbeat_s)
         self._now = now
         if self.phase is not Phase.DONE:
             self._apply(event)
@@ -105,6 +108,9 @@ class Coordinator:
                 self._finish(reason)
             case s.LogFailed(reason):
                 self._log_failed(reason)
+            case s.Fenced() if self._mission.seats == 1 and not self.epoch:
+                self._scribe.answered()
+                self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
             case s.Fenced():
                 self._scribe.answered()
                 self._step_down("another coordinator has begun a later epoch")
@@ -276,7 +282,7 @@ class Coordinator:
     def _unjudged_failure(self) -> tuple[Fault, int] | None:
         """And its step. Of an epoch that another coordinator led, only the agents can tell."""
         if self._attempt and self._attempt.fault:
-            return self._attempt.fault, self._attempt.pacer.finished + 1
+            return self._attempt.fault, self._attempt.fault.step or self._attempt.pacer.finished + 1
         statuses = (member.status for member in self._roster.working if member.status.joined > self._judged_epoch)
         return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
 

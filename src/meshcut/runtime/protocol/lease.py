@@ -1,5 +1,7 @@
 """A worker's right to take part in an epoch. Silence is enough to lose it, and it is never regained."""
 
+from msgspec.structs import replace
+
 from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Permit, StepDone
 from meshcut.runtime.protocol.signals import AgentGone, Effect, Halt, Record, Tell, Tick
 
@@ -32,7 +34,7 @@ class WorkerLease:
             case Abort(epoch, fault) if self.holds(epoch):
                 return self._abort(epoch, fault)
             case Failed(epoch, fault) if self.holds(epoch):
-                return [Tell(event), *self._abort(epoch, fault)]
+                return [Tell(Failed(epoch, replace(fault, step=self._finished + 1))), *self._abort(epoch, fault)]
             case AgentGone() if self.permit:
                 return self._abort(self.permit.epoch, Fault(Cause.MACHINE, "the agent of this machine is gone"))
             case Tick() if self.permit and now >= self.permit.lease_until:

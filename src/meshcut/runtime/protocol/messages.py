@@ -48,6 +48,8 @@ class Fault(msgspec.Struct, frozen=True):
     reason: str
     suspect: int | None = None
     """A rank."""
+    step: int | None = None
+    """Of the worker that found it, which may be ahead of what the coordinator has heard."""
 
 
 def more_telling(known: Fault | None, new: Fault) -> Fault:

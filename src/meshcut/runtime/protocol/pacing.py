@@ -11,8 +11,10 @@ from meshcut.runtime.protocol.messages import Pace
 MIN_STEPS_AHEAD = 2
 MAX_STEPS_AHEAD = 256
 TIME_AHEAD_S = 0.25
-MAX_OPEN_SAVES = 8
-"""Training waits, rather than fill the disk, when the log falls this far behind."""
+MAX_OPEN_SAVES = 2
+"""Training waits, rather than fill the disk, when commits fall this far behind."""
+MAX_OPEN_QUICK_SAVES = 8
+"""Saves that are over within the time of one grant are small, and a grant may need to hold several."""
 
 
 class Cadence:
@@ -36,6 +38,10 @@ class Cadence:
     def steps_ahead(self) -> int:
         steps = math.ceil(TIME_AHEAD_S / self.step_s) if self.step_s else 0
         return min(max(steps, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
+
+    @property
+    def max_open_saves(self) -> int:
+        return MAX_OPEN_QUICK_SAVES if 0 < self.duration_s < TIME_AHEAD_S else MAX_OPEN_SAVES
 
     def interval_s(self, now: float) -> float:
         """Young's rule, which balances the cost of saving against the work that a failure loses."""
@@ -93,16 +99,20 @@ class Pacer:
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until
-        while self.run_until < min(self.finished + ahead, self.last_step) and len(self.saves) < MAX_OPEN_SAVES:
-            self.run_until += 1
-            if self._is_save_point(now, self.run_until):
-                self.saves.append(self.run_until)
-                self._last_save = self.run_until
+        for step in range(before + 1, min(self.finished + ahead, self.last_step) + 1):
+            if step - 1 in self._wanted and step - 1 in self.saves:
+                break  # This step is expected to fail, which would abandon the save before it.
+            has_room = len(self.saves) < self._cadence.max_open_saves
+            if self._must_save(step) and not has_room:
+                break
+            if self._must_save(step) or (has_room and self._is_worth_saving(now, step)):
+                self.saves.append(step)
+                self._last_save = step
+            self.run_until = step
         return self.run_until > before
 
-    def _is_save_point(self, now: float, step: int) -> bool:
-        if step == self.last_step or step in self._wanted:
-            return True
-        if self._every is not None:
-            return step % self._every == 0
-        return (step - self._last_save) * self._cadence.step_s >= self._cadence.interval_s(now)
+    def _must_save(self, step: int) -> bool:
+        return step == self.last_step or step in self._wanted or (self._every is not None and step % self._every == 0)
+
+    def _is_worth_saving(self, now: float, step: int) -> bool:
+        return self._every is None and (step - self._last_save) * self._cadence.step_s >= self._cadence.interval_s(now)

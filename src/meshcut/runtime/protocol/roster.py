@@ -59,8 +59,11 @@ class Roster:
 
     @property
     def is_mostly_leaderless(self) -> bool:
-        slots = sum(member.status.slots for member in self.members.values() if not member.status.led)
-        return 2 * slots > len(self._rank_order)
+        """Spares count too, since they could do the work, but not while a leader has the whole mesh."""
+        statuses = [member.status for member in self.members.values()]
+        led_ranks = sum(len(status.ranks) for status in statuses if status.led)
+        slots = sum(status.slots for status in statuses if not status.led)
+        return led_ranks < len(self._rank_order) < 2 * slots
 
     def hear(self, now: float, status: Status) -> Member | None:
         """None for a status that has been overtaken."""

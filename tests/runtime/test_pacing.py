@@ -1,0 +1,49 @@
+"""Slow saves must neither fill the disk nor hold each other up."""
+
+from meshcut.runtime.protocol import Agent, Timing
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.pacing import Cadence, Pacer
+from meshcut.store import Placement, Retained, Save
+
+
+def run_without_commits(pacer: Pacer) -> None:
+    now = 0.0
+    while pacer.extend(now):
+        for step in range(pacer.finished + 1, pacer.run_until + 1):
+            now += 0.2
+            pacer.finish(now, step)
+
+
+def test_training_waits_at_the_third_save_point_when_commits_fall_behind():
+    pacer = Pacer(None, 1000, 10, Cadence(0.0))
+    run_without_commits(pacer)
+    assert (pacer.saves, pacer.run_until) == ([10, 20], 29)
+    pacer.settle(60.0, 10)
+    run_without_commits(pacer)
+    assert (pacer.saves, pacer.run_until) == ([20, 30], 39)
+
+
+def test_automatic_saves_are_left_out_instead_of_waited_for():
+    pacer = Pacer(None, 1000, None, Cadence(0.0))
+    run_without_commits(pacer)
+    assert (len(pacer.saves), pacer.run_until) == (2, 999)
+
+
+def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_first():
+    agent, retained = Agent("agent", "here", 1, Timing()), Retained(1, None, None)
+
+    def handle(kind: type, *events) -> list:
+        return [effect for event in events for effect in agent.handle(0.0, event) if isinstance(effect, kind)]
+
+    def orders(serial: int, **fields) -> s.CoordinatorSaid:
+        given = {"epoch": 1, "serial": serial, "lease_until": 5.0, "program": "program", "ranks": (0,)}
+        return s.CoordinatorSaid(0, m.Orders(**given, sent_at=0.0, retained=retained, **fields))
+
+    worker = next(spawn.child for spawn in handle(s.Spawn, orders(1)) if spawn.role is s.Role.WORKER)
+    assert handle(s.Collect, s.ProgramFetched("program", 8, 100)) == [s.Collect(retained)]
+    start = orders(2, pace=m.Pace(2, (1, 2), 0, -1), start=m.Start(0, None, Placement((), 2), (b"",)))
+    handle(s.Effect, s.ChildStarted(worker, 1), s.ChildSaid(worker, m.Ready(b"")), start)
+    written = [s.ChildSaid(worker, m.Saved(1, m.SaveReport(step, {0: 7}))) for step in (1, 2)]
+    assert [copy.save.step for copy in handle(s.Replicate, *written)] == [1]
+    assert [copy.save.step for copy in handle(s.Replicate, s.Replicated(Save(1, 1), None))] == [2]

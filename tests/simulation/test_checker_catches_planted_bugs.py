@@ -1,0 +1,88 @@
+"""Each bug is planted in a copy of the package, and the black-box checker must name a promise that it breaks."""
+
+import os
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+import meshcut
+from checker import report
+from checker.campaign import run_campaign
+from checker.schedule import Scenario
+from checker.system import System
+
+
+class Bug(NamedTuple):
+    file: str
+    replacements: dict[str, str]
+    layout: str
+    faults: list[str]
+    promises: set[str]
+    """One of these must be found broken."""
+
+
+BUGS = {
+    "a commit before its shards are synced": Bug(
+        "store/disk.py",
+        {"disk.sync(file)\n": "replace or disk.sync(file)\n"},
+        "single",
+        ["power-loss-everywhere"] * 2,
+        {"synced-first", "no-lost-commit"},
+    ),
+    "an unfenced old epoch": Bug(
+        "store/log.py",
+        {
+            "if winner.writer != self._writer and (not overtake or winner.head.epoch != self.epoch):": "if False:",
+            "if not overtake and self._own_epoch != self.epoch:": "if False:",
+            "if self._head.latest and step < self._head.latest.step:": "if False:",
+        },
+        "shared-spare",
+        ["pause-leader-in-commit"] * 2,
+        {"fencing"},
+    ),
+    "a shard from another step": Bug(
+        "runtime/snapshot.py",
+        {"np.copyto(block, source)": "(rank == 1 and save.step % 2 == 0) or np.copyto(block, source)"},
+        "single",
+        ["kill-worker"] * 2,
+        {"whole-steps", "same-bits"},
+    ),
+    "an abort that comes late": Bug(
+        "runtime/protocol/messages.py",
+        {"silence_s: float = 5.0": "silence_s: float = 10.5", "abort_by_s: float = 9.0": "abort_by_s: float = 15.0"},
+        "shared",
+        ["pause-worker", "partition"],
+        {"abort"},
+    ),
+    "an understated memory bound": Bug(
+        "compiler/building.py",
+        {" + _held_by_training(executables)": ""},
+        "heavy",
+        ["kill-worker"],
+        {"memory"},
+    ),
+}
+
+
+def plant(bug: Bug, source: Path) -> None:
+    shutil.copytree(Path(meshcut.__file__).parent, source / "meshcut", ignore=shutil.ignore_patterns("__pycache__"))
+    path = source / "meshcut" / bug.file
+    text = path.read_text()
+    for old, new in bug.replacements.items():
+        assert text.count(old) == 1, f"{bug.file} has changed, so this bug must be planted anew"
+        text = text.replace(old, new)
+    path.write_text(text)
+
+
+@pytest.mark.processes
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+@pytest.mark.parametrize("name", BUGS)
+def test_the_checker_catches(name, tmp_path):
+    bug = BUGS[name]
+    plant(bug, tmp_path / "source")
+    system = System(source=str(tmp_path / "source"), cache=str(tmp_path / "cache"))
+    scenario = Scenario("planted", bug.layout, [[fault] for fault in bug.faults])
+    verdict = run_campaign(system, [scenario], tmp_path / "records", lanes=2)
+    assert {violation.promise for violation in verdict.violations} & bug.promises, report.summary(verdict)

@@ -1,0 +1,93 @@
+"""The simulator finds bugs that are put into the real code. Some are new; the others are those that it has found."""
+
+import inspect
+import sys
+import textwrap
+
+import pytest
+
+from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
+from meshcut.runtime.protocol.roster import Roster
+from meshcut.store import CommitLog, Retained, Shards
+from meshcut.store.file_log import FileLog
+from tests.simulation import faults
+from tests.simulation.oracle import Violation
+from tests.simulation.schedules import play_at_every_write, play_seed
+
+MOST_SEEDS = 2000
+"""As many as CI plays."""
+
+BUGS = {
+    "a shard's directory is not synced": (
+        (Shards, "put", "self._disk.sync_directory(self._root)", "pass"),
+        "durability",
+    ),
+    "a save is reported before it is copied": (
+        (Agent, "_saved", "shift.start.placement is None", "True"),
+        "durability",
+    ),
+    "the latest commit is collected when its epoch ends": (
+        (Retained, "is_garbage", "save > self.latest", "save >= self.latest"),
+        "progress",
+    ),
+    "a leader that was replaced writes on": (
+        (CommitLog, "_append", "if winner.writer != self._writer and", "if False and"),
+        "fencing",
+    ),
+    "a commit names the wrong shards": (
+        (Coordinator, "_settle_save", "tuple(report.checksums[rank] for", "tuple(report.checksums[0] for"),
+        "same bits",
+    ),
+    "an epoch starts from its commit's state, but not at its step": (
+        (Coordinator, "_start", "m.Start(self._committed or 0,", "m.Start(max((self._committed or 0) - 1, 0),"),
+        "same bits",
+    ),
+    "a worker ignores the end of its lease": (
+        (WorkerLease, "handle", "now >= self.permit.lease_until", "False"),
+        "abort",
+    ),
+    "timeouts add up": (
+        (Coordinator, "_order", "if self.phase is Phase.RUNNING:", "if False:"),
+        "abort",
+    ),
+    "a worker is given up too soon": (
+        (Roster, "hear", "heard_at = status, now", "heard_at = status, now - 3"),
+        "no false alarm",
+    ),
+    "spares are not asked for shards": (
+        (Roster, "spares", "if not one.ranks and", "if False and"),
+        "progress",
+    ),
+    "a machine that has rebooted is its own twin": (
+        (Coordinator, "_gather", "if self._mission.copies and self._roster.may", "if False and self._roster.may"),
+        "progress",
+    ),
+}  # fmt: skip
+
+
+def plant(monkeypatch, owner: type, method: str, old: str, new: str) -> None:
+    source = textwrap.dedent(inspect.getsource(getattr(owner, method)))
+    assert source.count(old) == 1, f"{owner.__name__}.{method} has changed, so this bug must be planted anew"
+    defined: dict = {}
+    exec(source.replace(old, new), vars(sys.modules[owner.__module__]), defined)
+    monkeypatch.setattr(owner, method, defined[method])
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_the_simulator_catches(name, monkeypatch):
+    patch, promise = BUGS[name]
+    plant(monkeypatch, *patch)
+    for seed in range(MOST_SEEDS):
+        try:
+            play_seed(seed)
+        except Violation as violation:
+            if violation.promise == promise:
+                print(f"{name}: seed {seed}: {violation}")
+                return
+    pytest.fail(f"{MOST_SEEDS} schedules did not break the promise: {promise}")
+
+
+def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatch):
+    plant(monkeypatch, FileLog, "last", "self._settle(self._root / name)", "pass")
+    with pytest.raises(Violation, match="durability"):
+        play_at_every_write(faults.read_status, 0.0, copies=None)

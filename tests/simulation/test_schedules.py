@@ -1,0 +1,77 @@
+"""The fixed-seed share of the simulation. `python -m tests.simulation` plays 100,000 schedules."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation import faults
+from tests.simulation.faults import Strike
+from tests.simulation.network import Condition
+from tests.simulation.oracle import ABORT_WITHIN_S
+from tests.simulation.schedules import LOCAL_DISK_MENU, MENU, play_at_every_write, play_seed
+from tests.simulation.world import Setup, World
+
+SEEDS_IN_A_SHARE = 250
+
+
+@pytest.mark.parametrize("share", range(8))
+def test_no_schedule_breaks_a_promise(share):
+    struck = set()
+    for seed in range(share * SEEDS_IN_A_SHARE, (share + 1) * SEEDS_IN_A_SHARE):
+        try:
+            struck |= play_seed(seed).struck.keys()
+        except Exception as error:
+            error.add_note(f"Replay it with: python -m tests.simulation --replay {seed}")
+            raise
+    assert struck == {kind.__name__ for _, kind, _ in MENU + LOCAL_DISK_MENU}
+
+
+def test_a_seed_replays_exactly_in_another_process():
+    script = "from tests.simulation.schedules import play_seed\nfor seed in range(40): print(play_seed(seed))"
+
+    def histories(hash_seed: str) -> bytes:
+        environment = {**os.environ, "PYTHONHASHSEED": hash_seed}
+        return subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=Path(__file__).parents[2])
+
+    here = "".join(f"{report}\n" for report in reversed([play_seed(seed) for seed in reversed(range(40))]))
+    assert histories("1") == histories("2") == here.encode()
+
+
+AT_EVERY_WRITE = [
+    (faults.kill, 0.0),
+    (faults.failed_write, 0.0),
+    (faults.power_loss, 1.0),
+    (faults.power_loss_everywhere, 1.0),
+    (faults.pause_machine, 11.0),
+    (faults.read_status, 0.0),
+]
+
+
+@pytest.mark.parametrize("copies", [None, 2], ids=["shared", "local"])
+@pytest.mark.parametrize(("kind", "lasts_s"), AT_EVERY_WRITE)
+def test_a_fault_at_every_write_and_sync(kind, lasts_s, copies):
+    play_at_every_write(kind, lasts_s, copies)
+
+
+def test_every_worker_of_4096_aborts_in_time_though_each_fault_hides_the_last():
+    """A worker freezes. Just before its agent would say so the machine is cut off, and then the leader freezes."""
+    setup = Setup(ranks=4096, hosts=513, slots=8, seats=2, last_step=4, commit_every=2, step_s=1.0, drift=0.02)
+    with World(setup) as world:
+        while not world.events("commit"):
+            world.run(0.1)
+        victim = world.running_workers()[-1]
+        leader = next(seat.coordinator for seat in world.seats if seat.coordinator.core.epoch)
+        began_at = world.kernel.now
+        faults.pause(Strike(world, victim, 30))
+        world.run(4.0)
+        Strike(world, victim, 30).impose(Condition(victim.machine.name, None, cut=True))
+        world.run(3.5)
+        faults.pause_machine(Strike(world, leader, 30))
+        world.run(20)
+        aborted_s = {event["rank"]: event["time"] - began_at for event in world.events("abort")}
+        print(f"the last of {len(aborted_s)} aborts came after {max(aborted_s.values()):.2f} s")
+        assert len(aborted_s) == setup.ranks - 1 and max(aborted_s.values()) < ABORT_WITHIN_S
+        assert world.outcomes[-1].committed_step == setup.last_step

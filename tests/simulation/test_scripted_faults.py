@@ -1,0 +1,269 @@
+"""Scripted faults in the simulator, where minutes take milliseconds."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol.coordinator import Phase
+from meshcut.runtime.protocol.messages import Outcome
+from meshcut.store import Damaged, SaveFailed, Shards
+from tests.simulation.children import WorkerProcess
+from tests.simulation.kernel import sleep
+from tests.simulation.network import Condition
+from tests.simulation.world import Setup, World
+
+
+class Scripted(World):
+    def __init__(self, **settings) -> None:
+        super().__init__(Setup(attended=False, latency_s=0.0, **settings))
+
+    @property
+    def commits(self) -> list[int]:
+        return [event["step"] for event in self.events("commit")]
+
+    def worker(self, rank: int) -> WorkerProcess:
+        return next(worker for worker in self.running_workers() if worker.rank == rank)
+
+    def cut_off(self, *names: str) -> None:
+        """These machines, and no others."""
+        ends = [pair for name in names for pair in ((name, None), (None, name))]
+        self.network.conditions = [Condition(*pair, cut=True) for pair in ends]
+
+    def outcome(self, seat: int) -> Outcome | None:
+        return next((event["outcome"] for event in self.events("concluded") if event["host"] == f"seat{seat}"), None)
+
+
+def running(**settings) -> Scripted:
+    world = Scripted(**settings)
+    world.run(3)
+    assert world.commits
+    return world
+
+
+def aborted_ranks(world: Scripted, by: float) -> list[int]:
+    return sorted(event["rank"] for event in world.events("abort") if event["time"] <= by)
+
+
+def assert_goes_on(world: Scripted) -> None:
+    before = world.commits[-1]
+    world.run(3)
+    assert world.commits[-1] > before
+    assert world.commits == sorted(world.commits)
+
+
+def test_an_undisturbed_run_reports_each_step_once_and_commits_its_last():
+    world = Scripted(last_step=25)
+    world.run(5)
+    assert [event["step"] for event in world.events("step")] == list(range(1, 26))
+    assert world.commits == [10, 20, 25]
+    assert world.outcome(0).committed_step == 25
+    assert not world.events("abort") and not world.events("resume")
+
+
+def test_no_steps_commits_the_initial_state():
+    world = Scripted(last_step=0)
+    world.run(2)
+    assert world.commits == [0]
+
+
+def test_a_crash_aborts_everyone_and_replaces_only_the_dead():
+    world = running()
+    committed = world.commits[-1]
+    world.worker(3).kill()
+    world.run(0.3)
+    assert aborted_ranks(world, world.kernel.now) == [0, 1, 2]
+    assert {event["suspect"] for event in world.events("abort")} == {3}
+    assert [event["rank"] for event in world.events("worker_started")[4:]] == [3]
+    assert world.events("resume")[0]["step"] == committed
+    assert_goes_on(world)
+
+
+@pytest.mark.parametrize("victim", ["worker", "host", "coordinator"])
+def test_a_short_pause_only_delays(victim):
+    world = running()
+    process = world.worker(2) if victim == "worker" else world.seats[0].coordinator
+    begin, end = (lambda: world.cut_off("host1"), world.cut_off) if victim == "host" else (process.pause, process.wake)
+    for change in (begin, end):
+        change()
+        world.run(3.5)
+    assert not world.events("abort")
+    assert_goes_on(world)
+
+
+@pytest.mark.parametrize("symptom", ["pauses", "hangs"])
+def test_a_silent_or_hung_worker_is_named_and_replaced(symptom):
+    world = running()
+    child = world.worker(1)
+    setattr(child, symptom, 1)
+    world.run(6)
+    assert set(aborted_ranks(world, world.kernel.now)) >= {0, 2, 3}
+    assert {event["suspect"] for event in world.events("abort")} == {1}
+    assert_goes_on(world)
+    if child.pauses:
+        child.wake()
+    world.run(0.1)
+    assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
+
+
+def test_a_busy_worker_is_not_hung():
+    world = running()
+    child = world.worker(1)
+    child.hangs = 1
+    for _ in range(60):
+        world.run(1)
+        child.agent.feed(s.Probed(child.number, runnable=True, cpu_s=0.0))
+    assert not world.events("abort")
+
+
+def test_a_spare_takes_over_from_a_machine_that_is_cut_off():
+    world = running(hosts=3)
+    world.cut_off("host1")
+    world.run(6)
+    assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
+    assert {event["host"] for event in world.events("worker_started")[4:]} == {"host2"}
+    assert_goes_on(world)
+
+
+def test_without_a_spare_the_run_says_what_is_missing_and_waits():
+    world = running()
+    world.cut_off("host1")
+    world.run(600)
+    assert [event["reason"][:14] for event in world.events("waiting")] == ["2 of 4 workers"]
+    world.cut_off()
+    assert_goes_on(world)
+
+
+def test_timeouts_do_not_add_up_when_each_fault_hides_the_last():
+    world = running()
+    began = world.kernel.now
+    world.worker(3).pause()
+    world.run(4.4)
+    world.cut_off("host1")
+    world.run(4.2)
+    world.seats[0].coordinator.pause()
+    world.run(10)
+    assert aborted_ranks(world, began + 10) == [0, 1, 2]
+
+
+def test_a_standby_takes_over_and_the_old_leader_stands_by():
+    world = running(seats=2)
+    old, new = (seat.coordinator for seat in world.seats)
+    old.pause()
+    world.run(7)
+    assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
+    assert new.core.phase is Phase.RUNNING
+    old.wake()
+    world.run(20)
+    assert old.core.phase is Phase.STANDBY
+    assert len(world.events("abort")) == 4
+    assert_goes_on(world)
+
+
+def test_a_leader_that_was_replaced_cannot_end_the_run():
+    world = running(seats=2)
+    old = world.seats[0].coordinator
+    old.pause()
+    world.run(7)
+    old.wake()
+    old.feed(s.LogFailed("damaged", permanent=True))
+    world.run(1)
+    assert world.outcome(0).error and not world.events("agent_quit")
+    assert_goes_on(world)
+
+
+def test_standbys_learn_the_outcome():
+    world = Scripted(seats=2, last_step=20)
+    world.run(5)
+    assert world.outcome(1) == world.outcome(0) is not None
+
+
+def test_stopping_commits_every_step_that_was_reported():
+    world = running(commit_every=None)
+    world.seats[0].coordinator.feed(s.Stop())
+    world.run(1)
+    assert world.outcome(0).committed_step == world.events("step")[-1]["step"] < 1000
+
+
+def test_an_agent_that_is_told_to_stop_leaves_after_a_commit():
+    world = running(hosts=3, commit_every=50)
+    reached = world.events("step")[-1]["step"]
+    world.machines["host0"].agent.feed(s.Stop())
+    world.run(2)
+    assert not world.machines["host0"].agent.alive
+    assert world.events("resume")[0]["step"] >= reached
+
+
+def test_a_failed_save_is_skipped_and_training_goes_on():
+    world = running()
+    committed, world.shared_disk.full = list(world.commits), 1
+    world.run(2)
+    assert world.commits == committed and world.events("save_failed") and not world.events("abort")
+    world.shared_disk.full = 0
+    assert_goes_on(world)
+
+
+def test_a_last_step_that_cannot_be_saved_fails_the_run(monkeypatch):
+    world = Scripted(last_step=5)
+    monkeypatch.setattr(Shards, "put", Mock(side_effect=SaveFailed("no space")))
+    world.run(30)
+    assert "no space" in world.outcome(0).error
+
+
+def test_a_recurring_error_ends_the_run_with_the_work_before_it_committed():
+    world = Scripted()
+    world.raises_at = 17
+    world.run(30)
+    outcome = world.outcome(0)
+    assert "boom" in outcome.error and "step 17" in outcome.error
+    assert outcome.committed_step == 16
+
+
+def test_two_live_agents_with_one_name_end_the_run():
+    world = Scripted(copies=2)
+    world.machines["host1"].name = "host0"
+    world.run(7)
+    assert "same name" in world.outcome(0).error and not world.events("step")
+
+
+def test_a_dead_coordinators_last_write_does_not_end_the_run_by_landing_late():
+    world = running(copies=2)
+    seat, etcd = world.seats[0], world.etcd
+    predecessor = world.open_log()
+    seat.coordinator.kill()
+    create = etcd.create
+
+    def overtaken(index: int, data: bytes) -> bool:
+        etcd.create = create
+        world.operator.later(0, predecessor.begin_epoch, "a coordinator that has died since")
+        sleep(0.01)
+        return create(index, data)
+
+    etcd.create = overtaken
+    seat.start()
+    assert_goes_on(world)
+
+
+def test_a_standby_with_an_empty_disk_does_not_build_on_a_log_that_has_gone_back():
+    world = running(copies=2, seats=2)
+    world.seats[0].coordinator.kill()
+    del world.etcd.entries[max(world.etcd.entries)]
+    with pytest.raises(Damaged, match="is missing"):
+        world.run(7)
+
+
+def test_a_spare_that_cannot_hear_the_leader_does_not_depose_it():
+    world = running(hosts=4, seats=2)
+    world.network.conditions = [Condition("seat0", spare, cut=True) for spare in ("host2", "host3")]
+    world.run(20)
+    assert not world.events("abort")
+
+
+def test_a_standby_that_wakes_does_not_act_on_old_news():
+    world = Scripted(seats=2)
+    world.run(0.002)
+    world.seats[1].coordinator.pause()
+    world.run(3)
+    world.seats[1].coordinator.wake()
+    assert_goes_on(world)
+    assert not world.events("abort")
