@@ -7,6 +7,8 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
 from jax.sharding import AbstractMesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
@@ -71,6 +73,26 @@ def test_the_cache_is_used_and_a_damaged_entry_is_rebuilt(cache_folder, monkeypa
     assert compile_job(layers_job()).bundle.figures == first.bundle.figures
     assert entry.read_bytes() != damaged
     assert compile_job(layers_job(rate=0.2)).bundle.plan_hash != first.bundle.plan_hash
+
+
+def test_the_cache_does_not_confuse_programs_whose_jaxprs_read_the_same():
+    def code_of(function):
+        return meshcut.jit(function, MESH).plan(np.ones(8, np.float32)).compiled.bundle.functions["call"].code
+
+    def noise(x):
+        return x + jax.random.uniform(jax.random.key(0), (8,))
+
+    usual = code_of(noise)
+    with jax.threefry_partitionable(False):
+        assert code_of(noise) != usual
+
+    def own_primitive(meaning):
+        primitive = Primitive("edited")
+        primitive.def_abstract_eval(lambda x: x)
+        mlir.register_lowering(primitive, mlir.lower_fun(meaning, multiple_results=False))
+        return lambda x: primitive.bind(x)
+
+    assert code_of(own_primitive(jnp.sin)) != code_of(own_primitive(jnp.exp))
 
 
 def test_a_tighter_cap_costs_traffic_until_nothing_fits():

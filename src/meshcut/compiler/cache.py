@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import inspect
 import os
 import tempfile
 from functools import cache
@@ -13,7 +12,8 @@ import xxhash
 
 import meshcut
 from meshcut.engines.bundle import Bundle
-from meshcut.rules.registry import EXPANSIONS, RULES
+from meshcut.ir import Region
+from meshcut.rules.registry import RULES
 
 MOST_ENTRIES = 200
 _CHECKSUM_BYTES = 16
@@ -27,12 +27,13 @@ class Entry(msgspec.Struct, frozen=True):
 
 def key_for(*inputs: object) -> str:
     """`inputs` must have a repr that says everything about them."""
-    package = Path(meshcut.__file__).parent
-    rules = {Path(inspect.getfile(inspect.unwrap(make))) for make in (*RULES.values(), *EXPANSIONS.values())}
-    users_rules = [
-        path.read_bytes() if path.is_file() else os.urandom(8) for path in sorted(rules) if package not in path.parents
-    ]
-    return hashlib.sha256(repr((_own_code(package), users_rules, inputs)).encode()).hexdigest()[:32]
+    return hashlib.sha256(repr((_own_code(Path(meshcut.__file__).parent), inputs)).encode()).hexdigest()[:32]
+
+
+def can_hold(graph: Region) -> bool:
+    """Not with a user's own primitive or rule, whose code could change while the graph stays the same."""
+    makers = (RULES.get(op.name) for op in graph.walk() if op.primitive)
+    return all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers)
 
 
 def load(key: str) -> Entry | None:

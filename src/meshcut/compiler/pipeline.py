@@ -57,7 +57,8 @@ def _compile(functions: dict[str, Function], mesh: Mesh, cap_bytes: int | None, 
     numerics = options.numerics or engine.detect_numerics()
     described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}
     key = cache.key_for(described, mesh, cap_bytes, replace(options, memory=None, numerics=numerics))
-    if options.cache and (entry := cache.load(key)):
+    uses_cache = options.cache and all(cache.can_hold(each.graph) for each in functions.values())
+    if uses_cache and (entry := cache.load(key)):
         text = entry.plan_file
         return Compiled(entry.bundle, text, cap_bytes, lambda: replayed(functions, mesh, PlanFile.decode(text)))
 
@@ -71,7 +72,7 @@ def _compile(functions: dict[str, Function], mesh: Mesh, cap_bytes: int | None, 
         raise refusal(built, cap_bytes)
 
     plan_file = PlanFile.of(built.functions).encode()
-    if options.cache:
+    if uses_cache:
         cache.store(cache.Entry(key, built.bundle, plan_file))
     return Compiled(built.bundle, plan_file, cap_bytes, lambda: built.functions)
 

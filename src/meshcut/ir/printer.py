@@ -18,7 +18,9 @@ def print_region(region: Region, sources: bool = True) -> str:
 
 
 def fingerprint(region: Region) -> str:
-    return hashlib.sha256(print_region(region, sources=False).encode()).hexdigest()[:16]
+    # This setting changes the bits that `random_bits` makes, and appears nowhere in a jaxpr.
+    legacy = "" if jax.config.values["jax_threefry_partitionable"] else "legacy threefry\n"
+    return hashlib.sha256((legacy + print_region(region, sources=False)).encode()).hexdigest()[:16]
 
 
 def describe_constant(value: Value) -> str:
