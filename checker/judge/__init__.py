@@ -18,6 +18,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     commits.check_one_history(record, verdict)
     commits.check_exports(record, verdict)
     commits.check_failed_syncs(record, verdict)
+    commits.check_power_losses(record, verdict)
     commits.check_stops(record, verdict)
     aborts.check_reports(record, verdict)
     aborts.check_no_false_aborts(record, verdict)

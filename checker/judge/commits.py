@@ -1,5 +1,7 @@
 """What was reported as saved stays saved, and there is one history."""
 
+import math
+
 from checker.judge.history import SKEW_S, between, last_resume_time, latest_commit, next_commit_time
 from checker.judge.verdict import Verdict
 from checker.record import Record
@@ -66,6 +68,18 @@ def check_failed_syncs(record: Record, verdict: Verdict) -> None:
             latest = latest_commit(record, fault.until)
             detail = f"step {latest} was committed although every sync had failed since step {reached}"
             verdict.require(latest <= reached, "synced-first", fault.until, detail)
+
+
+def check_power_losses(record: Record, verdict: Verdict) -> None:
+    """The commit that was reported before a power loss must turn out to be there: read, or built upon."""
+    for fault in record.faults:
+        latest = latest_commit(record, fault.until)
+        attempts = between([*record.saw("export"), *record.saw("exit")], fault.until)
+        refusals = [line["output"][-300:] for line in attempts if line["code"] == 1]
+        if fault.name.startswith("power-loss") and latest:
+            survived = latest_commit(record, math.inf) > latest or any("state" in line for line in attempts)
+            detail = f"step {latest} was committed, but could not be read after a power loss: {refusals[:1]}"
+            verdict.require(survived or not refusals, "synced-first", fault.time, detail)
 
 
 def check_stops(record: Record, verdict: Verdict) -> None:

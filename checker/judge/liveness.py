@@ -28,8 +28,6 @@ def check_progress(record: Record, verdict: Verdict) -> None:
 
 def check_exits(record: Record, verdict: Verdict) -> None:
     for line in record.saw("exit"):
-        if line["verb"] == "etcd":
-            continue
         expected = _has_finished(record, line) or any(_explains(fault, line) for fault in record.faults)
         detail = f"{line['verb']} on {line['host']} ended with {line['code']}: {line['output'][-700:]}"
         verdict.require(expected and "Traceback" not in line["output"], "exit-codes", line["time"], detail)
@@ -65,7 +63,7 @@ def _commit_interval_s(record: Record) -> float:
 
 def _has_finished(record: Record, line: Line) -> bool:
     if line["code"] != 0 or line["verb"] != "train":
-        return line["code"] == 0
+        return line["code"] == 0 and line["verb"] != "etcd"
     argv = next(start["argv"] for start in record.saw("start") if start["started"] == line["started"])
     words = " ".join(argv).replace("=", " ").split()
     return (line["result"] or {}).get("committed_step") == int(words[words.index("--steps") + 1])

@@ -105,6 +105,10 @@ SPOILED = {
     "over process_bytes": ("memory", {"usage": usage(140, 201)}),
     "over peak_bytes": ("memory", {"idle": saw(0, "idle", bytes=99)}),
     "commit without a sync": ("synced-first", {"disk": {"fault": "failing-disk", "time": 105, "until": 125}}),
+    "commit gone with the power": (
+        "synced-first",
+        {"power": {"fault": "power-loss-everywhere", "time": 150, "until": 151}, "end": end(160, code=1)},
+    ),
     "no progress": ("progress", {"commit4": None, "end": None}),
     "failure": ("exit-codes", {"end": end(160, code=1)}),
     "success too soon": ("exit-codes", {"end": end(160, committed=2)}),
