@@ -46,7 +46,7 @@ was within 5% of every one, and the bound is 1.2 times that. It counts as part o
 Under the cap it would have taken 40% of "deep"'s, and refused small jobs whose arrays fit easily. A first version used
 the serialised size, which varies by a few bytes between compiles, so the bound did too.
 
-On all 13 examples at size "small" on 16 workers, `VmHWM` stayed at least 39 MB under `process_bytes`. The idle figure
+On all 13 examples at size "small" on 16 workers, `VmHWM` stayed at least 34 MB under `process_bytes`; the decoder grew by at least 84% of its `peak_bytes`. The idle figure
 has about 30 MB of slack on purpose: it includes pages of shared libraries, which depend on the kernel.
 
 ## Keeping XLA to the plan
