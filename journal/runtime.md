@@ -119,7 +119,11 @@ delivered what was still queued on the old one. The state machine rightly ignore
 any status to mean "answer here", and the close that followed to mean "this agent is gone". The shell now follows serial
 numbers too. The lesson: the pure protocol was indifferent to order, and we had assumed that this covered its shell.
 
-The same check found that a standby exited with 0 when the leader was stopped. It now exits with 143.
+A second bug was in a shell too, and the namespace test hit it by luck of timing: a spare that was fetching the program as
+the leader was cut off waited five minutes for it, and asked nobody else meanwhile. Fetches are now per coordinator, and
+end with that coordinator's lease connection.
+
+The independent check also found that a standby exited with 0 when the leader was stopped. It now exits with 143.
 
 ## Tracing
 
@@ -128,3 +132,11 @@ the control connections instead, into a file in the command's memory, and the st
 machine's clock offset for nothing. The cost is that a large trace delays heartbeats, so the default window shrinks with
 the mesh. On "tiny" at a load of 80, the cost of tracing was lost in the noise (6.8 and 13.4 ms a step without, 8.5 and
 10.5 with), and `VmHWM` moved by less than 0.5 MB. The format is tested, but we had no copy of Perfetto to open it in.
+
+## Saves that piled up
+
+On real machines with local disks, 430 MB a worker and a save every 2 s, copying was slower than writing. We allowed 8
+uncommitted saves, a number chosen so that millisecond steps could be saved every time. All 8 filled the disk, and since
+their copies shared the links, nothing was committed for 40 s. Now two may be open, and 8 only once saves are measured to
+be quick; each machine copies its oldest first. The same run showed that a restarted agent was told what to collect before
+it knew that the disk was its own, and so kept 6 GB of an old epoch's saves.

@@ -19,6 +19,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
 from meshcut.report.vitals import Vitals
+from meshcut.runtime.result import Tally
 from tests.runtime.commands import JOB, STEPS, eventually, train
 from tests.store.etcd_cluster import free_ports
 
@@ -127,3 +128,10 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
         parts = sorted((each for each in slices if each["cat"] in ("arithmetic", "collective")), key=lambda e: e["ts"])
         assert all(one["ts"] + one["dur"] <= other["ts"] + other["dur"] for one, other in itertools.pairwise(parts))
         assert sum(each["dur"] for each in parts) == pytest.approx(sum(each["dur"] for each in steps), rel=0.001)
+
+
+def test_the_results_step_times():
+    tally = Tally(started_at=100.0)
+    for ended_at in (103.0, 104.0, 113.0, 114.0, 116.0):
+        tally({"event": "step", "time": ended_at, "metrics": {}})
+    assert tally.step_times() == {"first_step_s": 3.0, "median_step_s": 1.5, "worst_step_s": 9.0}

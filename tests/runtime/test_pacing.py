@@ -42,8 +42,8 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
 
     worker = next(spawn.child for spawn in handle(s.Spawn, orders(1)) if spawn.role is s.Role.WORKER)
     assert handle(s.Collect, s.ProgramFetched("program", 8, 100)) == [s.Collect(retained)]
-    start = orders(2, pace=m.Pace(2, (1, 2), 0, -1), start=m.Start(0, None, Placement((), 2), (b"",)))
-    handle(s.Effect, s.ChildStarted(worker, 1), s.ChildSaid(worker, m.Ready(b"")), start)
+    start = orders(2, pace=m.Pace(2, (1, 2), 0, -1), start=m.Start(0, None, Placement((), 2), (b"worker",)))
+    handle(s.Effect, s.ChildStarted(worker, 1), s.ChildSaid(worker, m.Ready(b"worker")), start)
     written = [s.ChildSaid(worker, m.Saved(1, m.SaveReport(step, {0: 7}))) for step in (1, 2)]
     assert [copy.save.step for copy in handle(s.Replicate, *written)] == [1]
     assert [copy.save.step for copy in handle(s.Replicate, s.Replicated(Save(1, 1), None))] == [2]

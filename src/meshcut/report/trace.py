@@ -55,19 +55,20 @@ def tracing_to(path: Path, steps: tuple[int, int] | None, say: Callable[[str], N
 def write_trace(timeline: Timeline, path: Path) -> str:
     """Compressed if the name ends in .gz. Returns what to tell the user."""
     straggler = find_straggler(timeline)
-    if straggler is None:
+    if not any(span.kind == "call" for spans in timeline.spans.values() for span in spans):
         return f"None of the steps to trace was finished, so {path} was not written."
     events = [event for rank in sorted(timeline.spans) for event in _events_of(timeline, rank, straggler)]
     origin_us = min(event["ts"] for event in events if "ts" in event)
     for event in events:
         if "ts" in event:
             event["ts"] -= origin_us
-    data = msgspec.json.encode({"traceEvents": events, "otherData": {"straggler": straggler._asdict()}})
+    data = msgspec.json.encode({"traceEvents": events, "otherData": {"straggler": straggler and straggler._asdict()}})
+    verdict = straggler or "This engine does not tell waiting from working, so no straggler can be named."
     try:
         path.write_bytes(gzip.compress(data, 3) if path.suffix == ".gz" else data)
     except OSError as error:
-        return f"Cannot write the trace to {path}: {error.strerror}. {straggler}"
-    return f"Open {path} at https://ui.perfetto.dev. {straggler}"
+        return f"Cannot write the trace to {path}: {error.strerror}. {verdict}"
+    return f"Open {path} at https://ui.perfetto.dev. {verdict}"
 
 
 def find_straggler(timeline: Timeline) -> Straggler | None:
@@ -76,14 +77,14 @@ def find_straggler(timeline: Timeline) -> Straggler | None:
     for rank, spans in timeline.spans.items():
         if steps := [span for span in spans if span.kind == "call" and span.function == "step"]:
             busy_s[rank] = statistics.median(span.end_s - span.start_s - span.waited_s for span in steps)
-    if not busy_s:
+    if not (busy_s and timeline.shows_collectives):
         return None
     rank = max(busy_s, key=lambda rank: busy_s[rank])
     return Straggler(rank, timeline.machines[rank], busy_s[rank], statistics.median(busy_s.values()))
 
 
-def _events_of(timeline: Timeline, rank: int, straggler: Straggler) -> Iterator[TraceEvent]:
-    mark = " (straggler)" if rank == straggler.rank and straggler.stands_out else ""
+def _events_of(timeline: Timeline, rank: int, straggler: Straggler | None) -> Iterator[TraceEvent]:
+    mark = " (straggler)" if straggler and rank == straggler.rank and straggler.stands_out else ""
     pid = rank + 1  # Perfetto keeps 0 for the kernel.
     name = f"worker {rank} on {timeline.machines[rank]}{mark}"
     yield {"ph": "M", "name": "process_name", "pid": pid, "args": {"name": name}}
@@ -91,6 +92,8 @@ def _events_of(timeline: Timeline, rank: int, straggler: Straggler) -> Iterator[
         yield {"ph": "M", "name": "thread_name", "pid": pid, "tid": _tid(rank, track), "args": {"name": track}}
     labels = _Labels(timeline)
     for track, category, name, start_s, end_s, args in _slices(timeline.spans[rank], labels):
+        if category == "arithmetic" and not timeline.shows_collectives:
+            continue
         start_us, end_us = round(start_s * 1e6), round(end_s * 1e6)  # Whole numbers, so that nesting stays exact.
         place = {"pid": pid, "tid": _tid(rank, track), "ts": start_us, "dur": end_us - start_us}
         yield {"ph": "X", "cat": category, "name": name, **place, "args": args}

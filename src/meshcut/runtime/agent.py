@@ -48,7 +48,8 @@ class AgentShell(Shell):
         self._coordinators: dict[int, wire.Channel] = {}
         self._children: dict[int, wire.Channel] = {}
         self._pids: dict[int, int] = {}
-        self._fetching: asyncio.Task | None = None
+        self._fetching: dict[int, asyncio.Task] = {}
+        self._serving: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
         self._etcd: store.Etcd | None = None
         self._heard_at: float | None = None
@@ -73,8 +74,8 @@ class AgentShell(Shell):
                 self._forks.kill(child)
             case s.Record(event, fields):
                 self._events.record(event, fields)
-            case s.FetchProgram(index) if self._fetching is None or self._fetching.done():
-                self._fetching = self.spawn(self._fetch(self._setup.coordinators[index]))
+            case s.FetchProgram(index) if index not in self._fetching or self._fetching[index].done():
+                self._fetching[index] = self.spawn(self._fetch(self._setup.coordinators[index]))
             case s.Quit(finish, error, exit_code):
                 if finish and finish.retained and self._copies:
                     self._sweeper.submit(self._shards.collect, finish.retained)
@@ -150,6 +151,8 @@ class AgentShell(Shell):
                     self._heard_at = time.monotonic()
                     self.feed(s.CoordinatorSaid(index, message))
             mirroring.cancel()
+            if index in self._fetching:
+                self._fetching.pop(index).cancel()  # Its connection is as dead as this one, and would not show it.
             del self._coordinators[index]
             self.feed(s.CoordinatorLost(index))
 
@@ -183,8 +186,9 @@ class AgentShell(Shell):
         except (wire.ChannelClosed, TimeoutError):
             return
         program = await asyncio.to_thread(self._unpack, packed)
-        if program.etcd and self._copies is None:
-            await self._serve_copies(program.etcd)
+        if program.etcd:  # Once only, and to the end, whatever becomes of this fetch.
+            self._serving = self._serving or self.spawn(self._serve_copies(program.etcd))
+            await asyncio.shield(self._serving)
         address_of_copies = wire.Address(self._network.advertise, self._copies.address.port) if self._copies else None
         ahead = batches_ahead(program.bundle, self._setup.slots)
         self.feed(s.ProgramFetched(program.id, ahead, program.last_step, address_of_copies, program.step_deadline_s))

@@ -1,7 +1,6 @@
 """What `train` returns, and prints with --json."""
 
-import itertools
-import statistics
+from collections import Counter
 from dataclasses import dataclass
 
 from meshcut.runtime.events import Event
@@ -41,20 +40,34 @@ class Tally:
         self.failures = 0
         self.damaged = False
         self._started_at = started_at
-        self._step_ends: list[float] = []
+        self._first_step_s: float | None = None
+        self._stepped_at: float | None = None
+        self._gaps_s: Counter[float] = Counter()
+        """To four digits, so that it stays small however long the run."""
 
     def __call__(self, event: Event) -> None:
         if event["event"] == "step":
-            self._step_ends.append(event["time"])
-            self.metrics = event["metrics"]
+            if self._stepped_at is None:
+                self._first_step_s = event["time"] - self._started_at
+            else:
+                self._gaps_s[float(f"{event['time'] - self._stepped_at:.4g}")] += 1
+            self._stepped_at, self.metrics = event["time"], event["metrics"]
         elif event["event"] == "failure":
             self.failures += 1
             self.damaged = event["cause"] == "damage"
 
     def step_times(self) -> dict[str, float | None]:
-        gaps = [later - earlier for earlier, later in itertools.pairwise(self._step_ends)]
+        count = self._gaps_s.total()
         return {
-            "first_step_s": self._step_ends[0] - self._started_at if self._step_ends else None,
-            "median_step_s": statistics.median(gaps) if gaps else None,
-            "worst_step_s": max(gaps, default=None),
+            "first_step_s": self._first_step_s,
+            "median_step_s": (self._gap_s((count - 1) // 2) + self._gap_s(count // 2)) / 2 if count else None,
+            "worst_step_s": max(self._gaps_s, default=None),
         }
+
+    def _gap_s(self, position: int) -> float:
+        """In sorted order."""
+        for gap_s, count in sorted(self._gaps_s.items()):
+            position -= count
+            if position < 0:
+                return gap_s
+        raise IndexError(position)

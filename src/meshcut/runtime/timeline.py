@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -54,6 +55,12 @@ class Timeline:
     spans: dict[int, list[Span]]
     """By rank, on one clock."""
     machines: dict[int, str]
+
+    @cached_property
+    def shows_collectives(self) -> bool:
+        """If not, they are hidden inside the calls."""
+        kinds = (span.kind for spans in self.spans.values() for span in spans)
+        return not self.bundle.collectives or "collective" in kinds
 
 
 @dataclass(frozen=True)

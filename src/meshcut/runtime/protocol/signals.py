@@ -170,7 +170,7 @@ class ToCoordinator(Effect, frozen=True):
 
 
 class FetchProgram(Effect, frozen=True):
-    """Repeated until it succeeds. A shell ignores it while a fetch is under way."""
+    """Repeated until it succeeds. A shell ignores it while a fetch from that coordinator is under way."""
 
     coordinator: int
 

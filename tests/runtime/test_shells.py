@@ -1,11 +1,15 @@
-"""The coordinator's sockets, against a scripted agent."""
+"""The sockets of the coordinator and of the agent, each against a scripted other."""
 
 import asyncio
+import functools
+
+import pytest
 
 from meshcut import wire
 from meshcut.runtime.addresses import open_listener
+from meshcut.runtime.agent import AgentShell
 from meshcut.runtime.coordinator import CoordinatorShell
-from meshcut.runtime.program import CoordinatorSetup
+from meshcut.runtime.program import AgentSetup, CoordinatorSetup, FetchProgram
 from meshcut.runtime.protocol import Mission
 from meshcut.runtime.protocol.messages import Finish, FromCoordinator, Orders, Status
 
@@ -38,5 +42,34 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
         await running
         late.send(Status("another", "elsewhere", 1))
         await next_of(late, Finish)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.processes
+def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_path):
+    async def scenario() -> None:
+        secret, asked = wire.Secret.generate(), [asyncio.Event(), asyncio.Event()]
+
+        async def lead(seat: int, channel: wire.Channel) -> None:
+            """Neither ever sends the program. The second takes over once the first has been asked for it."""
+            async for message in channel:
+                if isinstance(message, FetchProgram):
+                    asked[seat].set()
+                elif seat == asked[0].is_set():
+                    lease = {"lease_until": message.sent_at + 5, "sent_at": 0.0}
+                    channel.send(Orders(epoch=seat + 1, serial=message.serial, program="program", ranks=(), **lease))
+
+        servers = [
+            await wire.listen(wire.Address(), secret, Status | FetchProgram, functools.partial(lead, seat))
+            for seat in (0, 1)
+        ]
+        shell = AgentShell(AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path)))
+        running = asyncio.create_task(shell.run(asyncio.Event()))
+        try:
+            await asyncio.wait_for(asked[1].wait(), 30)
+        finally:
+            running.cancel()
+            await shell.close()
 
     asyncio.run(scenario())
