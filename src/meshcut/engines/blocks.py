@@ -19,7 +19,7 @@ def split(whole: np.ndarray, layout: Layout, mesh: Mesh, poison: bool = False) -
     stack = poisonous(shape, whole.dtype) if poison else np.zeros(shape, whole.dtype)
     for device in range(mesh.size):
         box = layout.box(whole.shape, device)
-        stack[(device, *_in_block(box))] = whole[_in_whole(box)]
+        stack[(slice(device, device + 1), *_in_block(box))] = whole[_in_whole(box)]
     return stack
 
 

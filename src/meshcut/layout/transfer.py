@@ -27,6 +27,11 @@ class Window:
     starts: tuple[int, ...]
     size: int
 
+    def __post_init__(self) -> None:
+        # An operation's parameters may be NumPy integers, and a window is shipped as plain data.
+        object.__setattr__(self, "starts", tuple(map(int, self.starts)))
+        object.__setattr__(self, "size", int(self.size))
+
 
 @dataclass(frozen=True)
 class Transfer:
@@ -42,6 +47,9 @@ class Transfer:
     target: Layout
     windows: tuple[Window | None, ...] = ()
     """Empty, or for each dimension what to fetch in place of the target's regular block."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "shape", tuple(map(int, self.shape)))
 
     @property
     def reduced(self) -> Parts:

@@ -9,17 +9,30 @@ from collections import defaultdict
 from typing import NamedTuple
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
 from meshcut.engines.jax import axes
 from meshcut.engines.jax.collectives import as_bits
-from meshcut.layout import Mesh, Transfer, block_index, flows
+from meshcut.layout import Mesh, Transfer, block_index, flows, ways
 
 
 def exchange(transfer: Transfer, block: jax.Array, mesh: Mesh, rank: jax.Array) -> jax.Array:
     """`transfer` must have nothing left to combine."""
+    has_replicas = ways(transfer.target.split_parts + transfer.target.partial) < mesh.size
+    if jnp.issubdtype(block.dtype, jnp.inexact) and (has_replicas or any(transfer.windows)):
+        block = _stored(block, mesh)
     return as_bits(functools.partial(_exchange, transfer, mesh, rank), block)
+
+
+def _stored(block: jax.Array, mesh: Mesh) -> jax.Array:
+    """Otherwise XLA computes the block afresh for each round, may round it differently, and so makes replicas differ.
+
+    It does not fuse through a collective, even one in which nothing leaves its device.
+    """
+    in_place = [(device, device) for device in range(mesh.size)]
+    return as_bits(lambda bits: lax.ppermute(bits, axes.all_names(mesh), in_place), block)
 
 
 def _exchange(transfer: Transfer, mesh: Mesh, rank: jax.Array, block: jax.Array) -> jax.Array:

@@ -3,11 +3,12 @@
 import contextlib
 import functools
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 
 import jax
 import numpy as np
 from jax import lax
+from jax.extend.mlir import ir
 
 from meshcut.engines import blocks
 from meshcut.engines.emit import emit
@@ -25,7 +26,7 @@ Disturb = Callable[[Any, Array, jax.Array], jax.Array]
 
 def virtual_devices(count: int) -> list[Any]:
     """JAX fixes its number of devices when it first computes, so call this before anything else does."""
-    if jax.config.jax_num_cpu_devices < count:
+    if jax.config.values["jax_num_cpu_devices"] < count:
         with contextlib.suppress(RuntimeError):
             jax.config.update("jax_num_cpu_devices", count)
     devices = jax.devices("cpu")
@@ -64,7 +65,7 @@ class VirtualMesh:
         placed = jax.device_put(stacks, self.sharding)
         if self.function is None:
             lowered = self.lower(*placed)
-            protect_slices(lowered.compiler_ir("stablehlo"))
+            protect_slices(cast(ir.Module, lowered.compiler_ir("stablehlo")))
             self.function = lowered.compile(self.compiler_options)
         results = jax.device_get(self.function(*placed))
         return [

@@ -1,0 +1,30 @@
+"""Small cases of what the fuzzer has found (journal/fuzzing.md)."""
+
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+from jax.sharding import PartitionSpec as P
+
+from meshcut.compiler import compile_function
+from meshcut.layout import Link, Links
+from tests.support.partitioned import assert_all_close, forced_program, problem_of, run_on_one_device, run_poisoned
+
+
+@pytest.mark.parametrize("seed", [9, 22, 27, 29, 34, 53])
+def test_replicas_get_the_same_bits_from_an_exchange(seed):
+    """Running it checks that they agree."""
+
+    def function(x):
+        return lax.lgamma(jnp.minimum(abs(x), 4) + 1)
+
+    x = np.random.default_rng(0).integers(-4, 5, (3, 7, 3)).astype(np.float32)
+    program = forced_program(problem_of(function, [x], {"x": 8}), seed, Links(1, Link(1e9, 0), Link(1e8, 0)))
+    assert_all_close(run_poisoned(program, [x], disturb=None), run_on_one_device(function, [x]), None, "")
+
+
+def test_an_operation_whose_parameters_are_numpy_integers():
+    def function(x):
+        return lax.slice(x, [np.int64(3000)], [np.int64(60000)], [np.int64(2)])
+
+    assert compile_function(function, [np.ones(1 << 16, np.float32)], {"a": 3}, (P("a"),), P("a")).sent_bytes > 0
