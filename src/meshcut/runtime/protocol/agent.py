@@ -250,7 +250,7 @@ class Agent:
             return
         # The standby's start-up must not delay a first step or a recovery, and a very short job can do without.
         self._crew.staff(self._now, with_standby=shift is not None and shift.has_settled_in(self._now))
-        if orders and not shift:
+        if orders and not shift and self._now < self._lease_until:  # Without a lease, its ranks may be another's.
             self._crew.assign(orders.ranks)
         if shift:
             self._drive(shift)

@@ -1,4 +1,6 @@
-"""Slow saves must neither fill the disk nor hold each other up."""
+"""Single decisions of the protocol. tests/simulation has whole runs."""
+
+from msgspec.structs import replace
 
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import messages as m
@@ -47,3 +49,14 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
     written = [s.ChildSaid(worker, m.Saved(1, m.SaveReport(step, {0: 7}))) for step in (1, 2)]
     assert [copy.save.step for copy in handle(s.Replicate, *written)] == [1]
     assert [copy.save.step for copy in handle(s.Replicate, s.Replicated(Save(1, 1), None))] == [2]
+
+
+def test_an_agent_without_a_lease_starts_no_worker_for_the_ranks_that_it_had():
+    agent = Agent("agent", "here", 1, Timing())
+    orders = m.Orders(epoch=1, serial=1, lease_until=5.0, sent_at=0.0, program="program", ranks=(0,))
+    spawns = [effect for effect in agent.handle(0.0, s.CoordinatorSaid(0, orders)) if isinstance(effect, s.Spawn)]
+    agent.handle(0.0, s.ProgramFetched("program", 8, 100))
+    effects = [effect for spawn in spawns for effect in agent.handle(60.0, s.ChildStarted(spawn.child, 1))]
+    assert not any(isinstance(effect, s.Record) for effect in effects)
+    renewed = agent.handle(60.0, s.CoordinatorSaid(0, replace(orders, serial=2, lease_until=65.0)))
+    assert [effect.event for effect in renewed if isinstance(effect, s.Record)] == ["worker_started"]
