@@ -16,9 +16,10 @@ from pathlib import Path
 import rows
 import runs
 
+# Not neural_operator: JAX's partitioned program for it fails a check in XLA's FFT when it runs.
 OTHER_EXAMPLES = [
     *("gqa_lm", "long_context", "moe", "dropless_moe", "vit", "unet", "recommender"),
-    *("lstm", "state_space", "corpus_stats", "neural_operator", "decoder_unrolled"),
+    *("lstm", "state_space", "corpus_stats", "decoder_unrolled"),
 ]
 
 
@@ -30,7 +31,7 @@ def parse_arguments():
     add("--steps", type=int, default=12, help="in a run that measures the median step")
     add("--long-steps", type=int, default=200, help="in a run with commits or faults")
     add("--kill-every-s", type=float, default=60, help="between the killings of one worker")
-    add("--fault-commit-every", type=int, default=5, help="steps between commits in the row 'faults'")
+    add("--fault-commit-every", type=int, default=2, help="2 or more steps between commits in the row 'faults'")
     add("--experts", nargs="+", default=["one-line", "sequence"], help="JAX's styles; most rows use only the first")
     add("--examples", nargs="+", default=OTHER_EXAMPLES, help="for the row 'examples'")
     add(

@@ -121,8 +121,10 @@ def commits(bench: Bench) -> Iterator[Figure]:
     """What saving costs, on average and in the slowest steps."""
     variants = [{"commit_every": COMMIT_EVERY}, {"commit_every": None}]
     saving, plain = bench.alternate(variants, system=bench.meshcut, steps=bench.long_steps)
-    cost = [1 - sum(without.periods_s) / sum(run.periods_s) for run, without in zip(saving, plain, strict=True)]
-    yield lower(f"goodput lost to a commit every {COMMIT_EVERY} steps", cost, 0.02)
+    within = [run.lost_s(COMMIT_EVERY) / sum(run.periods_s) for run in saving]
+    between = [1 - sum(without.periods_s) / sum(run.periods_s) for run, without in zip(saving, plain, strict=True)]
+    yield lower(f"lost to a commit every {COMMIT_EVERY} steps, within a run", within, 0.02)
+    yield lower("the same, against a run without commits", between, 0.02)
     tails = [np.percentile(run.periods_s, 99) / run.median_step_s for run in saving]
     yield lower("99th percentile step over the median, with saves", tails, 1.25)
 
@@ -145,25 +147,27 @@ def start_up(bench: Bench) -> Iterator[Figure]:
 def faults(bench: Bench) -> Iterator[Figure]:
     """The other two parts of goodput, and goodput itself: tokens in committed steps an hour, from submission."""
     systems = [bench.meshcut, bench.jax]
-    for system in systems:
-        bench.train(system, steps=1)  # so that the run without faults is not the only one with a cold cache
-    variants = [{"system": system, "kill_every_s": gap} for system in systems for gap in (None, bench.kill_every_s)]
-    columns = bench.alternate(variants, steps=bench.long_steps, commit_every=bench.fault_commit_every)
+    length = {"steps": bench.long_steps, "commit_every": bench.fault_commit_every}
+    undisturbed = bench.train(bench.meshcut, **length)
+    bench.train(bench.jax, steps=1)  # so that its cache is warm too
+    columns = bench.alternate([{"system": system} for system in systems], kill_every_s=bench.kill_every_s, **length)
+    runs.check_agreement([undisturbed, *columns[0]])
     config = hand_plans.config("decoder", MAIN.size)
     millions_of_tokens = bench.long_steps * config.batch * config.length / 1e6
     goodputs = []
-    for system, clean, faulty in zip(systems, columns[::2], columns[1::2], strict=True):
+    for system, faulty in zip(systems, columns, strict=True):
         kills = np.array([len(run.kills) for run in faulty])
         if not kills.all():
             raise ValueError("A run ended before its first failure. Raise --long-steps or lower --kill-every-s.")
         ours = system is bench.meshcut
-        clean_s, faulty_s = each("wall_s", clean), each("wall_s", faulty)
+        lost_s = np.array([run.lost_s(bench.fault_commit_every) for run in faulty])
+        faulty_s = each("wall_s", faulty)
         recoveries = [statistics.median(run.recoveries_s) for run in faulty]
         goodputs.append(millions_of_tokens * 3600 / faulty_s)
         yield higher(f"{system.name}: failures in a run", kills)
         yield lower(f"{system.name}: crash to the next step's start, s", recoveries, 1 if ours else None)
-        yield lower(f"{system.name}: lost per failure, s", (faulty_s - clean_s) / kills)
-        yield higher(f"{system.name}: goodput kept", clean_s / faulty_s, 0.95 if ours else None)
+        yield lower(f"{system.name}: lost per failure, saves included, s", lost_s / kills)
+        yield higher(f"{system.name}: goodput kept", 1 - lost_s / faulty_s, 0.95 if ours else None)
         yield higher(f"{system.name}: goodput under faults, M tokens/h", goodputs[-1])
     yield higher("goodput under faults over JAX's", goodputs[0] / goodputs[1])
 

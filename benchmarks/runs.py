@@ -19,6 +19,7 @@ import numpy as np
 EXAMPLES = Path(__file__).resolve().parent.parent / "examples"
 PEER = Path(__file__).resolve().parent / "peer"
 MESHCUT = str(Path(sys.executable).with_name("meshcut"))
+CHANCE = random.Random(0)
 POLL_S = 0.05
 STALL_LIMIT_S = 600
 COMPARED_STEPS = 3
@@ -102,6 +103,20 @@ class Run:
 
         return [next_time("step", next_time("resume", kill)) - kill - self.median_step_s for kill in self.kills]
 
+    def lost_s(self, commit_every: int) -> float:
+        """What saves and failures added between the first step and the last.
+
+        Two runs of one command can differ by 15%, so the yardstick is this run's own steps that met neither.
+        """
+        steps = self.select("step")
+        disturbances = [event["time"] for event in self.events if event["event"] in ("commit", "resume")]
+        quiet_s = [
+            later["time"] - earlier["time"]
+            for earlier, later in itertools.pairwise(steps)
+            if earlier["step"] % commit_every and not any(earlier["time"] < t < later["time"] for t in disturbances)
+        ]
+        return sum(self.periods_s) - (steps[-1]["step"] - 1) * statistics.mean(quiet_s)
+
     @property
     def metrics(self) -> dict[int, dict]:
         return {event["step"]: event["metrics"] for event in self.select("step")}
@@ -117,8 +132,8 @@ def read_events(path: Path) -> list[dict]:
 
 
 def watch(process: subprocess.Popen, run: Run, log: Path, steps: int, kill_every_s: float | None):
-    """Waits for the run to end. Kills a worker half an interval after the first step, and then once an interval."""
-    victims = random.Random(0)
+    """Waits for the run to end. Kills a worker about half an interval after the first step, then once an interval."""
+    phase = CHANCE.uniform(0.3, 0.7)
     while process.poll() is None:
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(POLL_S if kill_every_s else 5)
@@ -129,10 +144,10 @@ def watch(process: subprocess.Popen, run: Run, log: Path, steps: int, kill_every
         if not kill_every_s or not done or done[-1]["step"] >= steps - 1:
             continue
         recovered = not run.kills or any(run.kills[-1] < e["time"] < done[-1]["time"] for e in run.select("resume"))
-        if recovered and time.time() > done[0]["time"] + (len(run.kills) + 0.5) * kill_every_s:
+        if recovered and time.time() > done[0]["time"] + (len(run.kills) + phase) * kill_every_s:
             pids = {event["rank"]: event["pid"] for event in run.select("worker_started")}
             run.kills.append(time.time())
-            os.kill(pids[victims.randrange(len(pids))], signal.SIGKILL)
+            os.kill(pids[CHANCE.randrange(len(pids))], signal.SIGKILL)
     run.finished = time.time()
     run.events = read_events(log)
 
