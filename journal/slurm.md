@@ -30,4 +30,4 @@ so at once.
 **A test that was wrong.** To save time, the first version lifted the hold that Slurm puts on a requeued job. The job then
 sometimes failed with no output. Plain shell jobs did too, 6 times in 12, with "Job credential revoked": that is what the
 hold is for. The test now waits for it. Two other set-up commands were sent in states where Slurm refuses them, and were
-moved. No assertion was loosened.
+moved. A later review found that one assertion had been loosened, and restored it ([simulation.md](simulation.md)).

@@ -133,16 +133,20 @@ void Epoch::watch_links() {
   for (const Lane* lane : {&foreground_, &background_}) {
     for (const auto& [peer, channel] : lane->channels()) links.push_back({channel.get(), std::nullopt, 0});
   }
+  status_->silence_ns = 0;
   for (pollfd alarm{alarm_.fd(), POLLIN, 0}; poll(&alarm, 1, kWatchTickMs) <= 0;) {
+    int64_t longest_ns = 0;
     for (Link& link : links) {
       std::optional<uint32_t> sign = link.channel->sign_of_life();
       link.silent_ns = sign && sign == link.sign ? link.silent_ns + kWatchTickMs * kMillisecondNs : 0;
       link.sign = sign;
+      longest_ns = std::max(longest_ns, link.silent_ns);
       if (link.silent_ns < options_.silence_ns) continue;
       int peer = link.channel->peer();
       std::string silence = std::to_string(link.silent_ns / kMillisecondNs) + " ms";
       return abort({"cut", "nothing came over the link from rank " + std::to_string(peer) + " for " + silence, peer});
     }
+    status_->silence_ns = longest_ns;
   }
 }
 

@@ -102,6 +102,7 @@ void bind_status(nb::module_& module) {
       .def("set_lease_end_ns", [](StatusHandle& self, int64_t end_ns) { self.status->lease_end_ns = end_ns; })
       .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
       .def("beats", [](StatusHandle& self) { return self.status->beats.load(); })
+      .def("silence_ns", [](StatusHandle& self) { return self.status->silence_ns.load(); })
       .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
       .def("take_spans", [](StatusHandle& self) {

@@ -51,6 +51,7 @@ struct Status {
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> beats = 0;      // Grows while a lane waits, which tells waiting from being frozen.
   std::atomic<int64_t> stalled_ns = 0;  // That the calling thread has spent waiting for peers.
+  std::atomic<int64_t> silence_ns = 0;  // Of the link that has been silent longest.
   SpanLog spans;
 };
 

@@ -190,6 +190,7 @@ def test_a_cut_link_is_found(busy):
             ranks.start(rank, add_ones(bucket))
         wait_until(ranks.transports[0].fault)
         assert ranks.transports[0].fault()[::2] == ("cut", 1)
+        assert ranks.transports[0].link_silence_s() > 3, "the lease must have been told of the silence as it grew"
 
 
 def test_a_short_outage_only_delays():

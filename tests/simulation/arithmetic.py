@@ -56,8 +56,8 @@ class Collective:
 class DataPlane:
     """Stands in for the transport, whose frames carry their epoch and whose watchdog finds a silent link."""
 
-    def __init__(self, ranks: int, silence_s: float) -> None:
-        self._ranks, self._silence_s = ranks, silence_s
+    def __init__(self, ranks: int) -> None:
+        self._ranks = ranks
         self._collectives: dict[tuple[int, int], Collective] = {}
         self._cuts: list[tuple[object, float]] = []
 
@@ -69,9 +69,10 @@ class DataPlane:
         for collective in self._collectives.values():
             self._announce(collective)
 
-    def notices_cut(self, worker, joined_at: float) -> bool:
-        ends = (max(since, joined_at) + self._silence_s for machine, since in self._cuts if machine is worker.machine)
-        return bool(self._cuts) and any(worker.kernel.now >= end for end in ends)
+    def silence_s(self, worker, joined_at: float) -> float:
+        """Only the machine that is cut off notices, like one whose neighbours have failed too."""
+        since = next((since for machine, since in self._cuts if machine is worker.machine), None)
+        return 0.0 if since is None else worker.kernel.now - max(since, joined_at)
 
     def contribute(self, worker, epoch: int, step: int, value: int) -> Collective:
         self._collectives.pop((epoch, step - 2), None)

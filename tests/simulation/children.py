@@ -26,6 +26,8 @@ class EpochOver(Exception):
 
 
 class ChildProcess(Process):
+    link_silence_s = 0.0
+
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent.clock)
         self.agent, self.machine, self.world = agent, agent.machine, agent.world
@@ -42,7 +44,7 @@ class ChildProcess(Process):
 
     def tick(self) -> None:
         self.pulse += not (self.hangs or self._computing)
-        self.tell(m.Beat(self.pulse, self.clock.read()))
+        self.tell(m.Beat(self.pulse, self.clock.read(), self.link_silence_s))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -81,6 +83,10 @@ class WorkerProcess(ChildProcess):
     def epoch(self) -> int | None:
         return self.lease.permit.epoch if self.lease.permit else None
 
+    @property
+    def link_silence_s(self) -> float:
+        return self.world.data_plane.silence_s(self, self._joined_at) if self.lease.permit else 0.0
+
     # The tether's thread.
 
     def tick(self) -> None:
@@ -88,7 +94,7 @@ class WorkerProcess(ChildProcess):
             left_s = (permit.lease_until - self.clock.read()) / self.clock.rate
             if left_s < self.world.timing.heartbeat_s:
                 self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
-            if self.world.data_plane.notices_cut(self, self._joined_at):
+            if self.link_silence_s >= self.world.timing.silence_s:
                 self.apply(m.Failed(permit.epoch, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
         super().tick()
 

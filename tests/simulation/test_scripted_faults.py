@@ -261,9 +261,22 @@ def test_a_spare_that_cannot_hear_the_leader_does_not_depose_it():
 
 def test_a_standby_that_wakes_does_not_act_on_old_news():
     world = Scripted(seats=2)
-    world.run(0.002)
+    world.seats[0].power_off()
+    world.run(0.3)
     world.seats[1].coordinator.pause()
+    world.seats[0].power_on()
     world.run(3)
     world.seats[1].coordinator.wake()
     assert_goes_on(world)
     assert not world.events("abort")
+
+
+def test_timeouts_do_not_add_up_when_a_machine_dies_just_before_it_finds_a_data_link_cut():
+    world = running(step_s=0.3, commit_every=2)
+    world.run(0.03)  # Just after a heartbeat, so that the cut is found as late as it can be.
+    began, machine = world.kernel.now, world.machines["host1"]
+    world.data_plane.cut(machine, began)
+    world.run(5.4)
+    machine.power_off()
+    world.run(10)
+    assert aborted_ranks(world, began + world.timing.abort_by_s + 0.1) == [0, 1]

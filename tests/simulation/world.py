@@ -110,7 +110,7 @@ class World:
         """Runs whatever no fault can stop."""
         self.pids = itertools.count(1)
         self.network = Network(self.random, setup.latency_s)
-        self.data_plane = arithmetic.DataPlane(setup.ranks, self.timing.silence_s)
+        self.data_plane = arithmetic.DataPlane(setup.ranks)
         self.schema = arithmetic.schema(setup.ranks)
         self.oracle = Oracle(self)
         self.history: list[dict] = []

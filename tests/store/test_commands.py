@@ -154,6 +154,27 @@ def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped
 
 
 @needs_etcd
+def test_a_member_that_finds_itself_removed_rejoins(tmp_path):
+    first = free_ports(6)
+    members = [f"127.0.0.1:{first + port}" for port in (0, 2, 4)]
+    others, third = (EtcdCluster(store.Etcd.of(some, ""), patience_s=120) for some in (members[:2], members[2:]))
+
+    def third_ids():
+        listed = others.call("/cluster/member/list", {}).members
+        return [member.id for member in listed if member.client_urls == [f"http://{members[2]}"]]
+
+    with contextlib.ExitStack() as stack:
+        for index, me in enumerate(members):
+            flags = "--members", ",".join(members), "--me", me, "--new"
+            stack.enter_context(background("etcd", tmp_path / str(index), *flags))
+        eventually(third_ids)
+        (removed,) = third_ids()
+        others.call("/cluster/member/remove", {"ID": removed})
+        eventually(lambda: third_ids() not in ([], [removed]))
+        third.call("/kv/range", {"key": "AA=="})
+
+
+@needs_etcd
 def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the_run(tmp_path):
     first, secret, hurry = free_ports(7), tmp_path / "secret", tmp_path / "hurry"
     members, address = ",".join(f"127.0.0.1:{first + port}" for port in (0, 2, 4)), f"127.0.0.1:{first + 6}"

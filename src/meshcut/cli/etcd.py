@@ -62,9 +62,17 @@ def etcd(
     if tls is None and any(address.host not in (LOOPBACK, "localhost") for address in cluster.addresses):
         typer.echo("Without --tls, anyone who can reach these ports can rewrite the commit log.", err=True)
     if me:
-        command = cluster.prepare(Address.parse(me), data_dir, new, typer.echo)
-        os.execv(command[0], command)
-    _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses])
+        _keep_member(cluster, Address.parse(me), data_dir, new)
+    else:
+        _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses])
+
+
+def _keep_member(cluster: Members, me: Address, data_dir: Path, new: bool) -> None:
+    """etcd ends without an error only on finding that it is no longer a member."""
+    while True:
+        _run_all([cluster.prepare(me, data_dir, new, typer.echo)])
+        cluster.distrust(data_dir)
+        new = False
 
 
 def _run_all(commands: list[list[str]]) -> None:

@@ -63,6 +63,9 @@ class Engine(Protocol):
     def fault(self, epoch: int) -> Fault | None:
         """What the engine itself has found wrong in this epoch."""
 
+    def link_silence_s(self, epoch: int) -> float:
+        """For how long some link has shown no sign of life, or 0 if it cannot tell."""
+
     def pulse(self) -> int:
         """Keeps changing while the working thread waits for others."""
 

@@ -95,6 +95,9 @@ class JaxEngine:
         jax_sockets.limit_silence(self._timing.silence_s)
         return self._fault
 
+    def link_silence_s(self, epoch: int) -> float:
+        return 0.0
+
     def pulse(self) -> int:
         return self._pulse
 

@@ -93,6 +93,9 @@ class NativeEngine:
             return None
         return Fault(Cause.DIVERGENCE if found.kind == "diverged" else Cause.LINK, found.reason, found.suspect)
 
+    def link_silence_s(self, epoch: int) -> float:
+        return self.transport.link_silence_s() if epoch == self._connected_epoch else 0.0
+
     def pulse(self) -> int:
         progress = self.transport.progress()
         return progress.sequence + progress.beats

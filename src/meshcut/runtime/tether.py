@@ -136,4 +136,5 @@ class Tether:
             self.apply(Failed(permit.epoch, fault))
         if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._pulse += 1
-        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic()))
+        silence_s = self.engine.link_silence_s(permit.epoch) if permit and self.engine else 0.0
+        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic(), silence_s))

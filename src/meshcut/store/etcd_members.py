@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.store.disk import Disk, publish
 from meshcut.store.etcd import Etcd, EtcdCluster
 from meshcut.store.failures import LogUnavailable
 from meshcut.wire import Address
@@ -49,6 +50,12 @@ class Members:
                     return self.command(me, data_dir)
                 say("This member has no data, and waits for the others. To found a cluster, give all of them --new.")
                 time.sleep(2)
+
+    def distrust(self, data_dir: Path) -> None:
+        """From now on, even after a power cut, this member starts only by rejoining."""
+        disk = Disk()
+        disk.make_directory(data_dir)
+        publish(disk, self._left(data_dir), [], replace=True)
 
     def command(self, me: Address, data_dir: Path, state: str = "new") -> list[str]:
         program = shutil.which("etcd")
@@ -85,15 +92,16 @@ class Members:
         if new and former and not former.client_urls and not self._left(data_dir).exists():
             return self.command(me, data_dir)  # The last of the founders, which has never run.
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
-        data_dir.mkdir(parents=True, exist_ok=True)
-        self._left(data_dir).touch()
+        self.distrust(data_dir)
         if former:
             cluster.call("/cluster/member/remove", {"ID": former.id})
         shutil.rmtree(data_dir / "member", ignore_errors=True)
+        Disk().sync_directory(data_dir)
         for _ in range(20):  # etcd refuses until the others have been connected for five seconds.
             with contextlib.suppress(LogUnavailable):
                 cluster.call("/cluster/member/add", {"peerURLs": [self._peer_url(me)]})
                 self._left(data_dir).unlink()
+                Disk().sync_directory(data_dir)
                 return self.command(me, data_dir, "existing")
             time.sleep(0.5)
         raise LogUnavailable("etcd would not add this member.")

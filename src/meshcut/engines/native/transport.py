@@ -179,6 +179,10 @@ class Transport:
         totals = status.sent_bytes(), status.beats(), status.stalled_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
 
+    def link_silence_s(self) -> float:
+        """For how long the quietest link of the latest epoch that connected has shown no sign of life."""
+        return self._status.silence_ns() / 1e9
+
     def record_spans(self, capacity: int) -> None:
         """Keeps the latest `capacity` spans from now on."""
         self._status.reserve_spans(capacity)

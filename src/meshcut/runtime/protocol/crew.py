@@ -31,6 +31,8 @@ class Child:
     """For judging it, so it gets the benefit of every doubt."""
     proven_at: float = float("-inf")
     """For leases, so it gets none: the working thread was surely alive at this time or later."""
+    linked_at: float = float("-inf")
+    """And all its links."""
     beat_at: float = float("-inf")
     due_at: float = float("inf")
     """For loading, or for coming back from an abort."""
@@ -49,7 +51,7 @@ class Child:
     def beat(self, now: float, beat: Beat) -> None:
         if beat.pulse != self.pulse:
             self.pulse, self.alive_at, self.proven_at = beat.pulse, now, max(self.proven_at, self.beat_at)
-        self.heard_at, self.beat_at = now, beat.sent_at
+        self.heard_at, self.beat_at, self.linked_at = now, beat.sent_at, beat.sent_at - beat.link_silence_s
 
     def probed(self, now: float, probe: Probed) -> None:
         """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung."""
@@ -84,9 +86,9 @@ class Crew:
         return ready if len(ready) == len(self.ranks) else {}
 
     def unproven_s(self, moment: float) -> float:
-        """How long before that moment all running workers were last surely alive."""
+        """How long before that moment all running workers and their links were last surely alive."""
         running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
-        return max([0.0, *(moment - child.proven_at for child in running)])
+        return max([0.0, *(moment - min(child.proven_at, child.linked_at) for child in running)])
 
     def staff(self, now: float, with_standby: bool) -> None:
         if self.feeder is None:

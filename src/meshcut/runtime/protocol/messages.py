@@ -217,6 +217,8 @@ class Beat(Message, frozen=True):
     pulse: int
     """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
     sent_at: float
+    link_silence_s: float = 0.0
+    """Of its quietest link to another worker, which may turn out to have been cut all that time."""
 
 
 class Ready(Message, frozen=True):
