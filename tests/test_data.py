@@ -57,3 +57,11 @@ def test_a_stream_gives_the_same_batches_in_any_order():
         stream(700)
     with pytest.raises(BadInput, match="not an iterator"):
         data.Stream(iter(expected))(0)
+
+
+@pytest.mark.parametrize("later", [0.5, 1 << 40])
+def test_an_example_is_never_truncated_to_the_type_of_the_first(later):
+    batch = data.Examples([{"label": 0}, {"label": 1.0}, {"label": later}], batch_size=2)
+    assert np.asarray(batch(0)["label"]).tolist() == [0, 1]
+    with pytest.raises(BadInput, match="int32 cannot hold"):
+        np.asarray(batch(1)["label"])

@@ -43,6 +43,10 @@ class Rows:
             if row.shape != self.shape[1:]:
                 raise BadInput(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")
             rows[place] = row
+            if self.dtype.kind in "biu" and row.dtype != self.dtype and (rows[place] != row).any():
+                raise BadInput(
+                    f"Row {number} has {row.dtype} values that {self.dtype} cannot hold. Give all examples one dtype."
+                )
         return rows[(slice(None), *rest)]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:

@@ -65,3 +65,11 @@ def test_gradients():
         return (jnp.sort(x, 1) * jnp.arange(17)).sum() + (lax.top_k(x, 3)[0] ** 2).sum() + jnp.median(x)
 
     assert_matches_one_device(jax.grad(loss), np.random.default_rng(2).normal(size=(5, 17)).astype(np.float32), **QUICK)
+
+
+@pytest.mark.parametrize("dtype", [jnp.float8_e4m3fn, jnp.float8_e5m2fnuz])
+def test_extremes_of_floats_that_have_no_infinity(dtype):
+    def extremes(x):
+        return [each.astype(np.float32) for each in (lax.cummax(x, 0), lax.cummin(x, 1, reverse=True))]
+
+    assert_matches_one_device(extremes, (np.arange(91).reshape(13, 7) % 9 - 4).astype(dtype), rtol=0)

@@ -114,4 +114,7 @@ def identity(combiner: Combiner, dtype: Any) -> np.ndarray:
         return np.asarray(jnp.iinfo(dtype).min if combiner is Combiner.MAX else jnp.iinfo(dtype).max, dtype)
     if dtype == np.bool_:
         return np.asarray(combiner is Combiner.MIN)
-    return np.asarray(-np.inf if combiner is Combiner.MAX else np.inf).astype(dtype)
+    extreme = np.asarray(-np.inf if combiner is Combiner.MAX else np.inf).astype(dtype)
+    if np.isnan(extreme):  # Several 8-bit floats have no infinity.
+        return np.asarray(jnp.finfo(dtype).min if combiner is Combiner.MAX else jnp.finfo(dtype).max, dtype)
+    return extreme
