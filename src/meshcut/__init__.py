@@ -6,6 +6,8 @@ Names are imported on first use, because agents and workers must start quickly a
 import importlib
 from typing import Any
 
+__version__ = "0.1.0"
+
 _HOMES = {
     "meshcut.errors": ["BadInput", "DoesNotFit", "MeshcutError"],
     "meshcut.layout": ["Combiner", "Link", "Links"],
@@ -18,9 +20,14 @@ _HOMES = {
     "meshcut.api.training": ["train"],
     "meshcut.report.plan": ["Plan"],
     "meshcut.api.check": ["check"],
+    "meshcut.api.exporting": ["export"],
 }
 
 __all__ = sorted(name for names in _HOMES.values() for name in names)
+
+
+def __dir__() -> list[str]:
+    return [*__all__, "data"]
 
 
 def __getattr__(name: str) -> Any:

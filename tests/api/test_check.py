@@ -13,6 +13,7 @@ from jax.sharding import AbstractMesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.api.check import check_job
 from meshcut.api.comparison import compare, default_rtol
 from meshcut.compiler import Options
 from meshcut.ir import importer
@@ -81,7 +82,7 @@ def test_refusals(flags, exit_code):
 
 def test_the_reference_does_not_go_through_the_importer(monkeypatch):
     monkeypatch.setattr(importer, "IDENTITIES", importer.IDENTITIES | {"tanh"})
-    result = meshcut.check(small_job(), options=Options(cache=False), virtual=True)
+    result = check_job(small_job(), 1, 0, Options(cache=False), virtual=True)
     assert [(each.stage, each.leaf) for each in result.failures] == [("step 1", "w")]
 
 
@@ -95,7 +96,7 @@ def test_constraints_bind_the_plan_and_not_the_reference(layout):
     assert (
         first.bundle.program_hash
         == second.bundle.program_hash
-        != meshcut.check(small_job(), 0, virtual=True).bundle.program_hash
+        != meshcut.check(small_job(), steps=0, virtual=True).bundle.program_hash
     )
 
 

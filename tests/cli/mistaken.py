@@ -33,6 +33,7 @@ MISTAKES = {
     "rules_list": {"state_rules": [P("data")]},
     "step_not_function": {"step": 3},
     "memory_text": {"memory_per_device": "plenty"},
+    "function_in_state": {"init": lambda key: {"w": jnp.ones(3), "activation": jax.nn.relu}},
     "no_metrics": {"step": lambda state, batch: state},
     "swapped_results": {"step": lambda state, batch: ({"loss": 0.0}, state)},
     "changed_shape": with_step(lambda w: w[1:]),

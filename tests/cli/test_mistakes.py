@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,7 @@ IN_THE_JOB = {
     "step_not_function": ("`step`", "Make it a function"),
     "memory_text": ("memory_per_device", "bytes"),
     "returns_nothing": ("build()", "Return a meshcut.Job"),
+    "function_in_state": ('"activation"', "Return only arrays"),
     "no_metrics": ("step returned", "Return a pair"),
     "swapped_results": ('"w"', "Return (new state, metrics)"),
     "changed_shape": ('"w" from f32[1024, 512] to f32[1023, 512]', "that init gives it"),
@@ -53,6 +55,7 @@ IN_THE_COMMAND = {
     f"plan {JOB} --set mistake {MESH}": ('"mistake"', "Write it like"),
     f"plan {GOOD}": ("--mesh", "--devices 8"),
     f"plan {GOOD} {MESH} --devices 4": ("--mesh", "one of"),
+    f"plan {GOOD} --devices 0": ("0 devices", "1 or more"),
     f"plan {GOOD} --mesh 4x2": ('"4x2"', "Write it like"),
     f"plan {GOOD} --mesh data=0": ("'data'", "1 or more"),
     f"plan {GOOD} --mesh data=2,data=2": ('"data"', "once"),
@@ -100,3 +103,14 @@ def test_the_job_is_sound_without_a_mistake_and_is_refused_under_a_small_cap(tmp
     refused = meshcut(f"train {GOOD} {MESH} --memory 1MB --steps 2 --run-dir run --json", tmp_path)
     assert (refused.returncode, refused.stdout.splitlines()[-1]) == (3, '{"fits": false}')
     assert not list(tmp_path.iterdir())
+
+
+def test_more_devices_are_not_suggested_when_buffers_alone_exceed_the_cap(tmp_path):
+    refused = meshcut(f"plan {GOOD} --mesh data=8,model=8 --memory 100kB", tmp_path)
+    assert refused.returncode == 3
+    assert "buffers alone" in refused.stderr and "devices" not in refused.stderr, refused.stderr
+
+
+def test_the_version_is_the_projects(tmp_path):
+    project = tomllib.loads((JOB.parents[2] / "pyproject.toml").read_text())["project"]
+    assert meshcut("--version", tmp_path).stdout == f"meshcut {project['version']}\n"

@@ -3,13 +3,14 @@
 import contextlib
 import math
 import os
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import asdict, dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import jax
 import numpy as np
 
+from meshcut.api.arguments import job_from
 from meshcut.api.comparison import Comparison, compare, default_rtol
 from meshcut.api.reference import Reference
 from meshcut.compiler import Compiled, Options, compile_job
@@ -18,6 +19,8 @@ from meshcut.engines.jax.virtual import VirtualMesh, poison_padding, virtual_dev
 from meshcut.errors import BadInput
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
+from meshcut.layout import Links
+from meshcut.layout.units import parse_cap
 from meshcut.runtime import Workers
 
 Call = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
@@ -26,7 +29,7 @@ STATE_COPIES = 4
 """The least that a check holds: the state before a step, and after it on one device, on the workers and assembled."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class CheckResult:
     bundle: Bundle
     comparisons: list[Comparison]
@@ -42,6 +45,19 @@ class CheckResult:
     def __bool__(self) -> bool:
         return self.passed
 
+    def __repr__(self) -> str:
+        total, mesh = len(self.comparisons), self.bundle.mesh
+        lines = [f"Passed: on {mesh}, all {total} comparisons agree with one device."]
+        if not self.passed:
+            lines = [
+                f"Failed: on {mesh}, {len(self.failures)} of {total} comparisons disagree with one device.",
+                "A leaf that is nearly zero, or that follows a comparison of floats, can magnify rounding.",
+                "docs/tolerances.md says how to tell that from a fault, and when to raise the job's rtol.",
+            ]
+        if spoilt := next((each for each in self.comparisons if each.not_finite), None):
+            lines.append(f'Note: "{spoilt.leaf}" holds NaN or infinity after {spoilt.stage}, on one device too.')
+        return "\n".join(lines)
+
     @property
     def figures(self) -> dict[str, Any]:
         """What `--json` prints. JSON has no infinity, so such an error is null."""
@@ -52,16 +68,34 @@ class CheckResult:
         return self.bundle.figures | {"passed": self.passed, "leaves": leaves}
 
 
-def check(job: Any, steps: int = 1, seed: int = 0, options: Options = Options(), virtual: bool = False) -> CheckResult:
+def check(
+    job: Any,
+    mesh: Mapping[str, int] | None = None,
+    *,
+    steps: int = 1,
+    seed: int = 0,
+    devices: int | None = None,
+    settings: Mapping[str, str] | None = None,
+    memory: int | str | None = "job",
+    links: Links = Links(),
+    engine: str = "native",
+    virtual: bool = False,
+) -> CheckResult:
     """Runs init, `steps` steps and any evaluation, on worker processes or on `virtual` devices in this process.
 
-    Both sides start each step from the same state, so a tolerance is always for one step's error.
+    The job and its mesh are given as for `meshcut.plan`.
     """
+    options = Options(parse_cap(memory), links, engine)
+    return check_job(job_from(job, mesh, devices, settings, options), steps, seed, options, virtual)
+
+
+def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) -> CheckResult:
+    """Both sides start each step from the same state, so a tolerance is always for one step's error."""
     if steps < 0:
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
-    job = job if isinstance(job, Job) else Job.like(job, job.mesh)
     if virtual:
         virtual_devices(math.prod(job.mesh.values()))
+        options = replace(options, cache=False)  # The cache keeps executables, and these run programs.
     compiled = compile_job(job, options)
     _require_room(compiled.bundle)
     with (_on_virtual_devices if virtual else _on_workers)(compiled) as call:

@@ -28,24 +28,10 @@ def print_check(result: CheckResult, every_leaf: bool = False) -> None:
     console = Console(highlight=False)
     console.width = console.width if console.is_terminal else 160
     console.print(table)
-    console.print(_verdict(result), markup=False, soft_wrap=True)
+    console.print(str(result), markup=False, soft_wrap=True)
 
 
 def _figures(each: Comparison) -> tuple[str, str, Text]:
     error = "0" if each.error == 0 else f"{each.error:.2%} differ" if each.rtol is None else f"{each.error:.1e}"
     outcome = Text("ok", "green") if each.passed else Text("FAILED", "bold red")
     return error, "exact" if each.rtol is None else f"{each.rtol:.1e}", outcome
-
-
-def _verdict(result: CheckResult) -> str:
-    total, mesh = len(result.comparisons), result.bundle.mesh
-    lines = [f"Passed: on {mesh}, all {total} comparisons agree with one device."]
-    if not result.passed:
-        lines = [
-            f"Failed: on {mesh}, {len(result.failures)} of {total} comparisons disagree with one device.",
-            "A leaf that is nearly zero, or that follows a comparison of floats, can magnify rounding.",
-            "docs/tolerances.md says how to tell that from a fault, and when to raise the job's rtol.",
-        ]
-    if spoilt := next((each for each in result.comparisons if each.not_finite), None):
-        lines.append(f'Note: "{spoilt.leaf}" holds NaN or infinity after {spoilt.stage}, on one device too.')
-    return "\n".join(lines)

@@ -7,10 +7,11 @@ from typing import TYPE_CHECKING, Any
 import jax
 import numpy as np
 
-from meshcut.api.planning import cap_from, sizes_of
+from meshcut.api.arguments import sizes_of
 from meshcut.compiler import Options, compile_function
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.layout import Links
+from meshcut.layout.units import parse_cap
 from meshcut.report.plan import Plan
 
 if TYPE_CHECKING:
@@ -81,4 +82,4 @@ def jit(
     engine: str = "native",
 ) -> Partitioned:
     """Layouts are `PartitionSpec`s, in prefixes of the arguments' and results' pytrees. None leaves the choice open."""
-    return Partitioned(function, sizes_of(mesh), in_layouts, out_layouts, Options(cap_from(memory), links, engine))
+    return Partitioned(function, sizes_of(mesh), in_layouts, out_layouts, Options(parse_cap(memory), links, engine))

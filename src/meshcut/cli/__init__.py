@@ -5,9 +5,11 @@ import importlib
 import json
 import os
 import sys
+from typing import Annotated
 
 import typer
 
+from meshcut import __version__
 from meshcut.errors import DoesNotFit, MeshcutError
 
 COMMANDS = {
@@ -25,12 +27,24 @@ COMMANDS = {
 """Each is a function of that name, in this module of the package."""
 
 
+def _print_version(is_asked_for: bool) -> None:
+    if is_asked_for:
+        print(f"meshcut {__version__}")
+        raise typer.Exit
+
+
+def _meshcut(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    """Run a single-device JAX training step across many machines."""
+
+
 def main() -> None:
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing NumPy spins a thread on every core.
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    app.callback(help="Run a single-device JAX training step across many machines.")(lambda: None)
+    app.callback()(_meshcut)
     asked_for = [name for name in sys.argv[1:2] if name in COMMANDS]
     for name in asked_for or COMMANDS:
         module = importlib.import_module(f"meshcut.cli.{COMMANDS[name]}")

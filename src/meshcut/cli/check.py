@@ -13,7 +13,7 @@ def check(
     mesh: flags.MeshOption = None,
     devices: flags.DevicesOption = None,
     settings: flags.SetOption = None,
-    memory: flags.MemoryOption = None,
+    memory: flags.MemoryOption = "job",
     links: flags.LinksOption = None,
     engine: flags.EngineOption = "native",
     replay: flags.PlanOption = None,
@@ -26,7 +26,7 @@ def check(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Run a job on the mesh and on one device, and compare every leaf."""
-    from meshcut.api.check import check as run_check
+    from meshcut.api.check import check_job
     from meshcut.api.check_table import print_check
     from meshcut.engines.jax.virtual import virtual_devices
     from meshcut.job import load_job
@@ -36,7 +36,7 @@ def check(
     if virtual:  # Before the job's file can start JAX.
         virtual_devices(Mesh.of(flags.parse_mesh(mesh)).size if mesh else devices or 1)
     loaded = load_job(*flags.job_and_mesh(job, settings, mesh, devices, options))
-    result = run_check(loaded, steps, seed, options, virtual)
+    result = check_job(loaded, steps, seed, options, virtual)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

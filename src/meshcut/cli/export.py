@@ -9,10 +9,9 @@ from typing import Annotated
 import typer
 
 from meshcut import store, wire
+from meshcut.api import exporting
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
-from meshcut.store.export import export_safetensors
-from meshcut.store.orbax import export_orbax
 
 
 def export(
@@ -29,15 +28,16 @@ def export(
     etcd_tls: EtcdTls = None,
 ) -> None:
     """Write a committed step as whole arrays, by leaf name."""
-    with store.read_saved(
+    exported_step = exporting.export(
         run_dir,
+        out,
         step,
+        orbax=orbax,
         etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
         secret=wire.Secret.read(secret_file) if secret_file else None,
         servers=[wire.Address.parse(server) for server in servers.split(",") if server],
-    ) as reader:
-        (export_orbax if orbax else export_safetensors)(reader, out)
-    typer.echo(f"Exported step {reader.commit.step} to {out}.")
+    )
+    typer.echo(f"Exported step {exported_step} to {out}.")
 
 
 def serve(

@@ -2,14 +2,14 @@
 
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
 
 from meshcut.errors import BadInput
 from meshcut.layout import Links, Mesh
-from meshcut.layout.units import parse_bytes
+from meshcut.layout.units import parse_cap
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
@@ -19,7 +19,7 @@ JobFile = Annotated[Path, typer.Argument(metavar="JOB", help="A Python file with
 MeshOption = Annotated[str | None, typer.Option("--mesh", help="Axis sizes, such as data=64,model=8.")]
 DevicesOption = Annotated[int | None, typer.Option("--devices", help="Let Meshcut choose a mesh of this size.")]
 SetOption = Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A setting for build().")]
-MemoryOption = Annotated[str | None, typer.Option("--memory", help="The cap on each device: 32GB, 256MiB or none.")]
+MemoryOption = Annotated[str, typer.Option(help="The cap on each device: 32GB, 256MiB, none, or the job's own.")]
 LinksOption = Annotated[Path | None, typer.Option("--links", help="A JSON file that describes the machines' links.")]
 EngineOption = Annotated[str, typer.Option("--engine", help="native or jax.")]
 PlanOption = Annotated[Path | None, typer.Option("--plan", help="Replay a plan from `meshcut plan --save`.")]
@@ -42,10 +42,6 @@ def parse_settings(settings: list[str] | None) -> dict[str, str]:
     if bad := next((setting for setting in settings or [] if "=" not in setting[1:]), None):
         raise BadInput(f'--set has "{bad}", which is not a setting. Write it like --set size=full.')
     return {key: value for key, _, value in (setting.partition("=") for setting in settings or [])}
-
-
-def parse_memory(text: str | None) -> int | Literal["job"] | None:
-    return "job" if text is None else None if text.lower() == "none" else parse_bytes(text)
 
 
 def read_links(path: Path | None) -> Links:
@@ -72,12 +68,10 @@ def read_file(path: Path | None, flag: str) -> bytes | None:
         raise BadInput(f"{flag} {path} cannot be read: {error.strerror}. Check the path.") from None
 
 
-def compiler_options(
-    memory: str | None, links: Path | None, engine: str = "native", plan: Path | None = None
-) -> "Options":
+def compiler_options(memory: str, links: Path | None, engine: str = "native", plan: Path | None = None) -> "Options":
     from meshcut.compiler import Options
 
-    return Options(parse_memory(memory), read_links(links), engine, replay=read_file(plan, "--plan"))
+    return Options(parse_cap(memory), read_links(links), engine, replay=read_file(plan, "--plan"))
 
 
 def job_and_mesh(

@@ -15,7 +15,7 @@ def plan(
     mesh: flags.MeshOption = None,
     devices: flags.DevicesOption = None,
     settings: flags.SetOption = None,
-    memory: flags.MemoryOption = None,
+    memory: flags.MemoryOption = "job",
     links: flags.LinksOption = None,
     engine: flags.EngineOption = "native",
     replay: flags.PlanOption = None,

@@ -15,6 +15,7 @@ from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput
 from meshcut.layout import Links
+from meshcut.layout.units import parse_cap
 from meshcut.report.monitor import Monitor
 from meshcut.report.trace import tracing_to
 from meshcut.report.vitals import Vitals
@@ -44,7 +45,7 @@ def train(
     mesh: flags.MeshOption = None,
     devices: flags.DevicesOption = None,
     settings: flags.SetOption = None,
-    memory: flags.MemoryOption = None,
+    memory: flags.MemoryOption = "job",
     links: flags.LinksOption = None,
     engine: flags.EngineOption = "native",
     replay: flags.PlanOption = None,
@@ -132,7 +133,7 @@ def train(
         raise typer.Exit(128 + result.stopped_by)
 
 
-def _compiler_options(memory: str | None, links: Path | None, replay: Path | None, per_machine: int | None) -> dict:
+def _compiler_options(memory: str, links: Path | None, replay: Path | None, per_machine: int | None) -> dict:
     described = flags.read_links(links)
     if per_machine is not None:
         if per_machine < 1:
@@ -140,7 +141,7 @@ def _compiler_options(memory: str | None, links: Path | None, replay: Path | Non
         described = dataclasses.replace(
             described if links else Links.for_machines(per_machine), devices_per_machine=per_machine
         )
-    return {"memory": flags.parse_memory(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
+    return {"memory": parse_cap(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
 
 
 def _step_range(text: str | None) -> tuple[int, int] | None:

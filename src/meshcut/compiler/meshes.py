@@ -6,6 +6,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from meshcut.compiler.options import Options
+from meshcut.errors import BadInput
 from meshcut.job import JobSpec, load_job
 from meshcut.job.tracing import Function, axes_named_by, trace_job
 from meshcut.layout import Links, Mesh
@@ -21,6 +22,8 @@ PLACEMENT_MARGIN = 1.2
 
 def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
     """The planner uses parts of axes freely, so the shape only decides what the annotations mean."""
+    if devices < 1:
+        raise BadInput(f"There cannot be {devices} devices. Ask for 1 or more.")
     job = load_job(spec, Mesh.of({OWN_AXIS: devices}).sizes)
     axes = axes_named_by(job) or [OWN_AXIS]
     step = trace_job(replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices}))["step"]

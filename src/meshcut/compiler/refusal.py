@@ -43,10 +43,14 @@ def _suggestions(explanation: Explanation, held: list[Held], bundle: Bundle, cap
             f"{describe_bytes(saved_bytes)} is saved for the backward pass. jax.checkpoint around the code at "
             f"{saved[0].source} would recompute it instead."
         )
+    raise_the_cap = f"raise the cap to {describe_bytes(bundle.peak_bytes * 1.01)} with --memory."
+    buffer_bytes = bundle.peak_bytes - explanation.estimated_peak_bytes
+    if buffer_bytes > max(cap_bytes, explanation.estimated_peak_bytes):
+        yield f"Scratch and message buffers alone take {describe_bytes(buffer_bytes)}, so {raise_the_cap}"
+        return
     devices = bundle.mesh.size
     while devices * cap_bytes < bundle.mesh.size * bundle.peak_bytes and devices < 1 << 20:
         devices *= 2
     yield (
-        f"If its arrays split further, it needs about {devices:,} devices or a smaller batch; "
-        f"otherwise raise the cap to {describe_bytes(bundle.peak_bytes * 1.01)} with --memory."
+        f"If its arrays split further, it needs about {devices:,} devices or a smaller batch; otherwise {raise_the_cap}"
     )

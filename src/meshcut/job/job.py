@@ -62,11 +62,15 @@ class Job:
         return Job(dict(mesh), **optional)
 
 
+def leaf_name(path: Any) -> str:
+    return jax.tree_util.keystr(path, simple=True, separator="/")
+
+
 def named_leaves(tree: Any) -> dict[str, Any]:
     """A pytree's leaves, in order, by paths such as "params/blocks/wq"."""
     leaves = {}
     for path, leaf in jax.tree.leaves_with_path(tree):
-        name = jax.tree_util.keystr(path, simple=True, separator="/")
+        name = leaf_name(path)
         if name in leaves:
             raise BadInput(f'Two leaves have the path "{name}", so they cannot be told apart on disk. Rename one.')
         leaves[name] = leaf

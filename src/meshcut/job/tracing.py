@@ -14,7 +14,7 @@ from meshcut.ir import ArrayType, Region, Spec
 from meshcut.ir.importer import import_jaxpr
 from meshcut.ir.printer import fingerprint
 from meshcut.ir.simplify import simplify
-from meshcut.job.job import Job, named_leaves
+from meshcut.job.job import Job, leaf_name, named_leaves
 from meshcut.job.user_code import user_code
 from meshcut.layout import Mesh
 from meshcut.planner import Boundary, Pin, Problem, add_shares
@@ -104,15 +104,31 @@ def _function(
 def _trace(
     function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
 ) -> tuple[Any, Any]:
+    def checked(*traced: Any) -> Any:
+        result = function(*traced)
+        _check_all_are_arrays(result, name)
+        return result
+
     with user_code(f"tracing {name}"):
         try:
-            return jax.make_jaxpr(function, return_shape=True)(*arguments)
+            return jax.make_jaxpr(checked, return_shape=True)(*arguments)
         except (RuntimeError, ValueError) as error:
             if "mesh" not in str(error).lower():
                 raise
         # `with_sharding_constraint` needs a mesh. Other code is traced without, as it would be on one device.
         with jax.sharding.use_abstract_mesh(AbstractMesh(tuple(mesh.values()), tuple(mesh))):
-            return jax.make_jaxpr(function, return_shape=True)(*arguments)
+            return jax.make_jaxpr(checked, return_shape=True)(*arguments)
+
+
+def _check_all_are_arrays(result: Any, name: str) -> None:
+    for path, leaf in jax.tree.leaves_with_path(result):
+        try:
+            jax.typeof(leaf)
+        except TypeError:
+            raise BadInput(
+                f'{name} returns a {type(leaf).__name__} at "{leaf_name(path)}", which is not an array.\n'
+                "Return only arrays, and close over the rest. Equinox's partition and Flax's split take a model apart."
+            ) from None
 
 
 def _shape_of(leaf: Any) -> jax.ShapeDtypeStruct:

@@ -1,6 +1,7 @@
 """Byte counts as people write them. GB and MB are decimal."""
 
 import re
+from typing import Literal
 
 from meshcut.errors import BadInput
 
@@ -20,3 +21,12 @@ def describe_bytes(count: float) -> str:
         if abs(count) >= size:
             return f"{count / size:,.{0 if abs(count) >= 100 * size else 1}f} {unit}"
     return f"{count:.0f} B"
+
+
+def parse_cap(memory: int | str | None) -> int | Literal["job"] | None:
+    """A memory cap as users give it. "job" takes the job's own, and None or "none" is no cap."""
+    if not isinstance(memory, str):
+        return None if memory is None else int(memory)
+    if memory == "job":
+        return "job"
+    return None if memory.lower() == "none" else parse_bytes(memory)

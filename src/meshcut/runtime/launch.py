@@ -130,6 +130,7 @@ class _Launch:
         self._notify("compiled", plan_hash=bundle.plan_hash, peak_bytes=bundle.peak_bytes, examples_per_step=examples)
         if (latest := log.latest) and latest.step >= self._training.steps and self._slots >= self._mesh.size:
             self._verify(log)
+            self._note(f"Nothing is left to do: step {latest.step} is committed, and --steps is the total.")
             append_lines(self._run_dir, encode_event("resume", {"step": latest.step, "epoch": log.epoch}))
             return self._result(candidate, Outcome(latest.step, latest.digest), None)
         tail = EventTail(self._run_dir, from_end=True)

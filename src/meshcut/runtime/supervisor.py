@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -139,11 +140,21 @@ class Signals:
     def caught(self) -> Iterator[None]:
         numbers = processes.STOP_SIGNALS if threading.current_thread() is threading.main_thread() else ()
         previous = {number: signal.signal(number, self._on_signal) for number in numbers}
+        previous_hook, sys.unraisablehook = sys.unraisablehook, partial(self._on_unraisable, sys.unraisablehook)
         try:
             yield
         finally:
+            sys.unraisablehook = previous_hook
             for number, handler in previous.items():
                 signal.signal(number, handler)
+
+    def _on_unraisable(self, otherwise: Callable[[Any], object], unraisable: Any) -> None:
+        """Python drops what a destructor or a garbage collector's callback raises, so the signal is sent again."""
+        if isinstance(unraisable.exc_value, Interrupted) and (number := self.received):
+            self.received = None
+            threading.Timer(POLL_S, signal.pthread_kill, (threading.main_thread().ident, number)).start()
+        else:
+            otherwise(unraisable)
 
     def _on_signal(self, number: int, _: Any) -> None:
         if self.received is None:

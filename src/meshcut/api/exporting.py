@@ -1,0 +1,18 @@
+"""`meshcut.export`: the command of the same name, from Python."""
+
+from pathlib import Path
+from typing import Any
+
+from meshcut import store
+from meshcut.store.export import export_safetensors
+from meshcut.store.orbax import export_orbax
+
+
+def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orbax: bool = False, **access: Any) -> int:
+    """Writes a committed step as whole arrays, by leaf name, and returns its number. By default it is the latest.
+
+    `access` is for a run on several machines' own disks: the other arguments of `store.read_saved`.
+    """
+    with store.read_saved(run_dir, step, **access) as reader:
+        (export_orbax if orbax else export_safetensors)(reader, Path(out))
+    return reader.commit.step
