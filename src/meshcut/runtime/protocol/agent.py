@@ -223,7 +223,7 @@ class Agent:
             self._crew.forgive(self._now, gap - self._timing.heartbeat_s)
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
-            self._lose_leader(f"the lease ran out: no word from the coordinator on {self._status.machine}")
+            self._lose_leader(f"the lease ran out: {self._status.machine} has had no word from the coordinator")
         for child, fault in self._crew.inspect(self._now):
             self._lost(child, fault)
             self._crew.dismiss(self._now, child)
