@@ -11,7 +11,7 @@ neighbours are involved, and fills what lies outside the array. Then the operati
 
 `Sweep` (low padding, stride, extent, dilation) computes the windows for most of them. A slice is a sweep with a
 stride, a pad is one with a dilation, and each piece of a concatenation is one with only an offset. The planner's
-estimate is counted from the same windows (`traffic`).
+estimate is counted from the same windows (`positions_moved`).
 
 If no device needs anything from another, `read` emits no transfer, and any offset that all devices share stays a
 Python integer. An aligned reshape, a patch embedding or a 2x2 pool is therefore the bare operation

@@ -14,7 +14,7 @@ from meshcut.partition import partitioner
 from meshcut.partition.verifier import InvalidProgram
 from meshcut.planner import route
 from meshcut.rules import Placed
-from meshcut.rules.elementwise import additive
+from meshcut.rules.families.elementwise import additive
 from meshcut.rules.registry import RULES
 from tests.fuzz.cases import draw_case
 from tests.fuzz.checks import check
@@ -51,8 +51,8 @@ def mask_by_multiplying(patch):
 def count_a_replicated_term_on_every_device(patch):
     execute = emit._Emitter.execute
 
-    def without_unreduce(emitter, instruction, blocks):
-        return blocks if isinstance(instruction, emit.Unreduce) else execute(emitter, instruction, blocks)
+    def without_unreduce(emitter, instruction, blocks, when):
+        return blocks if isinstance(instruction, emit.Unreduce) else execute(emitter, instruction, blocks, when)
 
     patch.setattr(emit._Emitter, "execute", without_unreduce)
 

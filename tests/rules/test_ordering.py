@@ -9,7 +9,7 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.rules.sorting import merge_exchange
+from meshcut.rules.families.sorting import merge_exchange
 from tests.support.partitioned import QUICK, assert_matches_one_device
 
 SPECIAL = np.array([np.nan, -np.nan, np.inf, -np.inf, 0.0, -0.0, 1.0], np.float32)

@@ -10,9 +10,9 @@ import pytest
 from jax import lax
 
 from meshcut.ir.importer import import_jaxpr
-from meshcut.layout import Mesh, Window
+from meshcut.layout import Mesh, Window, ceil_div
 from meshcut.rules import Local, expand, rule_for
-from meshcut.rules.windows import Sweep, ceil_div, traffic
+from meshcut.rules.windows import Sweep, positions_moved
 
 WAYS = 4
 
@@ -27,7 +27,7 @@ def test_traffic_counts_the_busiest_device():
             for position in range(max(start, 0), min(start + window.size, size)):
                 if (owner := position // ceil_div(size, ways)) != device:
                     counts.update([("receives", device), ("sends", owner)])
-        assert traffic(window, size) == max(counts.values(), default=0), (window, size)
+        assert positions_moved(window, size) == max(counts.values(), default=0), (window, size)
 
 
 def test_every_step_reads_the_same_positions_locally():

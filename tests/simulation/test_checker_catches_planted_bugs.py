@@ -43,7 +43,7 @@ BUGS = {
         {"fencing"},
     ),
     "a shard from another step": Bug(
-        "runtime/snapshot.py",
+        "runtime/worker/snapshot.py",
         {"np.copyto(block, source)": "(rank == 1 and save.step % 2 == 0) or np.copyto(block, source)"},
         "single",
         ["kill-worker"] * 2,

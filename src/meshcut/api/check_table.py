@@ -32,6 +32,6 @@ def print_check(result: CheckResult, every_leaf: bool = False) -> None:
 
 
 def _figures(each: Comparison) -> tuple[str, str, Text]:
-    error = "0" if each.error == 0 else f"{each.error:.2%} differ" if each.rtol is None else f"{each.error:.1e}"
+    error = f"{each.error:.2%} differ" if each.rtol is None else f"{each.error:.1e}"
     outcome = Text("ok", "green") if each.passed else Text("FAILED", "bold red")
-    return error, "exact" if each.rtol is None else f"{each.rtol:.1e}", outcome
+    return error if each.error else "0", "exact" if each.rtol is None else f"{each.rtol:.1e}", outcome

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 
 from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.planning import main_name
 from meshcut.engines.bundle import Bundle
 from meshcut.engines.emit import emit
 from meshcut.partition import Program
@@ -27,7 +28,7 @@ class Compiled:
     @property
     def main(self) -> Lowered:
         """The step, or the plain function."""
-        return self.functions.get("step") or self.functions["call"]
+        return self.functions[main_name(self.functions)]
 
     @property
     def program(self) -> Program:
@@ -52,7 +53,7 @@ class Compiled:
     def stablehlo(self, platform: str) -> str:
         from meshcut.engines.jax.build import lower
 
-        built = self.bundle.functions.get("step") or self.bundle.functions["call"]
+        built = self.bundle.functions[main_name(self.bundle.functions)]
         return str(
             lower(partial(emit, self.program), built.inputs, built.outputs, built.donated, self.bundle.mesh, platform)
         )

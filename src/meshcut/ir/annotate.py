@@ -60,7 +60,9 @@ class Spec:
 
     def __str__(self) -> str:
         def entry(dim: tuple[str, ...] | None) -> str:
-            return "UNCONSTRAINED" if dim is None else repr(dim if len(dim) > 1 else dim[0] if dim else None)
+            if dim is None:
+                return "UNCONSTRAINED"
+            return repr(dim[0] if len(dim) == 1 else dim or None)
 
         return f"P({', '.join(map(entry, self.dims))})"
 
@@ -68,7 +70,9 @@ class Spec:
 def _parse_entry(entry: Any) -> tuple[str, ...] | None:
     if entry is PartitionSpec.UNCONSTRAINED:
         return None
-    return () if entry is None else tuple(entry) if isinstance(entry, tuple | list) else (entry,)
+    if entry is None:
+        return ()
+    return tuple(entry) if isinstance(entry, tuple | list) else (entry,)
 
 
 def constrain(x: Any, layout: PartitionSpec) -> Any:

@@ -19,6 +19,8 @@ from typing import Any, NamedTuple
 import jax
 import numpy as np
 
+from meshcut.layout import Layout
+
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}
 
 
@@ -51,6 +53,9 @@ class ArrayType(NamedTuple):
     def dtype_name(self) -> str:
         name = str(self.dtype)
         return next((name.replace(long, short) for long, short in _SHORT_NAMES.items() if name.startswith(long)), name)
+
+    def describe(self, layout: Layout) -> str:
+        return self.dtype_name + layout.describe(self.shape)
 
     def __str__(self) -> str:
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"

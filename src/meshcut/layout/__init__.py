@@ -2,7 +2,7 @@
 
 from meshcut.layout.layout import Box, Combiner, Layout
 from meshcut.layout.links import Link, Links
-from meshcut.layout.mesh import Mesh, Part, Parts, block_index, describe_parts, ways
+from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ceil_div, describe_parts, ways
 from meshcut.layout.transfer import Kind, Transfer, Window
 
 __all__ = [
@@ -18,6 +18,7 @@ __all__ = [
     "Transfer",
     "Window",
     "block_index",
+    "ceil_div",
     "describe_parts",
     "ways",
 ]

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from meshcut.layout.layout import Layout
 from meshcut.layout.links import Links
-from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ways
+from meshcut.layout.mesh import Mesh, Part, Parts, block_index, ceil_div, ways
 from meshcut.layout.transfer import Kind, Transfer
 
 Ints = NDArray[np.int64]
@@ -121,13 +121,13 @@ def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) ->
 
     sharing = tuple(part for part in way.spread_parts if part in way.cut)
     size = extent.prod(axis=1)
-    share = -(-size // ways(sharing))
+    share = ceil_div(size, ways(sharing))
     first = block_index(sharing, owner) * share
     count = np.minimum(share, size - first)
     return Pieces(owner, _balance(transfer, owner, holder), table[..., 2], extent, first, count)[count > 0]
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=2048)
 def sent_elements(transfer: Transfer, mesh: Mesh, links: Links = Links()) -> Ints:
     """How many elements each device sends to others. The native transport sends exactly this."""
     shape, source, target = transfer.shape, transfer.source, transfer.target

@@ -9,7 +9,7 @@ import enum
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from meshcut.layout.mesh import Parts, block_index, describe_parts, ways
+from meshcut.layout.mesh import Parts, block_index, ceil_div, describe_parts, ways
 
 Box = tuple[tuple[int, int], ...]
 """A (start, stop) for each dimension, in the whole array's coordinates."""
@@ -51,7 +51,7 @@ class Layout:
 
     def block_shape(self, shape: Sequence[int]) -> tuple[int, ...]:
         """The shape of every device's buffer, padding included."""
-        return tuple(-(-size // ways(parts)) for size, parts in zip(shape, self.dims, strict=True))
+        return tuple(ceil_div(size, ways(parts)) for size, parts in zip(shape, self.dims, strict=True))
 
     def box(self, shape: Sequence[int], device: int) -> Box:
         """The elements that `device` holds. They fill its buffer from the front."""

@@ -38,6 +38,11 @@ def ways(parts: Iterable[Part]) -> int:
     return math.prod(part.size for part in parts)
 
 
+def ceil_div(size: Any, count: int) -> Any:
+    """`size` may be an integer, a NumPy array or a traced JAX value."""
+    return -(-size // count)
+
+
 def block_index(parts: Iterable[Part], device: Any) -> Any:
     """Which of those blocks `device` holds. The first part is the most significant."""
     index = device * 0

@@ -4,7 +4,7 @@ import enum
 from dataclasses import dataclass
 
 from meshcut.layout.layout import Layout
-from meshcut.layout.mesh import Parts, ways
+from meshcut.layout.mesh import Parts, ceil_div, ways
 
 
 class Kind(enum.Enum):
@@ -67,14 +67,14 @@ class Transfer:
         if self.windows and (window := self.windows[dim]):
             return window
         count = ways(self.target.dims[dim])
-        block = -(-self.shape[dim] // count)
+        block = ceil_div(self.shape[dim], count)
         return Window(tuple(index * block for index in range(count)), block)
 
     @property
     def kind(self) -> Kind:
         """The classic collective that does this, or EXCHANGE where there is none."""
-        changes = [change for change in zip(self.shape, self.source.dims, self.target.dims, strict=True)]
-        changes = [(size, old, new) for size, old, new in changes if old != new]
+        dims = zip(self.shape, self.source.dims, self.target.dims, strict=True)
+        changes = [(size, old, new) for size, old, new in dims if old != new]
         if any(self.windows):
             return Kind.EXCHANGE
         if not self.reduced and changes and all(ways(old) == ways(new) for _, old, new in changes):
@@ -99,4 +99,4 @@ def _nests(size: int, one: Parts, other: Parts) -> bool:
     coarse, fine = sorted((one, other), key=len)
     if fine[: len(coarse)] != coarse:
         return False
-    return not coarse or -(-size // ways(coarse)) == -(-size // ways(fine)) * ways(fine[len(coarse) :])
+    return not coarse or ceil_div(size, ways(coarse)) == ceil_div(size, ways(fine)) * ways(fine[len(coarse) :])

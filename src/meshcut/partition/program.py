@@ -25,7 +25,7 @@ class Array:
         return ArrayType(self.layout.block_shape(self.value.shape), self.value.dtype)
 
     def __str__(self) -> str:
-        return self.type.dtype_name + self.layout.describe(self.value.shape)
+        return self.type.describe(self.layout)
 
 
 @dataclass(eq=False, slots=True)

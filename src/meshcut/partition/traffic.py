@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 
@@ -50,7 +49,7 @@ def traffic(program: Program, links: Links) -> Traffic:
             elif isinstance(instruction, Compute | Reshard):
                 moves = [move for move in instruction.transfers if move[0].kind is not Kind.SLICE]
                 for transfer, dtype in moves:
-                    sums[:-1] += _sent_elements(transfer, program.mesh, links) * dtype.itemsize
+                    sums[:-1] += sent_elements(transfer, program.mesh, links) * dtype.itemsize
                 sums[-1] += len(moves) if isinstance(instruction, Compute) else bool(moves)
         return sums
 
@@ -67,7 +66,7 @@ def sendings(program: Program, links: Links) -> Iterator[Sending]:
             elif isinstance(instruction, Compute | Reshard):
                 for position, (transfer, dtype) in enumerate(instruction.transfers):
                     if transfer.kind is not Kind.SLICE:
-                        sent = int(_sent_elements(transfer, program.mesh, links).max()) * dtype.itemsize
+                        sent = int(sent_elements(transfer, program.mesh, links).max()) * dtype.itemsize
                         yield Sending(instruction, position, transfer, sent, trips)
 
     return visit(program.main, 1)
@@ -75,6 +74,3 @@ def sendings(program: Program, links: Links) -> Iterator[Sending]:
 
 def trips_of(control: Control) -> int:
     return WHILE_TRIPS if control.op.name == "while" else control.op.params.get("length", 1)
-
-
-_sent_elements = lru_cache(maxsize=2048)(sent_elements)

@@ -1,5 +1,6 @@
 """Why a plan is as it is: what it holds, where its layouts came from, and what the next best choices cost."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -28,7 +29,7 @@ class Held:
     def __str__(self) -> str:
         name = f' "{self.value.name}"' if self.value.name else ""
         place = f"  {self.source}" if self.source.file else ""
-        return f"{self.value.type.dtype_name}{self.layout.describe(self.value.shape)}  {self.kind}{name}{place}"
+        return f"{self.value.type.describe(self.layout)}  {self.kind}{name}{place}"
 
 
 class Explanation:
@@ -95,7 +96,7 @@ class Explanation:
     def held(self, index: int, port: int) -> Held:
         site = self.problem.sites[index]
         value, layout = site.values[port], self.layout(index, port)
-        size = int(np.prod(layout.block_shape(value.shape), dtype=object)) * value.dtype.itemsize
+        size = math.prod(layout.block_shape(value.shape)) * value.dtype.itemsize
         source = self.problem.sites[self.problem.producers.get(value, (index,))[0]].source
         return Held(value, layout, size, source, self._kinds.get(value, "temporary"))
 

@@ -39,8 +39,7 @@ def lifetimes(problem: Problem) -> Lifetimes:
     copies = []
     for edge in problem.edges:
         site = problem.sites[edge.consumer]
-        used = site.values[edge.consumer_port]
-        copies.append(clock.copy_span(site.op, site.values[site.uses :], used))
+        copies.append(clock.copy_span(site.op, site.values[site.uses :]))
     return Lifetimes(clock.now + 1, clock.values, copies)
 
 
@@ -53,7 +52,7 @@ class _Clock:
         self.aliases: dict[Value, Span] = {}
         """Values that have memory of their own only if they are resharded on the way in."""
 
-    def copy_span(self, op: Op | None, defined: list[Value], used: Value) -> Span:
+    def copy_span(self, op: Op | None, defined: list[Value]) -> Span:
         if op:
             return self.spans[op]
         return next((self.aliases[value] for value in defined if value in self.aliases), NEVER)

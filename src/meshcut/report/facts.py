@@ -42,7 +42,7 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
     def note(source: Source, transfer: Transfer, array: ArrayType, trips: int, kind: str) -> Collective:
         key = (source, transfer, array.dtype_name)
         if key not in found:
-            before, after = (describe(array, layout) for layout in (transfer.source, transfer.target))
+            before, after = array.describe(transfer.source), array.describe(transfer.target)
             sent = int(sent_elements(transfer, mesh, links).max()) * array.dtype.itemsize
             found[key] = Collective(source, kind, before, after, _axes(transfer), sent)
         found[key].trips += trips
@@ -97,10 +97,6 @@ def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Layout, Source, str]]:
         site = plan.problem.sites[index]
         if value in arguments or site.op:
             yield value, plan.layout(index, port), site.source, site.op.name if site.op else value.name
-
-
-def describe(array: ArrayType, layout: Layout) -> str:
-    return array.dtype_name + layout.describe(array.shape)
 
 
 def _axes(transfer: Transfer) -> str:

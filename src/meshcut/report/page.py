@@ -58,18 +58,24 @@ def _data(plan: "Plan") -> dict[str, Any]:
             for each in explanation.held_at()[:PEAK_ARRAYS]
         ],
         "sentByAxis": facts.sent_by(plan.transfers, "axes"),
-        "collectives": [
-            {name: getattr(each, name) for name in ("kind", "before", "after", "trips")}
-            | {
-                "file": each.source.file,
-                "line": each.source.line,
-                "place": str(each.source),
-                "backward": each.source.backward,
-            }
-            | {"bytes": each.bytes_each_time, "reason": reason}
-            for each, reason in zip(plan.transfers, reasons, strict=True)
-        ],
+        "collectives": [_collective(each, reason) for each, reason in zip(plan.transfers, reasons, strict=True)],
         "files": _files(explanation),
+    }
+
+
+def _collective(collective: facts.Collective, reason: str) -> dict[str, Any]:
+    source = collective.source
+    return {
+        "kind": collective.kind,
+        "before": collective.before,
+        "after": collective.after,
+        "trips": collective.trips,
+        "file": source.file,
+        "line": source.line,
+        "place": str(source),
+        "backward": source.backward,
+        "bytes": collective.bytes_each_time,
+        "reason": reason,
     }
 
 
@@ -97,7 +103,7 @@ def _files(plan: Explanation) -> list[dict[str, Any]]:
 def _array(plan: Explanation, value: Value, layout: Layout, name: str) -> dict[str, Any]:
     return {
         "name": name,
-        "text": facts.describe(value.type, layout),
+        "text": value.type.describe(layout),
         "shape": value.shape,
         "block": layout.block_shape(value.shape),
         "dims": [[(part.stride, part.size) for part in parts] for parts in layout.dims],

@@ -45,7 +45,7 @@ class Plan:
         plan, answers = self.compiled.explanation, {}
         for value, layout, source, name in facts.arrays_of(plan):
             if array == (str(source) if not value.name else name) and value.rank:
-                lines = [f"{facts.describe(value.type, layout)} = {name}" + " (backward)" * source.backward]
+                lines = [f"{value.type.describe(layout)} = {name}" + " (backward)" * source.backward]
                 lines += [f'  "{axes}" comes from {origin}' for axes, origin in plan.origins(value).items()]
                 if copies := plan.replicated_over(layout):
                     lines.append(f'  it is replicated over "{describe_parts(copies)}"')

@@ -1,26 +1,6 @@
-"""One small rule for each operation, grouped by family. Importing a family registers its rules."""
+"""The format of a rule, and the means that rules share. The rules themselves are in families/."""
 
-from meshcut.rules import (  # noqa: F401
-    contraction,
-    convolution,
-    cumulative,
-    dynamic,
-    elementwise,
-    fourier,
-    gather,
-    linalg,
-    movement,
-    pooling,
-    ragged,
-    random,
-    reduction,
-    reshape,
-    scatter,
-    selection,
-    shaping,
-    sorting,
-    wrappers,
-)
+from meshcut.rules import families  # noqa: F401  (registers them)
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
 from meshcut.rules.local import Local, Placed, identity
 from meshcut.rules.registry import expand, expansion, replicated, rule, rule_for

@@ -27,11 +27,11 @@ class Group:
     def member(self) -> jax.Array:
         return block_index(self.parts, self.local.device)
 
-    def stages(self) -> list["Group"]:
+    def stages(self, most_members: int = _STAGE_MEMBERS) -> list["Group"]:
         """Small groups, neighbours first. Merging within each in turn merges everything, in the members' order."""
         stages: list[Parts] = []
         for part in reversed(self.parts):
-            if stages and ways(stages[-1]) * part.size <= _STAGE_MEMBERS:
+            if stages and ways(stages[-1]) * part.size <= most_members:
                 stages[-1] = (part, *stages[-1])
             else:
                 stages.append((part,))

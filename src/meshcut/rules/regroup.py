@@ -11,9 +11,9 @@ from typing import NamedTuple
 import jax
 from jax import lax
 
-from meshcut.layout import Parts, Transfer, Window, ways
+from meshcut.layout import Parts, Transfer, Window, ceil_div, ways
 from meshcut.rules.local import Local, Placed
-from meshcut.rules.windows import between, ceil_div, pick, read
+from meshcut.rules.windows import between, pick, read
 
 
 class Held(NamedTuple):

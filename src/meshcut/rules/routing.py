@@ -19,7 +19,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.layout import Combiner
+from meshcut.layout import Combiner, ceil_div
 from meshcut.rules.addressing import Addressing, Points, where_rows
 from meshcut.rules.factors import AnyOf, Dim, Factor
 from meshcut.rules.groups import Group, everyone
@@ -137,7 +137,7 @@ class Route:
             chosen = queue.at[heads[:, None] + places].get(mode="clip")
             return serve(jnp.where(places < lengths[:, None], chosen, count), state)
 
-        return local.repeat(-(-longest // capacity), one_round, state)
+        return local.repeat(ceil_div(longest, capacity), one_round, state)
 
     def _send(self, chosen: jax.Array, entries: jax.Array, fill: int) -> jax.Array:
         """`chosen[member]` numbers the entries for that member, and is out of range in unused places."""

@@ -15,19 +15,15 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.layout import Window
+from meshcut.layout import Window, ceil_div
 from meshcut.rules.local import Local, Placed
-
-
-def ceil_div(size: int, count: int) -> int:
-    return -(-size // count)
 
 
 def spaced(first: int, step: int, size: int, ways: int) -> Window:
     return Window(tuple(first + index * step for index in range(ways)), size)
 
 
-def traffic(window: Window, size: int) -> int:
+def positions_moved(window: Window, size: int) -> int:
     """The most positions that one device sends or receives to fetch `window` from a dimension of this size."""
     ways = len(window.starts)
     edges = np.minimum(np.arange(ways + 1) * ceil_div(size, ways), size)
@@ -49,7 +45,7 @@ def read(local: Local, placed: Placed, block: jax.Array, windows: Mapping[int, W
     if block.size == 0:
         shape = [windows[dim].size if dim in windows else size for dim, size in enumerate(block.shape)]
         return filled(shape, 0 if fill is None else fill, block.dtype)
-    if remote := {dim: window for dim, window in windows.items() if traffic(window, placed.shape[dim])}:
+    if remote := {dim: window for dim, window in windows.items() if positions_moved(window, placed.shape[dim])}:
         block = local.fetch(placed, block, remote)
     for dim, window in windows.items():
         if dim not in remote:
@@ -160,7 +156,7 @@ class Sweep:
 
 @lru_cache(maxsize=1 << 14)
 def _sweep_traffic(sweep: Sweep, ways: int) -> int:
-    return traffic(sweep.reach(ways).window, sweep.size)
+    return positions_moved(sweep.reach(ways).window, sweep.size)
 
 
 def split_reaches(placed: Placed, sweeps: Mapping[int, Sweep]) -> dict[int, Reach]:

@@ -15,8 +15,8 @@ from meshcut import store, wire
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import processes
 from meshcut.runtime.addresses import listen_somewhere, network_towards
-from meshcut.runtime.batches import batches_ahead
 from meshcut.runtime.events import EventWriter
+from meshcut.runtime.feeding.batches import batches_ahead
 from meshcut.runtime.forks import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.program import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
 from meshcut.runtime.protocol import Agent

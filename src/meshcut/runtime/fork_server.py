@@ -14,13 +14,21 @@ from typing import NoReturn
 
 import msgspec
 
-from meshcut.runtime import processes, worker  # noqa: F401  (imported once, for all workers)
-from meshcut.runtime.engine import import_engine
+from meshcut.runtime import processes
 from meshcut.runtime.forks import PACKET_BYTES, Exited, Fork, Forked, KillAll, KillChild, Notice
 from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.worker import trainer  # noqa: F401  (imported once, for all workers)
+from meshcut.runtime.worker.engine import import_engine
 
 ORPHAN_GRACE_S = 3.0
 """When the agent dies, its workers get this long to report their aborts."""
+
+_MODULES = {
+    "worker": "meshcut.runtime.worker.trainer",
+    "caller": "meshcut.runtime.worker.caller",
+    "feeder": "meshcut.runtime.feeding.feeder",
+}
+"""For each role, the module whose `main` a child runs."""
 
 
 class Server:
@@ -80,7 +88,7 @@ class Server:
             os.close(self._wakeups)
             os.close(self._waker)
             os.set_inheritable(fd, False)
-            importlib.import_module(f"meshcut.runtime.{role}").main(socket.socket(fileno=fd), self._setup)
+            importlib.import_module(_MODULES[role]).main(socket.socket(fileno=fd), self._setup)
         except BaseException:
             if not _has_hung_up(fd):  # Otherwise it only tripped over what its agent took along.
                 traceback.print_exc()

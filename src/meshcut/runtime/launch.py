@@ -17,7 +17,6 @@ from meshcut.engines.bundle import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.layout import Mesh
 from meshcut.runtime.addresses import open_listener
-from meshcut.runtime.engine import check_engine
 from meshcut.runtime.events import EventTail, Observer, append_lines, decode_events, encode_event
 from meshcut.runtime.processes import MemoryFile
 from meshcut.runtime.program import AgentSetup, CoordinatorSetup, JobSource
@@ -27,6 +26,7 @@ from meshcut.runtime.request import Cluster, Training
 from meshcut.runtime.result import Tally, TrainResult
 from meshcut.runtime.supervisor import Done, Interrupted, Signals, Supervised, supervise
 from meshcut.runtime.timeline import read_timeline
+from meshcut.runtime.worker.engine import check_engine
 from meshcut.store.run_dir import remembered_etcd
 
 if TYPE_CHECKING:
@@ -67,8 +67,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     from meshcut.runtime import admission
 
     check_engine(training.engine)
-    if store.is_live(training.run_dir):
-        raise BadInput(f"{training.run_dir} is in use by a run that is still going. Stop it, or use another --run-dir.")
+    store.refuse_if_live(training.run_dir)
     source = JobSource(training.job_file or "", dict(training.settings), dict(training.mesh))
     return admission.prepare(training, cluster, source, say).program.bundle
 
@@ -150,10 +149,8 @@ class _Launch:
         check_engine(self._training.engine)
         if os.path.exists(self._run_dir) and not os.path.isdir(self._run_dir):
             raise BadInput(f"{self._run_dir} is not a directory. Choose another --run-dir.")
-        if not self._has_standbys and store.is_live(self._run_dir):
-            raise BadInput(
-                f"{self._run_dir} is in use by a run that is still going. Stop it, or use another --run-dir."
-            )
+        if not self._has_standbys:
+            store.refuse_if_live(self._run_dir)
         if cluster.coordinators and cluster.listen not in cluster.coordinators:
             raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
         if (self._slots < self._mesh.size or self._has_standbys) and not (cluster.secret_file and cluster.listen.port):
@@ -163,7 +160,7 @@ class _Launch:
 
     def _serve_batches(self, secret: wire.Secret) -> None:
         from meshcut.job import Job
-        from meshcut.runtime.live_job import serve_batches
+        from meshcut.runtime.feeding.live_job import serve_batches
 
         if self._slots < self._mesh.size or self._has_standbys:
             raise BadInput("Other machines cannot build a job that exists only here. Put it in a file, and name that.")

@@ -15,11 +15,12 @@ from meshcut import wire
 from meshcut.engines import blocks
 from meshcut.engines.bundle import Bundle, Leaf
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime import caller, processes
-from meshcut.runtime.batches import block_of
+from meshcut.runtime import processes
+from meshcut.runtime.feeding.batches import block_of
 from meshcut.runtime.forks import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.worker import caller
 
 T = TypeVar("T")
 

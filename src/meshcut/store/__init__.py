@@ -4,7 +4,7 @@ from meshcut.store.copies import CopyService
 from meshcut.store.disk import Disk
 from meshcut.store.etcd import Etcd
 from meshcut.store.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
-from meshcut.store.locks import is_live, lock_run
+from meshcut.store.locks import is_live, lock_run, refuse_if_live
 from meshcut.store.log import CommitLog
 from meshcut.store.reader import Reader
 from meshcut.store.records import Checkpoint, Commit, Machine, Placement, Retained, Run, Save
@@ -42,5 +42,6 @@ __all__ = [
     "open_log",
     "open_weights",
     "read_saved",
+    "refuse_if_live",
     "remember_etcd",
 ]

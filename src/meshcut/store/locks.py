@@ -34,9 +34,7 @@ def lock_run(run_dir: str | Path, shared: bool = False) -> Iterator[None]:
         try:
             _set(file, fcntl.F_RDLCK if shared else fcntl.F_WRLCK, _TRAINING_BYTE, 1)
         except (BlockingIOError, PermissionError):
-            raise BadInput(
-                f"{run_dir} is in use by a run that is still going. Stop that run, or choose another --run-dir."
-            ) from None
+            raise _in_use(run_dir) from None
         yield
     finally:
         os.close(file)
@@ -44,6 +42,11 @@ def lock_run(run_dir: str | Path, shared: bool = False) -> Iterator[None]:
 
 def is_live(run_dir: str | Path) -> bool:
     return _is_locked(run_dir, _TRAINING_BYTE)
+
+
+def refuse_if_live(run_dir: str | Path) -> None:
+    if is_live(run_dir):
+        raise _in_use(run_dir)
 
 
 class Pin:
@@ -79,6 +82,10 @@ def allow_pins(run_dir: Path) -> None:
 
 def is_pinned(run_dir: Path, save: Save) -> bool:
     return _is_locked(run_dir, _byte(save))
+
+
+def _in_use(run_dir: str | Path) -> BadInput:
+    return BadInput(f"{run_dir} is in use by a run that is still going. Stop it, or use another --run-dir.")
 
 
 def _path(run_dir: str | Path) -> Path:

@@ -16,7 +16,7 @@ import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
 import msgspec
 import numpy as np
 
-from meshcut.layout import Box, Layout, Mesh, Parts, block_index, ways
+from meshcut.layout import Box, Layout, Mesh, Parts, block_index, ceil_div, ways
 from meshcut.store import boxes
 
 MIN_SHARE_BYTES = 1 << 20
@@ -114,7 +114,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         replica_parts, by_replica = self._shares[leaf.name]
         choices = [[_device_offset(replica_parts, replica) for replica in by_replica]]
         for parts, size, (start, stop) in zip(leaf.layout.dims, leaf.block_shape, box, strict=True):
-            choices.append([_device_offset(parts, index) for index in range(start // size, -(-stop // size))])
+            choices.append([_device_offset(parts, index) for index in range(start // size, ceil_div(stop, size))])
         for offsets in itertools.product(*choices):
             piece = self.piece(leaf, sum(offsets))
             if piece and boxes.overlap(piece.box, box) is not None:
@@ -132,7 +132,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
             total_bytes[group] += leaf.block_bytes
         shares = {}
         for leaf, group, start in zip(self.leaves, groups, starts, strict=True):
-            share_bytes = max(MIN_SHARE_BYTES, -(-total_bytes[group] // ways(group)))
+            share_bytes = max(MIN_SHARE_BYTES, ceil_div(total_bytes[group], ways(group)))
             shares[leaf.name] = _Shares(group, _share_out(leaf, start, share_bytes))
         return shares
 
@@ -144,13 +144,13 @@ def _share_out(leaf: SavedLeaf, start_byte: int, share_bytes: int) -> dict[int, 
         return {}
     if not shape:
         return {start_byte // share_bytes: block}
-    enough_rows = min(max(shape), MIN_ROWS_PER_SHARE * -(-leaf.block_bytes // share_bytes))
+    enough_rows = min(max(shape), MIN_ROWS_PER_SHARE * ceil_div(leaf.block_bytes, share_bytes))
     dim = next(dim for dim, size in enumerate(shape) if size >= enough_rows)
     row_bytes = leaf.block_bytes // shape[dim]
     shares, row = {}, 0
     while row < shape[dim]:
         replica = (start_byte + row * row_bytes) // share_bytes
-        stop = min(shape[dim], -(-((replica + 1) * share_bytes - start_byte) // row_bytes))
+        stop = min(shape[dim], ceil_div((replica + 1) * share_bytes - start_byte, row_bytes))
         shares[replica] = (*block[:dim], (row, stop), *block[dim + 1 :])
         row = stop
     return shares

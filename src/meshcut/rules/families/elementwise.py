@@ -1,12 +1,14 @@
 """Operations that treat each position alike. Operands may be scalars, or have dimensions of size 1."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+import jax
 import jax.numpy as jnp
+from jax import lax
 
 from meshcut.ir import Op
 from meshcut.rules.factors import Dim, Rule, parallel
-from meshcut.rules.registry import rule
+from meshcut.rules.registry import expansion, rule
 
 _ARITHMETIC = (
     "abs cbrt ceil clamp complex floor integer_pow max min nextafter pow reduce_precision rem round rsqrt sign"
@@ -17,7 +19,7 @@ _TRANSCENDENTAL = (
     "square tan tanh zeta"
 )
 _LOGIC = (
-    "and clz eq eq_to ge gt is_finite le le_to lt lt_to mulhi ne not or population_count shift_left "
+    "and clz eq eq_to ge gt is_finite le le_to lt lt_to ne not or population_count shift_left "
     "shift_right_arithmetic shift_right_logical xor"
 )
 
@@ -68,3 +70,17 @@ def bitcast(op: Op) -> Rule:
     operand, result = op.operands[0], op.results[0]
     dims = parallel(min(operand.shape, result.shape, key=len))
     return Rule([[*dims, None][: operand.rank]], [[*dims, None][: result.rank]])
+
+
+def multiply_high(x: jax.Array, y: jax.Array) -> jax.Array:
+    """Long multiplication on half words. XLA cannot compile its own `mulhi` in a `shard_map`, or in every fusion."""
+    half = jnp.asarray(4 * x.dtype.itemsize, x.dtype)
+    low = (1 << half) - 1
+    first = (x >> half) * (y & low) + lax.shift_right_logical((x & low) * (y & low), half)
+    second = (x & low) * (y >> half) + (first & low)
+    return (x >> half) * (y >> half) + (first >> half) + (second >> half)
+
+
+@expansion("mulhi")
+def spell_out_mulhi(op: Op) -> Callable[..., jax.Array]:
+    return multiply_high

@@ -21,10 +21,10 @@ from meshcut.engines.jax.device import Device
 from meshcut.engines.native import numerics
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
-from meshcut.runtime import jax_sockets
-from meshcut.runtime.engine import Block, CollectiveTime
 from meshcut.runtime.program import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
+from meshcut.runtime.worker import jax_sockets
+from meshcut.runtime.worker.engine import Block, CollectiveTime
 from meshcut.wire import Address
 
 T = TypeVar("T")

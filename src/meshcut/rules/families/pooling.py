@@ -10,12 +10,12 @@ import jax
 import jax.numpy as jnp
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, Window
+from meshcut.layout import Combiner, Window, ceil_div
 from meshcut.rules.factors import Dim, Factor, Rule
+from meshcut.rules.families.movement import swept_dims
 from meshcut.rules.local import Local, identity
-from meshcut.rules.movement import swept_dims
 from meshcut.rules.registry import rule
-from meshcut.rules.windows import Sweep, ceil_div, cut, own_steps, pick, read, split_reaches, traffic, windows_of
+from meshcut.rules.windows import Sweep, cut, own_steps, pick, positions_moved, read, split_reaches, windows_of
 
 
 def _sweeps(op: Op, sizes: Sequence[int], steps: Sequence[int]) -> list[Sweep]:
@@ -103,7 +103,7 @@ class _Spread:
 
 def _moved_backwards(sweep: Sweep, ways: int) -> float:
     spread = _Spread.of(sweep, ways)
-    sent = traffic(spread.steps, sweep.steps) + traffic(spread.positions, sweep.size)
+    sent = positions_moved(spread.steps, sweep.steps) + positions_moved(spread.positions, sweep.size)
     return sent / max(ceil_div(sweep.steps, ways) + ceil_div(sweep.size, ways), 1)
 
 

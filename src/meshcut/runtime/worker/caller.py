@@ -12,9 +12,9 @@ import numpy as np
 from meshcut.engines.bundle import Bundle
 from meshcut.errors import MeshcutError
 from meshcut.runtime import processes
-from meshcut.runtime.engine import Engine, start_engine
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Endpoint, Message
+from meshcut.runtime.worker.engine import Engine, start_engine
 from meshcut.wire import BlockingChannel, ChannelClosed
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import Op, jax_internals
-from meshcut.layout import Combiner
+from meshcut.layout import Combiner, ceil_div
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.groups import Group
 from meshcut.rules.local import Local, Placed
@@ -72,7 +72,7 @@ def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:
 
 def _own_groups(sizes: jax.Array, left: Placed, row_dim: int, sharers: Group) -> tuple[jax.Array, jax.Array]:
     """How many of this device's rows come before its first group, and how many are in each of its groups."""
-    held = -(-sizes.size // sharers.size)
+    held = ceil_div(sizes.size, sharers.size)
     edges = jnp.cumsum(jnp.pad(sizes.astype(np.int32), (1, held * sharers.size - sizes.size)), dtype=np.int32)
     edges = lax.dynamic_slice_in_dim(jnp.minimum(edges, left.shape[row_dim]), sharers.member * held, held + 1)
     edges = jnp.clip(edges - left.start(row_dim), 0, left.block_shape[row_dim])

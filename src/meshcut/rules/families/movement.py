@@ -9,11 +9,11 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.ir import Op
-from meshcut.layout import Window
+from meshcut.layout import Window, ceil_div
 from meshcut.rules.factors import Dim, Factor, Rule, parallel
 from meshcut.rules.local import Local
 from meshcut.rules.registry import expansion, rule
-from meshcut.rules.windows import Sweep, ceil_div, own_steps, read, spaced, split_reaches, traffic, windows_of
+from meshcut.rules.windows import Sweep, own_steps, positions_moved, read, spaced, split_reaches, windows_of
 
 
 def swept_dims(sweeps: Sequence[Sweep]) -> list[Dim]:
@@ -71,7 +71,7 @@ def reverse(op: Op) -> Rule:
         return spaced(size - block, -block, block, ways)
 
     def mirrored(size: int) -> Factor:
-        return Factor(size, lambda ways: traffic(mirror(size, ways), size) / max(ceil_div(size, ways), 1))
+        return Factor(size, lambda ways: positions_moved(mirror(size, ways), size) / max(ceil_div(size, ways), 1))
 
     def lower(local: Local, block: jax.Array) -> jax.Array:
         operand = local.operand()

@@ -1,18 +1,19 @@
 """Running sums and the like. Each device runs along its block, and then takes in the total of those before it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, Parts, Window, block_index, ways
+from meshcut.layout import Combiner, Parts, Window, ceil_div, ways
 from meshcut.rules.factors import Factor, Rule, parallel
+from meshcut.rules.groups import Group
 from meshcut.rules.local import Local, identity
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import with_dims
-from meshcut.rules.windows import ceil_div, cut, filled
+from meshcut.rules.windows import cut, filled
 
 _OPERATORS: dict[str, tuple[Callable[..., jax.Array], Combiner]] = {
     "cumsum": (lax.add, Combiner.SUM),
@@ -39,25 +40,15 @@ def _lower(local: Local, block: jax.Array) -> jax.Array:
     combine, combiner = _OPERATORS[local.op.name]
     nothing = identity(combiner, block.dtype)
     running = scanned = local.apply(operand.mask(block, [axis] if reverse else [], nothing))
-    for team in _teams(operand.layout.dims[axis], block.shape[axis]):
+    # A team shares its totals in one round, and they take no more room than a block.
+    for team in Group(local, operand.layout.dims[axis]).stages(block.shape[axis]):
         total = cut(running, axis, 0 if reverse else running.shape[axis] - 1, 1)
-        running = local.apply(_totals_of_team(local, total, team))
-        previous = block_index(team, local.device) + (1 if reverse else -1)
-        exists = (previous >= 0) & (previous < ways(team))
+        running = local.apply(_totals_of_team(local, total, team.parts))
+        previous = team.member + (1 if reverse else -1)
+        exists = (previous >= 0) & (previous < team.size)
         before = lax.select(exists, cut(running, axis, previous, 1), filled(total.shape, nothing, total.dtype))
         scanned = combine(before, scanned)
     return scanned
-
-
-def _teams(parts: Parts, limit: int) -> Iterator[Parts]:
-    """Runs of parts, minor first, that share totals in one round. A team's totals take no more room than a block."""
-    team: Parts = ()
-    for part in reversed(parts):
-        if team and ways(team) * part.size > limit:
-            yield team
-            team = ()
-        team = (part, *team)
-    yield team
 
 
 def _totals_of_team(local: Local, total: jax.Array, team: Parts) -> jax.Array:

@@ -20,12 +20,12 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, Transfer
+from meshcut.layout import Combiner, Transfer, ceil_div
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.local import Local, Placed
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import Held, with_dims
-from meshcut.rules.windows import between, ceil_div, cut, filled, read, spaced
+from meshcut.rules.windows import between, cut, filled, read, spaced
 
 _THIN = 4096
 """A slab this many times thinner than its array is smaller than a block of the array on any mesh we plan for."""

@@ -9,7 +9,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner
+from meshcut.layout import Combiner, ceil_div
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.groups import Group, blocks_sent_in_stages
 from meshcut.rules.local import Local, identity
@@ -109,7 +109,7 @@ def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Arra
     padding = [(0, -length % _PIECE if dim == axis else 0, 0) for dim in range(candidates.ndim)]
     before, after = candidates.shape[:axis], candidates.shape[axis + 1 :]
     pieces = lax.pad(candidates, _lowest(candidates.dtype), padding).reshape(
-        *before, -(-length // _PIECE), _PIECE, *after
+        *before, ceil_div(length, _PIECE), _PIECE, *after
     )
     values, positions = lax.top_k(pieces, k, axis=axis + 1)
     positions += _PIECE * lax.broadcasted_iota(np.int32, positions.shape, axis)

@@ -10,13 +10,13 @@ from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from meshcut.runtime import processes
-from meshcut.runtime.engine import Engine
 from meshcut.runtime.events import append_lines, encode_event
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.lease import LeaseEvent, WorkerLease
 from meshcut.runtime.protocol.messages import Beat, Failed, FromChild, Join, Load, ToWorker
 from meshcut.runtime.protocol.signals import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.timeline import Traced
+from meshcut.runtime.worker.engine import Engine
 from meshcut.wire import BlockingChannel, ChannelClosed, frames
 
 T = TypeVar("T")

@@ -14,12 +14,12 @@ import jax
 from jax import lax
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, Parts, ways
+from meshcut.layout import Combiner, Parts, ceil_div, ways
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.local import Local
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import Held, divide, drift, merge, with_dims
-from meshcut.rules.windows import Sweep, ceil_div, cut, filled, pick, read, spaced
+from meshcut.rules.windows import Sweep, cut, filled, pick, read, spaced
 
 
 class _Spatial(NamedTuple):

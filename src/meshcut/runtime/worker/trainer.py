@@ -16,14 +16,14 @@ from meshcut import store
 from meshcut.engines.bundle import Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import processes
-from meshcut.runtime.batches import BatchReader, BatchRing
-from meshcut.runtime.engine import Block, Engine, start_engine
+from meshcut.runtime.feeding.batches import BatchReader, BatchRing
 from meshcut.runtime.program import ChildSetup, Program
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
-from meshcut.runtime.snapshot import Snapshot
-from meshcut.runtime.tether import EpochOver, Tether
 from meshcut.runtime.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
+from meshcut.runtime.worker.engine import Block, Engine, start_engine
+from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.runtime.worker.tether import EpochOver, Tether
 
 CROWDED_NICENESS = 10
 MAX_METRIC_SIZE = 1 << 14

@@ -16,8 +16,9 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import Op, jax_internals
-from meshcut.rules.elementwise import elementwise
+from meshcut.layout import ceil_div
 from meshcut.rules.factors import Rule, parallel
+from meshcut.rules.families.elementwise import elementwise, multiply_high
 from meshcut.rules.local import Local
 from meshcut.rules.registry import expansion, rule
 
@@ -121,17 +122,13 @@ def philox(op: Op) -> Rule:
             [jnp.broadcast_to(x, local.result().block_shape) for x in operands[pairs:]],
         )
         for _ in range(_PHILOX_ROUNDS):
-            products = [(_mulhi(local)(x, by), x * by) for x, by in zip(words[::2], multipliers, strict=True)]
+            products = [(multiply_high(x, by), x * by) for x, by in zip(words[::2], multipliers, strict=True)]
             mixed = zip(reversed(products), words[1::2], keys, strict=True)
             words = [word for (high, low), odd, key in mixed for word in (high ^ odd ^ key, low)]
             keys = [key + bump for key, bump in zip(keys, bumps, strict=True)]
         return words
 
     return replace(hash_words(op), lower=lower)
-
-
-def _mulhi(local: Local) -> Callable[..., jax.Array]:
-    return local.kernel("mulhi") or lax.mulhi
 
 
 @rule("iota_2x32_shape")
@@ -148,7 +145,7 @@ def row_major_positions(op: Op) -> Rule:
             if math.prod(shape) <= 1 << 32:
                 low += position * stride_low
             else:
-                product = position * stride_high + _mulhi(local)(position, stride_low), position * stride_low
+                product = position * stride_high + multiply_high(position, stride_low), position * stride_low
                 high, low = _add((high, low), product)
         return high, low
 
@@ -182,7 +179,7 @@ def open_philox(op: Op) -> Callable[..., Any] | None:
         if shift == 1:
             hashed = [hashed[i].astype(np.uint64) | hashed[i + 1].astype(np.uint64) << 32 for i in (0, 2)]
         bits = lax.select_n((low % len(hashed)).astype(np.int32), *hashed).astype(result.dtype)
-        used_high, used_low = map(np.uint32, divmod(-(-result.type.size >> shift), 1 << 32))
+        used_high, used_low = map(np.uint32, divmod(ceil_div(result.type.size, 1 << shift), 1 << 32))
         return jnp.stack([words[0], words[1], *counter((used_high, used_low))[:2]]), bits
 
     return generate

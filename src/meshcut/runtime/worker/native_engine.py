@@ -9,9 +9,9 @@ from meshcut.engines.bundle import Bundle
 from meshcut.engines.native import device
 from meshcut.engines.native.transport import Address, Transport
 from meshcut.errors import BadInput
-from meshcut.runtime.engine import Block, CollectiveTime
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
+from meshcut.runtime.worker.engine import Block, CollectiveTime
 
 CONNECT_TIMEOUT_S = 8.0
 """So that a link which is cut during a recovery also aborts in time. Failures double it, so a slow mesh gets there."""

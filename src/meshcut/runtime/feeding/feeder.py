@@ -21,8 +21,8 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.keys import to_stored
 from meshcut.job import JobSpec, load_job, named_leaves, user_code
 from meshcut.runtime import processes
-from meshcut.runtime.batches import BatchRing, eval_leaves
-from meshcut.runtime.live_job import RemoteJob
+from meshcut.runtime.feeding.batches import BatchRing, eval_leaves
+from meshcut.runtime.feeding.live_job import RemoteJob
 from meshcut.runtime.program import ChildSetup, JobSource, Program
 from meshcut.runtime.protocol.messages import Beat, Fed, Feed, Load, ToFeeder, Unfit
 from meshcut.wire import BlockingChannel, ChannelClosed
