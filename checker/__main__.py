@@ -86,7 +86,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=0)
     add("--lanes", type=int, help="runs side by side; by default one for two cores, up to 14")
     add("--only", type=lambda text: text.split(","), help="kinds of fault, or `combined`")
-    add("--layouts", type=lambda text: text.split(","), help="single, heavy, shared, shared-spare, local, local-spare")
+    add("--layouts", type=lambda text: text.split(","), help="some of those in schedule.py")
     add = command("soak", _soak, "Train without faults on twice as many busy workers as cores.", tested)
     add("--minutes", type=float, default=60)
     add("--cores", type=int, default=2)

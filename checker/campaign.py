@@ -74,8 +74,7 @@ def _play(system: System, scenario: Scenario, out: Path) -> None:
 def _note_idle_worker(light: Record, log: Log) -> None:
     """A worker that runs the same program on tiny arrays holds at least as much as an idle one."""
     peaks = [line["peak_bytes"] for line in light.saw("usage") if line["role"] == "worker"]
-    if peaks:
-        log.write({"saw": "idle", "time": time.time(), "bytes": max(peaks)})
+    log.write({"saw": "idle", "time": time.time(), "bytes": max(peaks, default=0)})
 
 
 def _judged(name: str, record: Record, undisturbed: Record | None) -> Verdict:

@@ -11,12 +11,15 @@ from checker.recorder import Command, Recorder, record_export
 from checker.system import JOB, REPOSITORY, System, Workload
 
 LIMIT_S = 900
+LEAST_STEPS = 500
+"""Enough for the memory of its workers to be read several times."""
 
 
 def record_undisturbed(system: System, workload: Workload, others: list[Record], out: Path, lanes: int) -> None:
     """Train as far as any of the `others` got, and export every step that any of them exported."""
     exported = {line["step"] for record in others for line in record.saw("export") if "step" in line}
-    last = max([1, *exported, *(event["step"] for record in others for event in record.events("step"))])
+    reached = [event["step"] for record in others for event in record.events("step")]
+    last = max([*exported, *reached, 1 if workload.is_large else LEAST_STEPS])
     every = workload.commit_every if workload.is_large else 1  # A signal can bring a commit at any step.
     exported = {step for step in exported if step % every == 0}
     log = Log(out / "record.jsonl")

@@ -19,8 +19,12 @@ LAYOUTS = {
     "local": Layout(machines=3, local_disks=True),
     "local-spare": Layout(machines=3, spares=1, local_disks=True),
     "heavy": Layout(disk_bytes=2**30),
+    "heavy-local": Layout(machines=3, local_disks=True, disk_bytes=2**30),
 }
-HEAVY_MOVES = [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]]
+HEAVY_MOVES = {
+    "heavy": [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]],
+    "heavy-local": [["empty-disk"], ["power-loss"]],
+}
 MOVES_IN_A_RUN = 10
 COMBINED_IN_A_ROUND = 4
 SECOND_FAULTS = ["kill-worker", "pause-worker", "kill-agent", "kill-coordinator", "kill-machine", "partition"]
@@ -40,13 +44,13 @@ class Scenario:
 
     @property
     def workload(self) -> Workload:
-        return HEAVY if self.layout == "heavy" else LIGHT
+        return HEAVY if self.layout in HEAVY_MOVES else LIGHT
 
 
 def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None) -> list[Scenario]:
     """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
     draws = random.Random(seed)
-    ordinary = [name for name in layouts or LAYOUTS if name != "heavy"]
+    ordinary = [name for name in layouts or LAYOUTS if name not in HEAVY_MOVES]
     moves: dict[str, list[Move]] = defaultdict(list)
     for kind in INJECTORS:
         places, first = _places([kind], ordinary), draws.randrange(60)
@@ -59,8 +63,8 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
     scenarios = _in_runs(str(seed), moves, draws)
     if not only or "combined" in only:
         scenarios += _in_runs(f"{seed}-outage", _draw_outages(rounds, ordinary, draws), draws)
-    if "heavy" in (layouts or ([] if only else LAYOUTS)):
-        scenarios.append(Scenario(f"{seed}-heavy", "heavy", HEAVY_MOVES))
+    heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
+    scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
 
 
