@@ -41,11 +41,11 @@ the fork server, which is why recovery costs under a second and not a JAX import
 
 All of these were found by the fuzzer or at scale, and none by the tests of single collectives.
 
-**Collectives ran out of order.** We ordered them with `optimization_barrier`. Two of about 1,200 random programs
+**Collectives ran out of order.** We ordered them with `optimization_barrier`. Two of about a thousand random programs
 deadlocked or aborted in XLA's rendezvous, on their first run each time. On CPUs the barriers are gone from the final
 code, and XLA orders operations that communicate only by when they start. Our reading is that a loop counts as started
 while its later trips are still to come, so devices interleave its collectives with others in different orders. Now a
-token that is always true, but made from each bucket's results, selects the next bucket's operands. Those two programs
+token that is always true, but made from each bucket's results, is written into the next bucket's operands. Those two programs
 then ran 300 and 210 times without a fault. We failed to provoke the fault with a small program, so the test checks the
 dependency in the optimised code instead.
 

@@ -16,7 +16,7 @@ from tests.fuzz.search import Tally, search
 
 BATCH = 100
 """Cases for one process. A fresh one drops what JAX has cached."""
-ROTATION = (*WAYS, "forced", "planned", "planned", "compiled_native")
+ROTATION = (*WAYS, *["planned", "compiled_native", "forced"] * 3, "forced_native", "compiled_native", *["planned"] * 3)
 
 
 def run_batch(way: str, seed: int, shrink: bool) -> Tally | str:

@@ -227,6 +227,7 @@ class Draws:
         for made in jax.tree.leaves(types):
             epsilon = _epsilon(made.dtype)
             rounded = epsilon and (rounds or inherited or bound * epsilon > 1)
+            epsilon *= max(1, terms / 16) if epsilon > 1e-4 else 1  # XLA adds narrow floats in their own type.
             results.append(Var(made.shape, made.dtype, bound, max(epsilon, inherited) if rounded else 0))
         self.record(function, operands, results)
         return results

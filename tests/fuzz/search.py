@@ -3,9 +3,11 @@
 import hashlib
 from collections import Counter
 from dataclasses import dataclass, field
+from unittest import mock
 
 import hypothesis
 from hypothesis import HealthCheck, Phase, strategies
+from hypothesis.internal.conjecture import providers
 
 from tests.fuzz.cases import draw_case, precision
 from tests.fuzz.checks import NoReference, check
@@ -52,5 +54,7 @@ def search(way: str, count: int, seed: int, shrink: bool = True) -> Tally:
         name = hashlib.sha256(f"{way} {case.seed} {case!r}".encode()).digest()
         tally.add(Tally(1, 0, Counter(set(names)), len(names), {name}))
 
-    matches_one_device()
+    # Hypothesis also draws numbers that it finds in our source, so any edit or import would change what a seed means.
+    with mock.patch.object(providers, "_get_local_constants", providers.Constants):
+        matches_one_device()
     return tally

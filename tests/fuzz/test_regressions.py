@@ -1,5 +1,6 @@
 """Small cases of what the fuzzer has found (journal/fuzzing.md)."""
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
@@ -28,3 +29,22 @@ def test_an_operation_whose_parameters_are_numpy_integers():
         return lax.slice(x, [np.int64(3000)], [np.int64(60000)], [np.int64(2)])
 
     assert compile_function(function, [np.ones(1 << 16, np.float32)], {"a": 3}, (P("a"),), P("a")).sent_bytes > 0
+
+
+def test_a_reduce_scatter_of_what_a_branch_returns():
+    """XLA crashed while it compiled this."""
+
+    def function(x, votes, indices, updates, other):
+        numbers = lax.ScatterDimensionNumbers((1,), (0,), (0, 2), (1,), (1,))
+        branches = [lambda: lax.scatter_add(x, indices, updates, numbers, mode="drop"), lambda: other]
+        return lax.switch(jnp.maximum(votes.sum() % 5 - 2, 0), [*branches, lambda: jnp.zeros_like(other)])
+
+    rng = np.random.default_rng(0)
+    types = {(13, 24, 1): complex, (12, 2): np.int32, (5, 24, 2): np.uint8, (5, 1, 24): complex}
+    arrays = [rng.integers(0, 4, shape).astype(dtype) for shape, dtype in types.items()]
+    arrays.append(-arrays[0])
+    with jax.enable_x64():
+        program = forced_program(
+            problem_of(function, arrays, {"x": 8, "z": 2}), 0, Links(1, Link(1e9, 0), Link(1e8, 0))
+        )
+        assert_all_close(run_poisoned(program, arrays, disturb=None), run_on_one_device(function, arrays), 0, "")

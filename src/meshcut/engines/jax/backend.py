@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import jax
@@ -11,7 +11,6 @@ from jax import lax
 
 from meshcut.engines.jax import axes, collectives
 from meshcut.engines.jax.exchange import exchange
-from meshcut.engines.jax.kernels import KERNELS
 from meshcut.layout import Kind, Mesh, Transfer
 
 SPARE_ELEMENTS = 1 << 12
@@ -28,8 +27,8 @@ class Backend:
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
 
-    def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
-        return KERNELS.get(primitive)
+    def kernel(self, primitive: str) -> None:
+        """XLA's own kernels serve every primitive."""
 
     def transfer(
         self,
@@ -44,7 +43,7 @@ class Backend:
         then interleave with later ones in an order that differs between devices, and they deadlock.
         """
         token = functools.reduce(_once_made, after, token)
-        moved = [self._move(transfer, lax.select(token, block, lax.full_like(block, 0))) for transfer, block in moves]
+        moved = [self._move(transfer, _once_true(token, block)) for transfer, block in moves]
         return functools.reduce(_once_made, moved, token), moved
 
     begin = transfer
@@ -78,8 +77,19 @@ class Backend:
 def _once_made(token: jax.Array, block: jax.Array) -> jax.Array:
     if not block.size:
         return token
-    corner = lax.reshape(lax.slice(block, [0] * block.ndim, [1] * block.ndim), ())
-    return token & ((corner.real.astype(jnp.uint8) | 1) > 0)
+    return token & ((_corner(block).real.astype(jnp.uint8) | 1) > 0).reshape(())
+
+
+def _once_true(token: jax.Array, block: jax.Array) -> jax.Array:
+    """Rewrites one element with itself. Selecting the whole block costs more, and has crashed XLA's simplifier."""
+    if not block.size:
+        return block
+    corner = _corner(block)
+    return lax.dynamic_update_slice(block, lax.select(token, corner, lax.full_like(corner, 0)), [0] * block.ndim)
+
+
+def _corner(block: jax.Array) -> jax.Array:
+    return lax.slice(block, [0] * block.ndim, [1] * block.ndim)
 
 
 def _is_mostly_padding(transfer: Transfer) -> bool:
