@@ -36,3 +36,8 @@ decides; if it is over, the budget is corrected by the measured ratio and the pl
 
 We chose the second. On "small" 4x4 it keeps 50 MB a device, and predicted time falls from 0.96 s to 0.82 s. Without a cap
 the user's checkpoints stand as written, since nothing then says how much memory matters.
+
+**A wrong turn.** At first any room under the cap counted as spare. On the unrolled full-size decoder the planner then kept
+3 GB of products in place of gathered weights: 1% faster by our CPU's figures, but 83.3 GB sent against the scanned model's
+76.5, and a second search. On an accelerator, whose arithmetic is far cheaper, that would be the wrong way round. Now only
+what the unconstrained plan leaves is spare.

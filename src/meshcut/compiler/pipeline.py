@@ -21,6 +21,7 @@ from meshcut.layout import Mesh
 MOST_ATTEMPTS = 5
 FIRST_BUDGET_SHARE = 0.85
 """Of the cap, for the planner's estimate. The rest is for what it cannot see: scratch, buffers, XLA's own choices."""
+UNDERUSED_SHARE = 0.9
 
 
 @contextmanager
@@ -86,12 +87,24 @@ def _fastest_that_fits(planner: Planner, builder: Builder, cap_bytes: int | None
         functions, estimated_bytes = planner.within(budget_bytes if attempt < MOST_ATTEMPTS else 0)
         if estimated_bytes >= previous_bytes:
             break
-        tried.append(builder.build(functions))
-        if tried[-1].bundle.peak_bytes <= cap_bytes:
-            break
-        # Correct for how far out the estimate was, and leave more slack each time.
-        budget_bytes = estimated_bytes * cap_bytes / tried[-1].bundle.peak_bytes * (1 - 0.04 * attempt**2)
-        previous_bytes = estimated_bytes
-    if tried[-1].bundle.peak_bytes > cap_bytes and any(each.overlaps for each in tried[-1].functions.values()):
+        built = builder.build(functions)
+        # The budget at which the estimate, as far out as it was this time, would just meet the cap.
+        exact_bytes = estimated_bytes * cap_bytes / built.bundle.peak_bytes
+        if built.bundle.peak_bytes <= cap_bytes:
+            return built if tried else _using_the_room(built, planner, builder, exact_bytes, cap_bytes)
+        tried.append(built)
+        budget_bytes, previous_bytes = exact_bytes * (1 - 0.04 * attempt**2), estimated_bytes
+    if any(each.overlaps for each in tried[-1].functions.values()):
         tried.append(builder.build({name: replace(each, overlaps=False) for name, each in tried[-1].functions.items()}))
     return min(tried, key=lambda built: built.bundle.peak_bytes)
+
+
+def _using_the_room(built: Built, planner: Planner, builder: Builder, exact_bytes: float, cap_bytes: int) -> Built:
+    """The first budget is cautious. If it held the planner back and much of the cap is unused, try once more."""
+    if built.bundle.peak_bytes > UNDERUSED_SHARE * cap_bytes or not planner.is_held_back(
+        FIRST_BUDGET_SHARE * cap_bytes
+    ):
+        return built
+    bolder = builder.build(planner.within(0.97 * exact_bytes)[0])
+    is_better = bolder.bundle.predicted_step_s < built.bundle.predicted_step_s
+    return bolder if is_better and bolder.bundle.peak_bytes <= cap_bytes else built

@@ -37,15 +37,18 @@ class Planner:
 
     def within(self, budget_bytes: float | None) -> tuple[dict[str, Lowered], float]:
         """The fastest plan found, or else the smallest, and its estimated memory."""
-        best = self._solved(0, budget_bytes)
-        spare_bytes = 0 if budget_bytes is None else budget_bytes - best[1].peak_bytes
+        lowered, best = self._solved(0, budget_bytes)
+        spare_bytes = 0 if budget_bytes is None else budget_bytes - best.peak_bytes
         kept_bytes, flops = reuse.offer(self.function.graph, int(ROOM_SHARE * spare_bytes * self.mesh.size))
-        if flops / self.mesh.size / self.links.flops_per_s > WORTH_PLANNING_AGAIN * best[1].seconds:
-            keeping = self._solved(kept_bytes, budget_bytes)
-            if keeping[1].peak_bytes <= (budget_bytes or 0) and keeping[1].seconds < best[1].seconds:
-                best = keeping
+        if flops / self.mesh.size / self.links.flops_per_s > WORTH_PLANNING_AGAIN * best.seconds:
+            lowered_keeping, keeping = self._solved(kept_bytes, budget_bytes)
+            if keeping.peak_bytes <= (budget_bytes or 0) and keeping.seconds < best.seconds:
+                lowered, best = lowered_keeping, keeping
         spans_machines = self.links.between != self.links.inside and self.links.devices_per_machine < self.mesh.size
-        return {self.name: replace(best[0], overlaps=spans_machines)}, best[1].peak_bytes
+        return {self.name: replace(lowered, overlaps=spans_machines)}, best.peak_bytes
+
+    def is_held_back(self, budget_bytes: float) -> bool:
+        return self.fitters[0].fastest.peak_bytes > budget_bytes
 
     def _solved(self, kept_bytes: int, budget_bytes: float | None) -> tuple[Lowered, Solution]:
         if kept_bytes not in self.fitters:

@@ -5,6 +5,7 @@ as far as it can be. Rent alone treats equal bargains alike (keep every gathered
 room is left is filled with independent pieces of the faster solutions that did not fit.
 """
 
+import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -29,7 +30,8 @@ QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1, shortlist=2)
 FIRST_RENT = 0.05
 """What the fastest solution's peak costs at first, as a share of its time."""
 RENT_GROWTH = 3.0
-MOST_RAISES = 14
+HIGHEST_RENT = 1e5
+"""Beyond this multiple of the fastest solution's time, only memory counts."""
 
 
 class Fitter:
@@ -39,16 +41,22 @@ class Fitter:
         self.search, self.effort = search, effort
         self.fastest = search.solve(starts or search.seeds(), None, effort.fresh_starts, effort.sweeps)
         self.found = [self.fastest]
+        self.least_bytes = 0.0
+        """Once the highest rent has been tried: the peak below which nothing was found."""
 
     def within(self, budget_bytes: float | None) -> Solution:
         """If nothing fits, the smallest solution found."""
         if budget_bytes is None or self.fastest.peak_bytes <= budget_bytes:
             return self.fastest
+        if budget_bytes < self.least_bytes:
+            return self._best(budget_bytes)
         too_low, enough = self._raise_rent(budget_bytes)
         if self._best(budget_bytes).peak_bytes > budget_bytes:
+            self.least_bytes = self._best(budget_bytes).peak_bytes
             return self._best(budget_bytes)
-        for _ in range(self.effort.bisections):
-            rent = (too_low + enough) / 2
+        is_wide = 0 < too_low.sum() < enough.sum() / RENT_GROWTH**2
+        for _ in range(self.effort.bisections + 2 * is_wide):
+            rent = too_low + (enough - too_low) / (1 + math.sqrt(enough.sum() / too_low.sum()) if too_low.any() else 2)
             if self._solve(rent, budget_bytes).peak_bytes <= budget_bytes:
                 enough = rent
             else:
@@ -87,14 +95,13 @@ class Fitter:
         """The last rent that was too low, and the first that was enough."""
         solution = self.fastest
         too_low = rent = np.zeros_like(solution.memory)
-        increase = FIRST_RENT * solution.seconds / solution.peak_bytes
-        for _ in range(MOST_RAISES):
+        increase, highest = (share * solution.seconds / solution.peak_bytes for share in (FIRST_RENT, HIGHEST_RENT))
+        while solution.peak_bytes > budget_bytes and increase < highest:
             excess = np.maximum(solution.memory - max(budget_bytes, 0.8 * solution.peak_bytes), 0)
-            too_low, rent = rent, rent + increase * excess / excess.sum()
+            too_low, rent, before = rent, rent + increase * excess / excess.sum(), solution
             solution = self._solve(rent, budget_bytes)
-            if solution.peak_bytes <= budget_bytes:
-                break
-            increase *= RENT_GROWTH
+            # Where a raise has bought nothing, go faster, so that a refusal does not take long.
+            increase *= RENT_GROWTH if solution.peak_bytes < 0.98 * before.peak_bytes else RENT_GROWTH**3
         return too_low, rent
 
     def _filled(self, fitting: Solution, faster: Solution, budget_bytes: float) -> Solution:

@@ -158,8 +158,9 @@ class Problem:
             self._tie(used, defined, op.source, may_be_partial=is_carry)
         for region in op.regions:
             self._add_region(region, trips * op.params.get("length", WHILE_TRIPS))
+        made_at = {result: each.source for each in body.ops for result in each.results}
         for inner, stacked in zip(body.results[carries:], op.results[carries:], strict=True):
-            self._tie([inner], [stacked], op.source, may_be_partial=True)
+            self._tie([inner], [stacked], made_at.get(inner, op.source), may_be_partial=True)
         if op.name == "while":
             self._tie(op.regions[0].results, [], op.source)
 
