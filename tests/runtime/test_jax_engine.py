@@ -1,5 +1,6 @@
 """`--engine jax`: the same plan, commits and abort promise, with collectives on Gloo."""
 
+import ctypes
 import os
 import signal
 import time
@@ -14,6 +15,7 @@ from meshcut.runtime import Workers
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.hosts import needs_namespaces
 from tests.runtime.test_cluster import Lab, ranks_on
+from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike
 
 pytestmark = pytest.mark.processes
 
@@ -24,12 +26,6 @@ JAX = ("--engine", "jax")
 def on_jax(tmp_path_factory) -> dict:
     with train(tmp_path_factory.mktemp("on_jax"), *JAX) as run:
         return run.result() | {"losses": [event["metrics"]["loss"] for event in run.events("step")]}
-
-
-def strike(pid: int, number: int) -> float:
-    struck_at = time.time()
-    os.kill(pid, number)
-    return struck_at
 
 
 def test_it_trains_as_the_native_engine_does(tmp_path, on_jax):
@@ -70,6 +66,24 @@ def test_a_short_pause_only_delays_and_a_lost_coordinator_or_agent_is_replaced(t
             struck_at = strike(run.pid(f"{role}_started"), signal.SIGKILL)
             run.await_aborts(RANKS, struck_at)
             run.await_recovery(struck_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+def test_a_worker_whose_busiest_thread_freezes_while_its_heartbeats_go_on(tmp_path, slowly, hurry, on_jax):
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        pid = run.pid("worker_started", rank=1)
+        others = [psutil.Process(each.id) for each in psutil.Process(pid).threads() if each.id != pid]
+        thread = max(others, key=lambda each: each.num_ctx_switches().voluntary).pid  # Gloo's threads have no names.
+        libc, struck_at = ctypes.CDLL(None), time.time()
+        if libc.ptrace(PTRACE_SEIZE, thread, 0, 0) != 0:
+            pytest.skip("this system does not let a test freeze one thread")
+        libc.ptrace(PTRACE_INTERRUPT, thread, 0, 0)
+        assert {abort["suspect"] for abort in run.await_aborts(RANKS, struck_at)} == {1}
+        while os.WIFSTOPPED(os.waitpid(thread, WAIT_FOR_THREADS)[1]):  # Its process cannot go before it is reaped.
+            pass
+        run.await_recovery(struck_at)
         hurry.touch()
         assert run.result()["state_digest"] == on_jax["state_digest"]
 

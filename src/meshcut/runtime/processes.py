@@ -83,6 +83,11 @@ def is_paused(pid: int) -> bool:
         return False
 
 
+def has_paused_thread() -> bool:
+    """Of this process. A thread's id serves as a process id here."""
+    return any(is_paused(int(thread)) for thread in os.listdir("/proc/self/task"))
+
+
 def process_age_s() -> float:
     _, fields = _stat("/proc/self/stat")
     return time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")

@@ -145,7 +145,10 @@ def row_major_positions(op: Op) -> Rule:
             if math.prod(shape) <= 1 << 32:
                 low += position * stride_low
             else:
-                product = position * stride_high + multiply_high(position, stride_low), position * stride_low
+                product = (
+                    position * stride_high + multiply_high(position, jnp.uint32(stride_low)),
+                    position * stride_low,
+                )
                 high, low = _add((high, low), product)
         return high, low
 

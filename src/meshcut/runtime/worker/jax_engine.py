@@ -21,6 +21,7 @@ from meshcut.engines.jax.device import Device
 from meshcut.engines.native import numerics
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
+from meshcut.runtime import processes
 from meshcut.runtime.program import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 from meshcut.runtime.worker import jax_sockets
@@ -46,6 +47,8 @@ class JaxEngine:
         self._halted: str | None = None
         self._fault: Fault | None = None
         self._pulse = 0
+        self._rank: int | None = None
+        self._thread_paused_at: float | None = None
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
@@ -55,6 +58,7 @@ class JaxEngine:
 
     def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
         service = Address.parse(endpoints[0].decode())
+        self._rank = rank
         self._reserved.close()
         if rank == 0:
             self._service = start_coordination_service(str(Address(self._network.bind, service.port)), len(endpoints))
@@ -93,7 +97,15 @@ class JaxEngine:
     def fault(self, epoch: int) -> Fault | None:
         # This is called with every heartbeat, and Gloo opens connections whenever a group first meets.
         jax_sockets.limit_silence(self._timing.silence_s)
-        return self._fault
+        return self._fault or self._paused_thread()
+
+    def _paused_thread(self) -> Fault | None:
+        """Gloo and XLA work on threads of their own, whose stopping would not stop the pulse."""
+        now = time.monotonic()
+        self._thread_paused_at = (self._thread_paused_at or now) if processes.has_paused_thread() else None
+        if self._thread_paused_at is None or now - self._thread_paused_at < self._timing.silence_s:
+            return None
+        return Fault(Cause.HANG, f"a thread of worker {self._rank} is paused", self._rank)
 
     def link_silence_s(self, epoch: int) -> float:
         return 0.0
