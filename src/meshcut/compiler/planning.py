@@ -38,7 +38,8 @@ class Planner:
     def within(self, budget_bytes: float | None) -> tuple[dict[str, Lowered], float]:
         """The fastest plan found, or else the smallest, and its estimated memory."""
         lowered, best = self._solved(0, budget_bytes)
-        spare_bytes = 0 if budget_bytes is None else budget_bytes - best.peak_bytes
+        # Traffic has the first claim on memory: only what the fastest plan would leave is spare.
+        spare_bytes = 0 if budget_bytes is None else budget_bytes - self.fitters[0].fastest.peak_bytes
         kept_bytes, flops = reuse.offer(self.function.graph, int(ROOM_SHARE * spare_bytes * self.mesh.size))
         if flops / self.mesh.size / self.links.flops_per_s > WORTH_PLANNING_AGAIN * best.seconds:
             lowered_keeping, keeping = self._solved(kept_bytes, budget_bytes)
