@@ -82,8 +82,8 @@ array has a large dimension that is not sliced, the planner can move the split t
 - **XLA's CPU convolution is wrong for some negative padding** (jaxlib 0.10.2). In 5 of 233 random small cases, on one
   device, it differed from cropping and then convolving. All five were two-dimensional and had padding `(-1, 1)`. The
   fuzzer met it as stray values from an operation that was not even split. We now crop the low end with a window and
-  never pass it to XLA. With no cropping at the low end in two dimensions, 438 of 438 cases agreed, so the fuzzer
-  draws only those, and a separate test covers the rest against an explicit crop.
+  never pass it to XLA. With no cropping at the low end in two dimensions, 438 of 438 cases agreed. The fuzzer drew
+  only those at first; since f3c462b its reference crops explicitly, and it draws them all.
 - **Ties in a max pool's tangent** (`select_and_gather_add`) go to different elements depending on the padding, even
   on one device. Any of them is a valid derivative, but a split run may choose another. A padded `select_and_scatter`
   even chooses by XLA's optimisation level. The fuzzer gives these two no ties. Ordinary gradients are tested with

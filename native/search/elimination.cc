@@ -65,9 +65,17 @@ class Eliminator {
       const std::size_t index = std::find_if(pieces_.begin(), pieces_.begin() + count, fits) - pieces_.begin();
       if (index == pieces_.size()) pieces_.emplace_back();
       Piece& piece = pieces_[index];
-      if (index == count) ++count, piece.others.clear(), piece.tables.clear(), piece.rows = 1;
-      for (int other : table.variables)
-        if (is_new_to(piece, other)) piece.others.push_back(other), piece.rows *= choices_[other];
+      if (index == count) {
+        ++count;
+        piece.others.clear();
+        piece.tables.clear();
+        piece.rows = 1;
+      }
+      for (int other : table.variables) {
+        if (!is_new_to(piece, other)) continue;
+        piece.others.push_back(other);
+        piece.rows *= choices_[other];
+      }
       piece.tables.push_back(&table);
     }
     return {pieces_.data(), count};
@@ -137,7 +145,10 @@ class Eliminator {
         for (int other : table.variables) index = index * choices_[other] + chosen[other];
         cost += table.costs[index];
       }
-      if (cost < least) least = cost, best = chosen[variable];
+      if (cost < least) {
+        least = cost;
+        best = chosen[variable];
+      }
     }
     chosen[variable] = best;
   }
@@ -159,8 +170,11 @@ std::vector<int> elimination_order(int variables, const std::vector<std::pair<in
   // Beyond this many neighbours the tables are made in pieces anyway, so their links are not worth tracking.
   constexpr std::size_t kMostTracked = 24;
   std::vector<std::set<int>> neighbours(variables);
-  for (auto [one, other] : links)
-    if (one != other) neighbours[one].insert(other), neighbours[other].insert(one);
+  for (auto [one, other] : links) {
+    if (one == other) continue;
+    neighbours[one].insert(other);
+    neighbours[other].insert(one);
+  }
   auto new_links = [&](int variable) {
     if (neighbours[variable].size() > kMostTracked) return neighbours[variable].size() * neighbours[variable].size();
     std::size_t count = 0;
@@ -175,7 +189,10 @@ std::vector<int> elimination_order(int variables, const std::vector<std::pair<in
     waiting.erase(ranks[variable]);
     waiting.insert(ranks[variable] = {new_links(variable), neighbours[variable].size(), variable});
   };
-  for (int variable = 0; variable < variables; ++variable) ranks[variable] = {0, 0, variable}, rerank(variable);
+  for (int variable = 0; variable < variables; ++variable) {
+    ranks[variable] = {0, 0, variable};
+    rerank(variable);
+  }
 
   std::vector<int> order;
   while (!waiting.empty()) {

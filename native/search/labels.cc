@@ -40,8 +40,10 @@ Label Costs::evaluate(int index, const Assignment& strategy) {
     const ArrayType& type = site.ports[port].type;
     const Layout layout = layout_of(site.ports[port], strategy);
     const auto [entry, is_new] = array_numbers_[type].try_emplace(layout, static_cast<int>(arrays_.size()));
-    if (is_new)
-      arrays_.push_back({&type, layout, search::block_bytes(model_.hardware, type, layout)}), reshards_.emplace_back();
+    if (is_new) {
+      arrays_.push_back({&type, layout, search::block_bytes(model_.hardware, type, layout)});
+      reshards_.emplace_back();
+    }
     label.arrays.push_back(entry->second);
     label.seconds += arrays_[entry->second].block_bytes * prices_.ports[index][port];
   }

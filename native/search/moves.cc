@@ -79,11 +79,8 @@ Offers reassign(const Hardware& hardware, const Site& site, const Assignment& cu
       if (!(moving & bit(part))) continue;
       const auto held = offer.in(slot);
       const std::size_t earlier = std::ranges::count_if(held, [&](auto entry) { return entry.part < part; });
-      offer.insert(slot,
-                   place == Place::kMeshOrder || is_sum ? earlier
-                   : place == Place::kMajor             ? placed++
-                                                        : held.size(),
-                   part);
+      const std::size_t at_an_end = place == Place::kMajor ? placed++ : held.size();
+      offer.insert(slot, place == Place::kMeshOrder || is_sum ? earlier : at_an_end, part);
     }
     offers.push_back(offer);
   }

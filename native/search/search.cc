@@ -161,8 +161,10 @@ class Descent {
       if (changed(edge.producer) && changed(edge.consumer)) group[root(edge.producer)] = root(edge.consumer);
 
     std::vector<double> before(current_.size()), after(current_.size());
-    for (int site = 0; site < std::ssize(current_); ++site)
-      before[root(site)] += current_[site]->seconds, after[root(site)] += proposed[site]->seconds;
+    for (int site = 0; site < std::ssize(current_); ++site) {
+      before[root(site)] += current_[site]->seconds;
+      after[root(site)] += proposed[site]->seconds;
+    }
     for (int index = 0; index < std::ssize(model_.edges); ++index) {
       const int from = model_.edges[index].producer, to = model_.edges[index].consumer;
       if (!changed(from) && !changed(to)) continue;

@@ -1,4 +1,4 @@
-"""Workers and feeders. A worker has the real lease and writes real shards; its loop follows `runtime/worker/trainer.py`.
+"""Workers and feeders. A worker has the real lease and writes real shards; its loop follows `trainer.py`.
 
 Its engine is a model that never notices a dead peer, so every abort has to come from the protocol.
 """

@@ -1,0 +1,65 @@
+# A first user, and a first reader
+
+An independent review, by someone who wrote none of the code, on a heavily loaded machine.
+
+## What was tried
+
+A fresh clone, `pip install .` into a new environment, and only the README and docs. The wheel was complete. The models were
+a Flax NNX language model (attention, a causal convolution, batch norm, dropout, token files, evaluation), an Equinox GRU with
+no annotations, and the decoder. Both new models passed `check` as soon as their state held only arrays.
+
+These worked as documented: `--devices`, a mesh of one, `--steps 0` and `1`, `--eval-every`, `--init-from` on another mesh,
+`--from-step`, TensorBoard, `--trace`, both exports, `status`, a refusal, and a directory in use. A run with a killed worker, a
+Ctrl-C and a SIGTERM ended with the digest of an undisturbed one. A refused resume changed no file, and a run directory
+that already had someone's own `shards/` and `log/` lost nothing.
+
+## Stumbles
+
+| What happened | Now |
+|---|---|
+| Ctrl-C while compiling printed a traceback and compiled on. It had landed in JAX's garbage collection callback, where Python drops exceptions | The signal is sent again |
+| An Equinox model's activation function in the state gave an error about a lambda in Meshcut's own file | It names the leaf, and says how to take a model apart |
+| Under a 1 MB cap the refusal suggested 32 devices, though 5 MB of buffers do not shrink | It says that buffers alone are over the cap |
+| `meshcut.check` took no path and no mesh, and `train` no `devices`. `plan(job, devices=8)` ignored `devices` in silence | All three share `api/arguments.py` |
+| The docs promised every command in Python, but there was no `export` | `meshcut.export` |
+| In a notebook, a check's result printed its whole bundle, and `meshcut.<Tab>` offered no public name | The verdict, and the names |
+| `--steps` at or below the last commit ended without a word about why | It says that nothing is left to do |
+| There was no `--version`, and `--devices 0` blamed an axis that the user had not named | Both are fixed |
+| Nothing said which JSON figures can be null, or that a digest depends on the layouts | docs/commands.md does |
+
+## Wrong answers found by reading
+
+- **Floats with no infinity.** The identity of `max` was minus infinity cast to the type, which in `float8_e4m3fn` is NaN. A split
+  `cummax` returned NaN. The fuzzer had missed it, and the new test fails without the fix.
+- **Truncated examples.** `Examples` takes its types from the first example. After a label of `0`, a label of `0.5` became `0`
+  in silence. A value that an integer leaf cannot hold is now refused.
+
+## Reshaping
+
+The rule families moved to `rules/families/`, apart from the means that they share. What runs inside a worker moved to
+`runtime/worker/`, and batches to `runtime/feeding/`. These were each written two or more times, and are now written once:
+parsing a cap, rounding a quotient up, printing an array with its layout, grouping parts into stages, finding the main
+function, and refusing a directory in use. The decoder and two running sums kept their plan hashes and their StableHLO.
+`vulture` found nothing dead, and there was one unused parameter.
+
+The reading covered the compiler, rules, most of the store, the wire, the search and the command's side of the runtime. It did
+not cover the protocol, the engines' own packages or the kernels.
+
+## Review of changed tests
+
+**The transport's test of withdrawn memory (ef08372): accepted.** With `withdraw` made to do nothing, the old test passed on both
+channels. The new one fails on shared memory, and passes on sound code. In the old one the second worker also had something to
+send, so it waited for its aborted peer whatever it had been able to read. Sizes, waits and the assertion are unchanged, so the
+new test is strictly stronger.
+
+**Narrowed fuzz generators: accepted. In each case the reference is at fault.** Plain JAX on one device gave:
+
+| Case | Reference |
+|---|---|
+| Ties in a padded `select_and_scatter` (326ca97, noted in aca5811) | Differs from itself between two sets of compiler options in 4 of 30 cases; 0 of 15 without padding |
+| Ties in a padded max pool's tangent | Likewise in 9 of 26; 0 of 13 without padding |
+| A grouped convolution with negative padding | 14 of 30 elements differ from NumPy. That narrowing was since undone (f3c462b) |
+| A scatter with an empty index vector | Adding 0 to 8 gives 8, not 36. Meshcut gives 36, and has a test |
+
+With the same compiler options as the reference, Meshcut agreed with it in all 84 cases with ties. The narrowing was wider than it
+had to be, since it dropped ties in unpadded windows too; `tests/rules/test_pool_ties.py` covers those again.
