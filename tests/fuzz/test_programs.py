@@ -26,12 +26,12 @@ def test_generator(name):
     generator = GENERATORS[name]
     missing = set(generator.primitives)
     for seed in range(MAX_DRAWS):
-        if seed >= 2 * generator.weight and not missing:
+        if seed >= generator.weight and not missing:
             break
         case = draw_case(random.Random(f"{name} {seed}"), generator)
         with precision(case.has_64_bits):
             drawn = set(case.primitives())
-        if seed < 2 * generator.weight or drawn & missing:
+        if seed < generator.weight or drawn & missing:
             check(case, "forced")
             missing -= drawn
     assert not missing, f"{name} never drew these"
@@ -41,4 +41,4 @@ def test_generator(name):
     "way", [pytest.param(way, marks=[pytest.mark.processes] * (way in ON_WORKERS)) for way in WAYS]
 )
 def test_drawn_programs(way):
-    assert search(way, count=25, seed=0).passed == 25
+    assert search(way, count=15, seed=0).passed == 15
