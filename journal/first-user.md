@@ -40,10 +40,11 @@ The rule families moved to `rules/families/`, apart from the means that they sha
 `runtime/worker/`, and batches to `runtime/feeding/`. These were each written two or more times, and are now written once:
 parsing a cap, rounding a quotient up, printing an array with its layout, grouping parts into stages, finding the main
 function, and refusing a directory in use. The decoder and two running sums kept their plan hashes and their StableHLO.
-`vulture` found nothing dead, and there was one unused parameter.
+`vulture` found nothing dead, and there was one unused parameter. The feeder took its first request inside an `assert`, which
+`python -O` would have skipped.
 
-The reading covered the compiler, rules, most of the store, the wire, the search and the command's side of the runtime. It did
-not cover the protocol, the engines' own packages or the kernels.
+The reading covered the compiler, rules, most of the store, the wire, the search, the native engine's build and the
+runtime's command and worker. It did not cover the protocol, the rewrites, the jax engine, the kernels or most of the transport.
 
 ## Review of changed tests
 

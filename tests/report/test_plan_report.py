@@ -79,7 +79,8 @@ needs_browser = pytest.mark.skipif(not shutil.which("chromium"), reason=".ci/run
 def test_choosing_a_line_in_the_page_draws_its_tiling(plan, tmp_path):
     assert not re.search(r"""(src|href)=["']?http""", plan.html())
     script = """
-        [...document.querySelectorAll('#source .pick')].find(row => row.textContent.includes('jnp.tanh(x @ up)')).click();
+        const rows = [...document.querySelectorAll('#source .pick')];
+        rows.find(row => row.textContent.includes('jnp.tanh(x @ up)')).click();
         const devices = [...document.querySelectorAll('#tiling .device')].map(tile => tile.textContent);
         return devices.join(',') + '|' + document.querySelector('#warnings').textContent;
     """

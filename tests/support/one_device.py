@@ -4,11 +4,11 @@ from collections.abc import Callable, Sequence
 
 import jax
 import numpy as np
-from meshcut.engines.native.transport import Transport
 
 from meshcut.engines.bundle import Bundle, Executable, Leaf
 from meshcut.engines.native import build, memory, numerics
 from meshcut.engines.native.device import Device
+from meshcut.engines.native.transport import Transport
 from meshcut.layout import Layout, Links, Mesh
 
 MESH, LINKS = Mesh.of({"x": 1}), Links()

@@ -25,7 +25,7 @@ unrolled_threefry = partial(threefry._threefry2x32_lowering, use_rolled_loops=Fa
 
 
 class CpuRuntime:
-    """A client of our own, below `jax.jit`: calls return when they have finished, whatever the process's JAX settings."""
+    """A client of our own, below `jax.jit`: calls return only when finished, whatever the process's JAX settings."""
 
     def __init__(self, **distributed: Any) -> None:
         self._client: Any = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)

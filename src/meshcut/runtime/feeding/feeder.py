@@ -47,7 +47,8 @@ class Feeder:
         if self._setup.likely_job:
             with contextlib.suppress(Exception):  # The command builds the same job, and explains what is wrong.
                 self._job(self._setup.likely_job)
-        assert isinstance(self._requests.get(), Load)
+        first = self._requests.get()
+        assert isinstance(first, Load)
         program = msgspec.msgpack.decode(Path(self._setup.program_path).read_bytes(), type=Program)
         try:
             self._job(program.job)
