@@ -37,6 +37,18 @@ def test_a_device_refuses_before_it_loads_code():
         one_device.device_for(bundle)
 
 
+@pytest.mark.skipif("gfni" not in numerics.processor_flags(), reason="needs an extension that XLA's cap leaves on")
+def test_a_machine_is_refused_only_for_an_extension_that_the_code_uses(monkeypatch):
+    octets = [jax.ShapeDtypeStruct((4096,), jnp.int8)]
+    shifts = one_device.bundle_of(call=one_device.compile_local(lambda x: [(x >> 3) + (x << 2)], octets))
+    sums = one_device.bundle_of(call=one_device.compile_local(lambda x: [x + 1], octets))
+    older = numerics.processor_flags() - {"gfni"}
+    monkeypatch.setattr(numerics, "processor_flags", lambda: older)
+    one_device.device_for(sums)
+    with pytest.raises(BadInput, match="uses gfni, which this processor lacks"):
+        one_device.device_for(shifts)
+
+
 def test_bits_depend_neither_on_cores_nor_on_the_users_flags(monkeypatch):
     first = one_device.bundle_of(call=one_device.compile_local(arithmetic, ARGUMENTS))
     expected = measure(first, cores=1)["call"]["digest"]

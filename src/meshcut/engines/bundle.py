@@ -53,6 +53,8 @@ class Executable(msgspec.Struct, frozen=True):
     """Bound on arguments, results, temporaries, kernel scratch and message buffers during one call."""
     loaded_bytes: int = 0
     """Bound on the code once it is loaded, which is part of an idle worker."""
+    extensions: tuple[str, ...] = ()
+    """Of the processor, that the code's instructions need."""
 
 
 class Bundle(msgspec.Struct, frozen=True):
@@ -85,6 +87,10 @@ class Bundle(msgspec.Struct, frozen=True):
         """What `--json` says about a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
         return {"fits": True, "mesh": self.mesh.sizes} | {name: getattr(self, name) for name in names}
+
+    @property
+    def extensions(self) -> set[str]:
+        return {name for executable in self.functions.values() for name in executable.extensions}
 
     @property
     def state(self) -> tuple[Leaf, ...]:

@@ -13,7 +13,7 @@ from meshcut.engines.bundle import Executable, Leaf
 from meshcut.engines.jax import axes
 from meshcut.engines.jax.backend import Backend
 from meshcut.engines.native import build as native_build
-from meshcut.engines.native import memory, xla
+from meshcut.engines.native import extensions, memory, xla
 from meshcut.engines.native.rewrite import hlo, order, rewrite
 from meshcut.layout import Links, Mesh
 
@@ -47,8 +47,9 @@ def start(
         finally:
             compiler.give_back()
         peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), (), mesh, links)
+        needed = extensions.used_by(code.serialized)
         return Executable(
-            code.serialized, tuple(inputs), tuple(outputs), donated, (), peak_bytes + gloo_bytes, loaded_bytes
+            code.serialized, tuple(inputs), tuple(outputs), donated, (), peak_bytes + gloo_bytes, loaded_bytes, needed
         )
 
     return native_build.in_background(finish)

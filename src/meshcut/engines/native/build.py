@@ -11,7 +11,7 @@ import numpy as np
 from jax.extend.mlir import ir
 
 from meshcut.engines.bundle import Bucket, Executable, Leaf
-from meshcut.engines.native import memory, xla
+from meshcut.engines.native import extensions, memory, xla
 from meshcut.engines.native.backend import Backend
 from meshcut.engines.native.rewrite import hlo, rewrite
 from meshcut.errors import BadInput
@@ -58,7 +58,10 @@ def start(
         finally:
             compiler.give_back()
         peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), buckets, mesh, links)
-        return Executable(code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes)
+        needed = extensions.used_by(code.serialized)
+        return Executable(
+            code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes, needed
+        )
 
     return in_background(finish)
 

@@ -32,7 +32,7 @@ class Device:
     """Blocks are JAX arrays that only `put`, `call` and `view` should touch."""
 
     def __init__(self, bundle: Bundle, transport: Transport, rank: int = 0) -> None:
-        numerics.check(bundle.numerics)
+        numerics.check(bundle.numerics, bundle.extensions)
         warm()
         _kernels.return_free_memory()  # What an earlier bundle left is not part of this one's bound.
         self.rank = rank

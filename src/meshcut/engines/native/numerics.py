@@ -8,19 +8,25 @@ import ctypes
 import hashlib
 import platform
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cache
 from importlib import metadata
 from pathlib import Path
 
 from meshcut.errors import BadInput
 
-KERNELS_VERSION = "2"
+KERNELS_VERSION = "3"
 """To be raised by any change to the rewrites, the kernels or XLA's options that changes a result's bits."""
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}
 _CPU_FLAGS = {"avx512": _AVX2 | {"avx512f", "avx512cd", "avx512vl", "avx512bw", "avx512dq"}, "avx2": _AVX2}
 """The instruction sets that XLA's code can be held to, best first."""
+
+_COMPILER_MALLOC = ":".join(
+    f"glibc.malloc.{setting}"
+    for setting in ("hugetlb=1", "top_pad=0x4000000", "arena_max=1", "mxfast=0", "tcache_count=4096")
+)
+"""XLA's passes chase pointers among millions of small objects: give them huge pages, and do not merge free chunks."""
 
 
 def detect() -> dict[str, str]:
@@ -28,8 +34,8 @@ def detect() -> dict[str, str]:
     return {"isa": _instruction_sets()[0], **_libraries()}
 
 
-def check(numerics: Mapping[str, str]) -> None:
-    """Refuses a machine that would not compute the same bits."""
+def check(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> None:
+    """Refuses a machine that would not compute the same bits, or would stop at an instruction that it lacks."""
     problems = [
         f"{name} is {here} here, and the run has {numerics.get(name)}"
         for name, here in _libraries().items()
@@ -37,6 +43,8 @@ def check(numerics: Mapping[str, str]) -> None:
     ]
     if numerics["isa"] not in _instruction_sets():
         problems.append(f"the run's code needs {numerics['isa']}, and this processor has {_instruction_sets()[0]}")
+    elif missing := sorted(set(extensions) - processor_flags()):
+        problems.append(f"the run's code uses {', '.join(missing)}, which this processor lacks")
     if problems:
         raise BadInput(
             f"{platform.node()} cannot reproduce this run's results bit for bit: {'; '.join(problems)}.\n"
@@ -70,14 +78,19 @@ def compiler_environment(numerics: Mapping[str, str]) -> dict[str, str]:
     ]
     if numerics["isa"] in _CPU_FLAGS:
         flags.append(f"--xla_cpu_max_isa={numerics['isa'].upper()}")
-    return worker_environment() | {"XLA_FLAGS": " ".join(flags)}
+    return worker_environment() | {"XLA_FLAGS": " ".join(flags), "GLIBC_TUNABLES": _COMPILER_MALLOC}
+
+
+@cache
+def processor_flags() -> frozenset[str]:
+    lines = Path("/proc/cpuinfo").read_text().partition("\n\n")[0].splitlines()
+    return frozenset(flag for line in lines if line.startswith(("flags", "Features")) for flag in line.split())
 
 
 @cache
 def _instruction_sets() -> list[str]:
     """Best first. A processor that has none of the known ones can only match its own kind."""
-    lines = Path("/proc/cpuinfo").read_text().partition("\n\n")[0].splitlines()
-    flags = {flag for line in lines if line.startswith(("flags", "Features")) for flag in line.split()}
+    flags = processor_flags()
     known = [name for name, needed in _CPU_FLAGS.items() if needed <= flags]
     return known or [f"{platform.machine()}-{hashlib.sha256(' '.join(sorted(flags)).encode()).hexdigest()[:8]}"]
 

@@ -53,7 +53,7 @@ class JaxEngine:
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
     def load(self, bundle: Bundle) -> None:
-        numerics.check(bundle.numerics)
+        numerics.check(bundle.numerics, bundle.extensions)
         self._bundle = bundle
 
     def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
