@@ -84,6 +84,18 @@ def test_transposes_and_sums_of_products_are_folded():
     np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])
 
 
+def test_equal_operations_are_merged_but_none_is_taken_out_of_a_loop():
+    """A loop that used the table from outside would keep it in memory, where its own is fused away."""
+
+    def scaled(x):
+        return x * jnp.tanh(lax.iota(jnp.float32, x.size))
+
+    def function(x):
+        return [scaled(x), scaled(x + 1), lax.fori_loop(0, 3, lambda _, x: scaled(x), x)]
+
+    assert lowered(function, np.ones(1000, np.float32)).count("stablehlo.tanh") == 2
+
+
 def test_an_addend_that_is_still_needed_survives():
     def function(a, b):
         first = a @ b

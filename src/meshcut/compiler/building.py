@@ -28,7 +28,7 @@ class Builder:
     engine: str
     numerics: dict[str, str]
     cap_bytes: int | None
-    _builds: dict[tuple[str, str], Future[Executable]] = field(default_factory=dict)
+    _builds: list[tuple[str, Lowered, Future[Executable]]] = field(default_factory=list)
     """A second attempt at the step usually leaves `init` as it was."""
 
     def build(self, planned: Mapping[str, Lowered]) -> Built:
@@ -37,16 +37,16 @@ class Builder:
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             lowered = functions[name] = planned.get(name) or follower(name, self.traced[name], main, self.cap_bytes)
-            if (name, lowered.hash) not in self._builds:
-                self._builds[name, lowered.hash] = lowered.start_build(engine, self.numerics)
-            building[name] = self._builds[name, lowered.hash]
+            building[name] = self._start(name, lowered)
+        # The figures are worked out while XLA compiles.
         mesh, links, sent = main.problem.mesh, main.links, traffic(main.program, main.links)
+        deciding = [each for name, each in functions.items() if name != "evaluate"]
+        # Which devices share a machine decides the order of reductions, and so the bits.
+        plan_hash = _joined([repr(links.inside_parts(mesh)), *(each.hash for each in deciding)])
         executables = {name: future.result() for name, future in building.items()}
         peak_bytes = engine.peak_bytes(executables, mesh, links) + _held_by_training(executables)
-        deciding = [each for name, each in functions.items() if name != "evaluate"]
         bundle = Bundle(
-            # Which devices share a machine decides the order of reductions, and so the bits.
-            plan_hash=_joined([repr(links.inside_parts(mesh)), *(each.hash for each in deciding)]),
+            plan_hash=plan_hash,
             program_hash=_joined(each.function.fingerprint for each in deciding),
             engine=self.engine,
             mesh=mesh,
@@ -60,6 +60,14 @@ class Builder:
             predicted_step_s=main.predicted_s - main.overlapped_s,
         )
         return Built(functions, bundle)
+
+    def _start(self, name: str, lowered: Lowered) -> Future[Executable]:
+        for earlier_name, earlier, build in self._builds:
+            if earlier_name == name and earlier.hash == lowered.hash:
+                return build
+        build = lowered.start_build(engine_named(self.engine), self.numerics)
+        self._builds.append((name, lowered, build))
+        return build
 
 
 def _held_by_training(executables: Mapping[str, Executable]) -> int:

@@ -14,6 +14,7 @@ import math
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cache
 from typing import Any, NamedTuple
 
 import jax
@@ -51,14 +52,19 @@ class ArrayType(NamedTuple):
 
     @property
     def dtype_name(self) -> str:
-        name = str(self.dtype)
-        return next((name.replace(long, short) for long, short in _SHORT_NAMES.items() if name.startswith(long)), name)
+        return _short_name(self.dtype)
 
     def describe(self, layout: Layout) -> str:
         return self.dtype_name + layout.describe(self.shape)
 
     def __str__(self) -> str:
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"
+
+
+@cache
+def _short_name(dtype: Any) -> str:
+    name = str(dtype)
+    return next((name.replace(long, short) for long, short in _SHORT_NAMES.items() if name.startswith(long)), name)
 
 
 class Source(NamedTuple):

@@ -149,6 +149,7 @@ def sent_elements(transfer: Transfer, mesh: Mesh, links: Links = Links()) -> Int
     return sent
 
 
+@lru_cache(maxsize=1024)
 def staged_elements(transfer: Transfer, mesh: Mesh, links: Links) -> int:
     """Room that any device needs for half-combined pieces, besides its source and target blocks."""
     way = route(transfer, mesh, links)

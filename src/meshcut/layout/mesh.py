@@ -45,10 +45,19 @@ def ceil_div(size: Any, count: int) -> Any:
 
 def block_index(parts: Iterable[Part], device: Any) -> Any:
     """Which of those blocks `device` holds. The first part is the most significant."""
+    runs = _runs(parts)
+    # Out of order, shifts would look to LLVM like a reversal of bits, for which it uses an instruction that few have.
+    coordinate = _coordinate_by_shifts if runs == sorted(runs, reverse=True) else Part.coordinate
     index = device * 0
-    for part in parts:
-        index = index * part.size + part.coordinate(device)
+    for run in runs:
+        index = index * run.size + coordinate(run, device)
     return index
+
+
+def _coordinate_by_shifts(part: Part, device: Any) -> Any:
+    """XLA copies index arithmetic into every kernel that uses it, and a signed // or % is a dozen instructions."""
+    above = device >> (part.stride.bit_length() - 1) if part.stride.bit_count() == 1 else device // part.stride
+    return above & (part.size - 1) if part.size.bit_count() == 1 else above % part.size
 
 
 def describe_parts(parts: Iterable[Part]) -> str:
@@ -58,13 +67,18 @@ def describe_parts(parts: Iterable[Part]) -> str:
 
 @lru_cache(maxsize=4096)
 def _describe_parts(parts: Parts) -> str:
+    return ",".join(_describe_run(run) for run in _runs(parts))
+
+
+def _runs(parts: Iterable[Part]) -> list[Part]:
+    """Joins neighbouring digits of one axis into a larger digit."""
     runs: list[Part] = []
     for part in parts:
         if runs and runs[-1].axis == part.axis and runs[-1].stride == part.stride * part.size:
             runs[-1] = part._replace(size=runs[-1].size * part.size)
         else:
             runs.append(part)
-    return ",".join(_describe_run(run) for run in runs)
+    return runs
 
 
 def _describe_run(run: Part) -> str:

@@ -67,9 +67,9 @@ class _Clock:
             for inner, start, needed in inside:
                 self.place_params(op, inner, start, needed)
         needed = dict.fromkeys(region.results, self.now)
-        users = region.users()
+        users, params = region.users(), set(region.params)
         for op in reversed(region.ops):
-            self.place_results(op, region, users, needed)
+            self.place_results(op, params, users, needed)
         return needed
 
     def place_params(self, op: Op, inner: Region, start: int, needed: dict[Value, int]) -> None:
@@ -80,12 +80,12 @@ class _Clock:
         for element in inner.params[consts + carries :]:
             self.values[element] = Span(start, needed.get(element, start))
 
-    def place_results(self, op: Op, region: Region, users: dict, needed: dict[Value, int]) -> None:
+    def place_results(self, op: Op, params: set[Value], users: dict, needed: dict[Value, int]) -> None:
         first, last = self.spans[op]
         lives = [Span(first, needed.get(result, last)) for result in op.results]
         if op not in self.rules and not op.regions:
             for operand, result, life in zip(op.operands, op.results, lives, strict=True):
-                if operand in needed or operand in region.params:
+                if operand in needed or operand in params:
                     self.aliases[result] = life
                 else:
                     self.values[result] = life

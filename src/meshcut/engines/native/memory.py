@@ -52,9 +52,9 @@ def certify(
 def _code_bytes(code: xla.Code) -> int:
     """Loaded code keeps its HLO and its buffer assignment, and gives each kernel pages of its own.
 
-    These are 1.2 times a fit to 29 executables, all of which were within 5% of it.
+    This is at least 1.14 times what each executable that was measured took (journal/worker-memory.md).
     """
-    return 4000 * code.instructions + 2800 * code.unfused_instructions + 15_000 * code.kernels + MIB // 2
+    return 4400 * code.instructions + 2800 * code.unfused_instructions + 15_000 * code.kernels + MIB // 2
 
 
 def peak_bytes(functions: Mapping[str, Executable], mesh: Mesh, links: Links) -> int:

@@ -20,8 +20,10 @@ def rewrite(module: ir.Module) -> None:
         copies.store_broadcast_sines(module)
         copies.skip_filling_stacks(module)
         reduce.stage_reductions(module)
+        order.chain_calls(module)  # Before merging, or a product that is recomputed on purpose would be kept instead.
+        hlo.merge_equal(module)
         narrow.move_as_integers(module)
         order.keep_slices_apart(module)
-        order.chain_calls(module)
+        hlo.merge_equal(module)
         # Source lines would be shipped and loaded with the code, and nothing reads them.
         hlo.run_pass(module, "strip-debuginfo")

@@ -14,6 +14,8 @@ _CLASSES = {
     for name, found in vars(dialect).items()
     if name.endswith("Op")
 }
+_WITHOUT_OPERANDS = ("stablehlo.constant", "stablehlo.iota", "stablehlo.partition_id")
+_BLOCK_MARK = "meshcut.block"
 
 
 def operations(root: ir.Module | ir.Operation | ir.OpView, *names: str) -> list[ir.Operation]:
@@ -222,6 +224,17 @@ def inline_calls(module: ir.Module) -> None:
         replace(call, list(end.operands))
         copy.erase()
     run_pass(module, "symbol-dce")
+
+
+def merge_equal(module: ir.Module) -> None:
+    """Within each block, and drops what is unused. XLA would do both, but only after most of its passes have run."""
+    # What a loop's body took from outside would be kept in memory. Marked, its constants equal no other block's.
+    marks: dict[ir.Block, ir.Attribute] = {}
+    for op in operations(module, *_WITHOUT_OPERANDS):
+        op.attributes[_BLOCK_MARK] = marks.setdefault(op.block, ir.StringAttr.get(str(len(marks))))
+    run_pass(module, "cse")
+    for op in operations(module, *_WITHOUT_OPERANDS):
+        del op.attributes[_BLOCK_MARK]
 
 
 def run_pass(module: ir.Module, name: str) -> None:

@@ -76,7 +76,7 @@ def _cut(array: ir.Value, dim: int) -> ir.Value:
     run = next((run for run in range(LONGEST_SUM, 127, -1) if shape[dim] % run == 0), LONGEST_SUM)
     none = [0] * len(shape)
     high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
-    padded = stablehlo.pad(array, hlo.zeros((), kind), none, high, none)
+    padded = stablehlo.pad(array, hlo.zeros((), kind), none, high, none) if any(high) else array
     return stablehlo.reshape(hlo.tensor(_split(shape, dim, run), kind), padded)
 
 
