@@ -120,7 +120,8 @@ class Gemm {
       } else if (packs_right || column == 0) {
         upcoming_.spread(lhs_, lhs_rows_.stretch<T>(rows.count, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
       }
-      T* panel = right_ + column * rhs_steps_.count;
+      // A panel that no later rows will read is overwritten by the next, which keeps it in the cache.
+      T* panel = packs_right && lhs_rows_.count <= kRowBlock ? right_ : right_ + column * rhs_steps_.count;
       if (packs_right) pack(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
       multiply_panel(rows.count, column, panel, add);
     }
