@@ -84,7 +84,7 @@ def _parser() -> argparse.ArgumentParser:
     add = command("campaign", _campaign, "Inject faults into runs on this machine, and judge them. Needs root.", tested)
     add("--rounds", type=int, default=1, help="faults of each kind")
     add("--seed", type=int, default=0)
-    add("--lanes", type=int, help="runs side by side; by default one for two cores, up to 14")
+    add("--lanes", type=int, help="runs side by side; by default 3 for every 4 cores, up to 14")
     add("--only", type=lambda text: text.split(","), help="kinds of fault, or `combined`")
     add("--layouts", type=lambda text: text.split(","), help="some of those in schedule.py")
     add = command("soak", _soak, "Train without faults on twice as many busy workers as cores.", tested)

@@ -24,8 +24,8 @@ ISOLATED = [*NAMESPACES, "sh", "-c", '"$@"; exit $?', "sh"]
 
 
 def default_lanes() -> int:
-    """A run under faults spends most of its time waiting, and uses less than a core."""
-    return min(14, max(1, len(os.sched_getaffinity(0)) // 2))
+    """A run under faults spends most of its time waiting, and uses about a core."""
+    return min(14, max(1, len(os.sched_getaffinity(0)) * 3 // 4))
 
 
 def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: int) -> Verdict:
