@@ -11,7 +11,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0"):
+def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0", pace_s="0.2"):
     """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs."""
 
     def init(key):
@@ -21,7 +21,7 @@ def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spi
 
     def batch(step):
         if hurry and not os.path.exists(hurry):
-            time.sleep(0.2)
+            time.sleep(float(pace_s))
         if str(step) == fails_at:
             raise KeyError("no such shard")
         x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))

@@ -59,6 +59,20 @@ def test_the_coordinator_and_the_agent_are_replaced(run, role, number):
     assert bool(run.events("worker_started", struck_at)) == (role == "agent")
 
 
+def test_the_coordinator_is_replaced_while_steps_come_quickly(tmp_path, hurry):
+    """With slow batches, a fault nearly always finds the workers idle."""
+    quickly = "--set", f"hurry={hurry}", "--set", "pace_s=0.02", "--commit-every", 10
+    with train(tmp_path / "run", *quickly, steps=2000) as run, train(tmp_path / "direct", steps=2000) as direct:
+        run.await_event("commit")
+        for number in (signal.SIGKILL, signal.SIGSTOP):
+            struck_at = strike(run.pid("coordinator_started"), number)
+            run.await_aborts(RANKS, struck_at)
+            run.await_recovery(struck_at)
+            assert not run.events("worker_started", struck_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == direct.result()["state_digest"]
+
+
 def test_short_pauses_only_delay(run):
     pids = [run.pid("worker_started", rank=0), run.pid("agent_started"), run.pid("coordinator_started")]
     for group in [*([pid] for pid in pids), [process.pid for process in run.family()]]:
