@@ -99,3 +99,20 @@ Stripping source lines from the module made its figures independent of the calle
 instructions; as one call, for blocks of up to 2^18 elements, the `init` of eight unrolled layers fell from 23,700
 instructions to 14,600, and from 79 to 51 MB when loaded. On "small", lowering and XLA take about 1.4 s, with `init`
 compiling beside `step`. Turning off JAX's tracebacks while lowering saved nothing.
+
+## A second look at every example
+
+We profiled one worker of each example at size "small", with collectives made empty. Products were 70 to 90% of the
+time in most, and large ones ran at 100 to 160 GFLOP/s. The exceptions: `lstm` multiplies 32 rows by 4 MB of weights at
+about 80, `neural_operator` spends half its time in FFTs and the transposes between them, and the weight gradient of a
+depthwise 1-d convolution runs at 1 GFLOP/s, which is 4% of `state_space`.
+
+| tried | result, operands not in the core's cache | |
+|---|---|---|
+| with at most 48 rows, packing every panel into the same place | 1.07 to 1.25x at 32 rows, 1.11 to 1.35x at 8; same bits | kept (6f6f9aa) |
+| vectors along the rows when there are under 16 columns | 0.73 to 1.55x, by shape | dropped |
+| shallower blocks for few rows | not built: a product that is only 64 deep reaches just 100 GFLOP/s, against 81 | |
+
+We guessed that a stride of 8 KB was what slowed 32 rows, through cache conflicts. Another stride gained only 11%: one
+core reads about 10 GB/s, and that is most of the limit. In the main job, the largest loop outside the products is
+under 2% of the step, so we left it alone.

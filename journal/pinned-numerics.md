@@ -31,3 +31,14 @@ updates, for nothing. We pin a hash of 6,144 results instead. It can miss a chan
 
 **Why not always AVX2?** Any x86 machine could then join any run. It cost 3 to 7% of a step on a loaded machine, so a run
 takes the best that its first machine has.
+
+## Extensions that the cap leaves on
+
+We had thought that what XLA's cap leaves on was small and unused. Under the AVX-512 cap it includes FP16, VBMI and
+VPOPCNTDQ as well as GFNI, and the code uses them: `corpus_stats` gets VPOPCNTDQ, and the unrolled decoder in bf16 moves
+words with an FP16 instruction. Either would have stopped an older machine with an illegal instruction.
+
+We found no option in jaxlib that switches them off. Demanding all of the compiling processor's extensions would have
+kept AMD machines out of every run that began on a recent Xeon, though the two give the same bits. So the compiler
+decodes its own output, with iced-x86, and a worker checks what is really used. That takes 6 ms for the decoder's step
+and 58 ms for 48 unrolled layers. A machine is still refused where a better cap would have let it join.

@@ -42,7 +42,8 @@ loading: 17 MB for the decoder's step. XLA keeps the whole HLO graph. Over 29 ex
 
     bytes = 3,356 x instructions + 2,354 x instructions outside fusions + 12,294 x kernels + 0.4 MB
 
-was within 5% of every one, and the bound is 1.2 times that. It counts as part of the idle worker, in `process_bytes`.
+was within 5% of every one, and the bound is 1.2 times that (a tenth more for each instruction since
+[the cheapest ones went](compile-time.md)). It counts as part of the idle worker, in `process_bytes`.
 Under the cap it would have taken 40% of "deep"'s, and refused small jobs whose arrays fit easily. A first version used
 the serialised size, which varies by a few bytes between compiles, so the bound did too.
 
