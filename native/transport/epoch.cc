@@ -85,6 +85,7 @@ Progress Epoch::progress() const {
   Progress foreground = foreground_.progress(), background = background_.progress();
   Progress current = finishing_ ? background : foreground;
   current.sequence = foreground.sequence + background.sequence;
+  current.waiting_since_ns = std::max(foreground.waiting_since_ns, background.waiting_since_ns);  // Either may move.
   return current;
 }
 

@@ -26,7 +26,7 @@ class EpochOver(Exception):
 
 
 class ChildProcess(Process):
-    link_silence_s = 0.0
+    link_silence_s = stuck_s = 0.0
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent.clock)
@@ -44,7 +44,7 @@ class ChildProcess(Process):
 
     def tick(self) -> None:
         self.pulse += not (self.hangs or self._computing)
-        self.tell(m.Beat(self.pulse, self.clock.read(), self.link_silence_s))
+        self.tell(m.Beat(self.pulse, self.clock.read(), self.link_silence_s, self.stuck_s))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -72,6 +72,7 @@ class WorkerProcess(ChildProcess):
         self.lease = WorkerLease()
         self.rank: int | None = None
         self._joined_at = 0.0
+        self._waits_since: float | None = None
         self._requests: list[m.Load | m.Join] = []
         self._shards = self.machine.open_shards()
         self._snapshot = np.zeros(1, np.uint32)
@@ -86,6 +87,12 @@ class WorkerProcess(ChildProcess):
     @property
     def link_silence_s(self) -> float:
         return self.world.data_plane.silence_s(self, self._joined_at) if self.lease.permit else 0.0
+
+    @property
+    def stuck_s(self) -> float:
+        return (
+            self.kernel.now - self._waits_since if self._waits_since and self.lease.permit and not self.hangs else 0.0
+        )
 
     # The tether's thread.
 
@@ -189,7 +196,11 @@ class WorkerProcess(ChildProcess):
     def _all_reduce(self, epoch: int, step: int, value: int) -> int:
         self._wait(lambda: self.lease.allows(self.clock.read(), epoch, 0), epoch)
         collective = self.world.data_plane.contribute(self, epoch, step, value)
-        self._wait(lambda: self.world.data_plane.is_complete(collective), epoch)
+        self._waits_since = self.kernel.now
+        try:
+            self._wait(lambda: self.world.data_plane.is_complete(collective), epoch)
+        finally:
+            self._waits_since = None
         return collective.total
 
     def _restore(self, epoch: int, rank: int, checkpoint: store.Checkpoint) -> int:

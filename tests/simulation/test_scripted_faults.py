@@ -8,6 +8,7 @@ from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.coordinator import Phase
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.store import Damaged, SaveFailed, Shards
+from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
 from tests.simulation.kernel import sleep
 from tests.simulation.network import Condition
@@ -280,3 +281,48 @@ def test_timeouts_do_not_add_up_when_a_machine_dies_just_before_it_finds_a_data_
     machine.power_off()
     world.run(10)
     assert aborted_ranks(world, began + world.timing.abort_by_s + 0.1) == [0, 1]
+
+
+def test_workers_that_all_wait_for_each_other_abort():
+    world = running()
+    began, contribute = world.kernel.now, world.data_plane.contribute
+
+    def lost_once(*_) -> Collective:
+        world.data_plane.contribute = contribute
+        return Collective()
+
+    world.data_plane.contribute = lost_once
+    world.run(10)
+    assert aborted_ranks(world, began + 10) == [0, 1, 2, 3]
+    assert_goes_on(world)
+
+
+def test_a_claim_that_was_held_up_by_a_partition_does_not_depose_a_later_leader():
+    world = running(copies=2, hosts=3, seats=2, seats_have_workers=True)
+    first = world.seats[0]
+    first.coordinator.kill()
+    world.etcd.down = 1
+    first.start()
+    world.run(0.3)
+    world.cut_off(first.name)
+    world.etcd.down = 0
+    world.run(7)
+    healed_at = world.kernel.now
+    assert world.events("resume")
+    world.cut_off()
+    world.run(10)
+    assert all(event["time"] < healed_at for event in world.events("abort"))
+
+
+def test_a_rank_that_goes_back_to_its_old_worker_is_recorded_again():
+    world = running(hosts=3)
+    first = world.worker(2)
+    for absent in ("host1", "host2"):
+        world.cut_off(*{"host1", absent})
+        world.run(7)
+    world.seats[0].coordinator.kill()
+    world.cut_off("host2")
+    world.seats[0].start()
+    world.run(3)
+    assert world.worker(2) is first
+    assert [event["pid"] for event in world.events("worker_started") if event["rank"] == 2][-1] == first.pid

@@ -29,9 +29,11 @@ READ_LOG_EVERY_S = 10.0
 def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
     """Carries out one request. May raise whatever the log raises."""
     match request:
-        case s.BeginEpoch(reason, takeover, log_length):
+        case s.BeginEpoch(reason, takeover, log_length, known_epoch):
             if takeover:
                 log.refresh(log_length)
+            if 0 < known_epoch < log.epoch and not log.leads:
+                return s.Fenced(log.epoch)
             is_first = log.leader in ("", ADMISSION) and log.latest is None
             log.begin_epoch(leader, reason[:1000])
             homes = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}

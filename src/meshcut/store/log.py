@@ -61,6 +61,11 @@ class CommitLog:
         return self._head.leader
 
     @property
+    def leads(self) -> bool:
+        """Whether the latest entry is this writer's, though it may never have heard that the write landed."""
+        return self._length > 0 and self._entry(self._length - 1).writer == self._writer
+
+    @property
     def run(self) -> Run | None:
         return None if self._head.run_at is None else self._run(self._head.run_at)
 

@@ -251,7 +251,7 @@ class Agent:
         # The standby's start-up must not delay a first step or a recovery, and a very short job can do without.
         self._crew.staff(self._now, with_standby=shift is not None and shift.has_settled_in(self._now))
         if orders and not shift and self._now < self._lease_until:  # Without a lease, its ranks may be another's.
-            self._crew.assign(orders.ranks)
+            self._crew.assign(orders.ranks, orders.epoch)
         if shift:
             self._drive(shift)
         self._report()
@@ -304,6 +304,7 @@ class Agent:
             status,
             joined=shift.epoch,
             finished=shift.finished,
+            stuck=self._crew.is_stuck,
             metrics=tuple(metrics for metrics in shift.metrics if metrics.step <= shift.finished),
             saves=tuple(shift.saves.values()),
             fault=shift.fault,

@@ -64,7 +64,7 @@ class Coordinator:
         self._log: s.LogState | None = None
         self._machines: tuple[Machine, ...] = ()
         self._is_first_epoch = False
-        self._judged_epoch = 0
+        self._judged_epoch = self._rival_epoch = 0
         self._attempt: Attempt | None = None
         """The epoch that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
@@ -111,7 +111,8 @@ class Coordinator:
             case s.Fenced() if self._mission.seats == 1 and not self.epoch:
                 self._scribe.answered()
                 self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
-            case s.Fenced():
+            case s.Fenced(epoch):
+                self._rival_epoch = max(self._rival_epoch, epoch)
                 self._scribe.answered()
                 self._step_down("another coordinator has begun a later epoch")
             case s.EpochBegun() | s.Placed() | s.Committed():
@@ -132,6 +133,8 @@ class Coordinator:
                 self._follow(attempt, member)
             if status.fault:
                 self._fail(status.fault)
+            elif status.stuck and self.phase is Phase.RUNNING and self._roster.is_deadlocked(attempt.epoch):
+                self._fail(Fault(Cause.HANG, "all workers wait for each other, so one of them has diverged"))
         if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
             member.leaves_after = attempt.pacer.save_soon()
             self._order_all()
@@ -250,9 +253,8 @@ class Coordinator:
             self._quiet_since = max(self._quiet_since, self._now)
         elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
             self.phase = Phase.CLAIMING
-            self._scribe.ask(
-                s.BeginEpoch("a coordinator took the lead", takeover=True, log_length=self._roster.log_length)
-            )
+            known_epoch = max(self._roster.epoch, self._rival_epoch) if has_rivals else 0
+            self._scribe.ask(s.BeginEpoch("a coordinator took the lead", True, self._roster.log_length, known_epoch))
 
     def _gather(self) -> None:
         if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):

@@ -40,15 +40,19 @@ class Child:
     pid: int = 0
     rank: int | None = None
     endpoint: Endpoint | None = None
+    held_in: int = 0
+    """The latest epoch in which it had its rank."""
+    stuck_s: float = 0.0
     pulse: int = -1
     heard_at: float = 0.0
     probed_at: float = float("-inf")
     cpu_s: float = 0.0
 
     def enter(self, now: float, state: State) -> None:
-        self.state, self.alive_at = state, now
+        self.state, self.alive_at, self.stuck_s = state, now, 0.0
 
     def beat(self, now: float, beat: Beat) -> None:
+        self.stuck_s = beat.stuck_s
         if beat.pulse != self.pulse:
             self.pulse, self.alive_at, self.proven_at = beat.pulse, now, max(self.proven_at, self.beat_at)
         self.heard_at, self.beat_at, self.linked_at = now, beat.sent_at, beat.sent_at - beat.link_silence_s
@@ -85,6 +89,10 @@ class Crew:
         ready = {rank: child.endpoint for rank, child in workers if child.state is State.IDLE and child.endpoint}
         return ready if len(ready) == len(self.ranks) else {}
 
+    @property
+    def is_stuck(self) -> bool:
+        return all(child.stuck_s >= self._timing.deadlock_s for child in self.by_rank.values())
+
     def unproven_s(self, moment: float) -> float:
         """How long before that moment all running workers and their links were last surely alive."""
         running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
@@ -111,19 +119,23 @@ class Crew:
             elif child.state is not State.FORKING:
                 self.dismiss(now, child, at_once=True)
 
-    def assign(self, ranks: tuple[int, ...]) -> None:
+    def assign(self, ranks: tuple[int, ...], epoch: int) -> None:
         """Gives each rank a worker: the one it had, or else the one nearest to being ready."""
         self.ranks = ranks
         for rank in self.by_rank.keys() - set(ranks):
             self.by_rank.pop(rank).rank = None
+        for child in self.by_rank.values():
+            if child.held_in < epoch - 1:  # Another worker may have had the rank in between.
+                self._announce(child)
+            child.held_in = epoch
         if len(self.by_rank) == len(ranks):
             return
         workers = [child for child in self.children.values() if child.role is Role.WORKER and child.rank is None]
         free = [child for child in workers if child.state in (State.IDLE, State.LOADING)]
         free.sort(key=lambda child: child.state is not State.IDLE)
         for rank, child in zip([rank for rank in ranks if rank not in self.by_rank], free, strict=False):
-            child.rank, self.by_rank[rank] = rank, child
-            self._effects.append(Record("worker_started", {"rank": rank, "host": self._machine, "pid": child.pid}))
+            child.rank, child.held_in, self.by_rank[rank] = rank, epoch, child
+            self._announce(child)
 
     def remove(self, child: Child) -> None:
         del self.children[child.id]
@@ -167,6 +179,9 @@ class Crew:
         if now - max(child.alive_at, child.probed_at) >= PROBE_AFTER_S:
             self._effects.append(Probe(child.id))
         return None
+
+    def _announce(self, child: Child) -> None:
+        self._effects.append(Record("worker_started", {"rank": child.rank, "host": self._machine, "pid": child.pid}))
 
     def _spawn(self, now: float, role: Role) -> Child:
         child = Child(next(self._ids), role, alive_at=now)

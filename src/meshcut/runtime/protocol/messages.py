@@ -20,6 +20,8 @@ class Timing(msgspec.Struct, frozen=True):
     abort_by_s: float = 9.0
     """No lease reaches further than this past the last sign of life of any worker in the mesh, so timeouts
     cannot add up when a second fault hides the news of the first."""
+    deadlock_s: float = 6.5
+    """If every worker has waited this long for another, none will go on. A cut link is found sooner, and named."""
     zombie_s: float = 60.0
     """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
 
@@ -117,6 +119,8 @@ class Status(Message, frozen=True):
     joined: int = 0
     """The latest epoch that it was started in. The remaining fields are about that epoch."""
     finished: int = 0
+    stuck: bool = False
+    """All its workers have long been waiting in collectives."""
     metrics: tuple[StepMetrics, ...] = ()
     saves: tuple[SaveReport, ...] = ()
     fault: Fault | None = None
@@ -219,6 +223,8 @@ class Beat(Message, frozen=True):
     sent_at: float
     link_silence_s: float = 0.0
     """Of its quietest link to another worker, which may turn out to have been cut all that time."""
+    stuck_s: float = 0.0
+    """How long it has waited in a collective with no byte moving."""
 
 
 class Ready(Message, frozen=True):

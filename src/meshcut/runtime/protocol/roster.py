@@ -50,6 +50,10 @@ class Roster:
         return max(len(self._rank_order) - slots, 0)
 
     @property
+    def epoch(self) -> int:
+        return max((member.status.epoch for member in self.members.values()), default=0)
+
+    @property
     def log_length(self) -> int:
         return max((member.status.log_length for member in self.members.values()), default=0)
 
@@ -64,6 +68,9 @@ class Roster:
         led_ranks = sum(len(status.ranks) for status in statuses if status.led)
         slots = sum(status.slots for status in statuses if not status.led)
         return led_ranks < len(self._rank_order) < 2 * slots
+
+    def is_deadlocked(self, epoch: int) -> bool:
+        return all(member.status.stuck and member.status.joined == epoch for member in self.working)
 
     def hear(self, now: float, status: Status) -> Member | None:
         """None for a status that has been overtaken."""

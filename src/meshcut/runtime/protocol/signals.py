@@ -75,6 +75,9 @@ class Committed(Event, frozen=True):
 class Fenced(Event, frozen=True):
     """Another coordinator has begun a later epoch."""
 
+    epoch: int = 0
+    """If it is known."""
+
 
 class LogFailed(Event, frozen=True):
     """The request may or may not have taken effect. It is safe to repeat."""
@@ -94,6 +97,8 @@ class BeginEpoch(Effect, frozen=True):
     """Whether to read what others have written first. Otherwise any such entry fences this coordinator."""
     log_length: int = 0
     """By the agents' account. A log that is shorter has lost entries."""
+    known_epoch: int = 0
+    """The latest that was known of when the takeover was decided, if any. A later one makes that decision stale."""
 
 
 class RecordPlacement(Effect, frozen=True):

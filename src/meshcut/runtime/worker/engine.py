@@ -66,6 +66,9 @@ class Engine(Protocol):
     def link_silence_s(self, epoch: int) -> float:
         """For how long some link has shown no sign of life, or 0 if it cannot tell."""
 
+    def stuck_s(self) -> float:
+        """For how long it has waited in a collective with no byte moving, or 0 if it cannot tell."""
+
     def pulse(self) -> int:
         """Keeps changing while the working thread waits for others."""
 

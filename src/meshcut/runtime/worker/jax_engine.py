@@ -110,6 +110,9 @@ class JaxEngine:
     def link_silence_s(self, epoch: int) -> float:
         return 0.0
 
+    def stuck_s(self) -> float:
+        return 0.0
+
     def pulse(self) -> int:
         return self._pulse
 

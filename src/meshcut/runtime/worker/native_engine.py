@@ -40,6 +40,7 @@ class NativeEngine:
         self._failed_connects = 0
         self._scheduled_rank: int | None = None
         self._connected_epoch = 0
+        self._beats = 0
         device.warm()
 
     def load(self, bundle: Bundle) -> None:
@@ -95,6 +96,12 @@ class NativeEngine:
 
     def link_silence_s(self, epoch: int) -> float:
         return self.transport.link_silence_s() if epoch == self._connected_epoch else 0.0
+
+    def stuck_s(self) -> float:
+        """A thread that has not looked since it was last asked may only be starved of a core."""
+        progress = self.transport.progress()
+        has_looked, self._beats = progress.beats != self._beats, progress.beats
+        return progress.waited_s if has_looked else 0.0
 
     def pulse(self) -> int:
         progress = self.transport.progress()

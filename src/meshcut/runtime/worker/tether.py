@@ -136,5 +136,5 @@ class Tether:
             self.apply(Failed(permit.epoch, fault))
         if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._pulse += 1
-        silence_s = self.engine.link_silence_s(permit.epoch) if permit and self.engine else 0.0
-        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic(), silence_s))
+        waits_s = (self.engine.link_silence_s(permit.epoch), self.engine.stuck_s()) if permit and self.engine else ()
+        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic(), *waits_s))
