@@ -42,3 +42,8 @@ We found no option in jaxlib that switches them off. Demanding all of the compil
 kept AMD machines out of every run that began on a recent Xeon, though the two give the same bits. So the compiler
 decodes its own output, with iced-x86, and a worker checks what is really used. That takes 6 ms for the decoder's step
 and 58 ms for 48 unrolled layers. A machine is still refused where a better cap would have let it join.
+
+One of them also changes bits. With AVX512-FP16, `a * b + c` in f16 is rounded once, and 23% of 65,536 results differed
+from those of code without it; quotients, sums and roots did not. Shipped code hides that, but a run that resumes from
+another machine is compiled again under the same pinned numerics. A run now records whether its code has such an
+instruction, so that resume is refused like any other change of numerics.

@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import pytest
 
+from meshcut.compiler import Options, compile_function
 from meshcut.engines.native import numerics
 from meshcut.errors import BadInput
 from tests.support import one_device
@@ -47,6 +48,19 @@ def test_a_machine_is_refused_only_for_an_extension_that_the_code_uses(monkeypat
     one_device.device_for(sums)
     with pytest.raises(BadInput, match="uses gfni, which this processor lacks"):
         one_device.device_for(shifts)
+
+
+@pytest.mark.skipif("avx512_fp16" not in numerics.processor_flags(), reason="needs f16 arithmetic in the processor")
+def test_f16_code_that_other_processors_would_round_differently_is_recorded():
+    def recorded(dtype, pinned):
+        arguments = [jax.ShapeDtypeStruct((4096,), dtype)] * 2
+        options = Options(cache=False, numerics=pinned)
+        return compile_function(lambda x, y: x * y + x, arguments, {"x": 1}, options=options).bundle.numerics
+
+    assert recorded(jnp.bfloat16, numerics.detect()) == numerics.detect()
+    fused = recorded(jnp.float16, numerics.detect())
+    assert fused == numerics.detect() | {"f16": "fused"}
+    assert "f16" not in recorded(jnp.float16, fused | {"isa": "avx2"})
 
 
 def test_bits_depend_neither_on_cores_nor_on_the_users_flags(monkeypatch):

@@ -51,7 +51,7 @@ class Builder:
             engine=self.engine,
             mesh=mesh,
             links=links,
-            numerics=self.numerics,
+            numerics=_as_built(self.numerics, executables),
             functions=executables,
             peak_bytes=peak_bytes,
             process_bytes=engine.process_bytes(peak_bytes, executables),
@@ -68,6 +68,14 @@ class Builder:
         build = lowered.start_build(engine_named(self.engine), self.numerics)
         self._builds.append((name, lowered, build))
         return build
+
+
+def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
+    """With the one thing that cannot be pinned, so that a run which is compiled again elsewhere sees it change."""
+    numerics = {key: value for key, value in pinned.items() if key != "f16"}
+    if any(executable.fuses_f16 for name, executable in executables.items() if name != "evaluate"):
+        numerics["f16"] = "fused"
+    return numerics
 
 
 def _held_by_training(executables: Mapping[str, Executable]) -> int:

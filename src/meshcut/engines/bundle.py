@@ -55,6 +55,8 @@ class Executable(msgspec.Struct, frozen=True):
     """Bound on the code once it is loaded, which is part of an idle worker."""
     extensions: tuple[str, ...] = ()
     """Of the processor, that the code's instructions need."""
+    fuses_f16: bool = False
+    """Whether it multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
 
 
 class Bundle(msgspec.Struct, frozen=True):

@@ -47,9 +47,9 @@ def start(
         finally:
             compiler.give_back()
         peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), (), mesh, links)
-        needed = extensions.used_by(code.serialized)
+        used = extensions.used_by(code.serialized)
         return Executable(
-            code.serialized, tuple(inputs), tuple(outputs), donated, (), peak_bytes + gloo_bytes, loaded_bytes, needed
+            code.serialized, tuple(inputs), tuple(outputs), donated, (), peak_bytes + gloo_bytes, loaded_bytes, *used
         )
 
     return native_build.in_background(finish)
