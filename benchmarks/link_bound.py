@@ -49,10 +49,8 @@ def main() -> None:
     placement = bundle.links.placement(bundle.mesh)
     # Where blocks are uneven, the first machine has the largest.
     megabytes = bytes_leaving(program, bundle, placement[:each]) / 1e6
-    print(f"Plan {bundle.plan_hash} sends {megabytes:.0f} MB a step out of a machine. ", end="")
-    print(
-        f"That takes at least {megabytes / args.megabytes_per_s:.2f} s, and {bundle.predicted_step_s:.2f} s is predicted."
-    )
+    bound_s = megabytes / args.megabytes_per_s
+    print(f"Plan {bundle.plan_hash} sends {megabytes:.0f} MB a step out of a machine, in {bound_s:.2f} s or more.")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,94 @@
+# On real machines
+
+The machines were virtual ones with AMD EPYC processors, local disks and no shared file system, so every run had its log in
+a three-member etcd, two copies of each shard and a standby coordinator. Their traffic goes through tunnels that use
+their own cores. Speeds differ between machines by a factor of two and drift from minute to minute, so **a difference of
+less than about 20% in step time means nothing here**. Each figure is from one run unless it says otherwise. No run was
+tuned: all had the default links of `--workers-per-machine`. `benchmarks/README.md` lists the scripts.
+
+## 512 workers on 64 machines
+
+Decoder "deep" on 64x8, 8 cores a machine, two spares, a commit after every step (ba0566c).
+
+| | planned | measured |
+|---|--:|--:|
+| Bytes sent in a step, worst worker | 254,180,764 | 254,180,764 |
+| Resident memory, worst worker (the arrays' bound is 62.8 MB, of a 67.1 MB cap) | 248 MB | 210 MB; 215 MB with faults |
+| Median step of 79 | 3.03 s | 2.35 s (1.96 to 3.87) |
+| Command to the end of the first step | | 11.6 s cold, 5.0 s warm |
+| Coordinator, over 100 s | | 6.8% of a core |
+| An agent, which also copies the shards | | 10 to 14% of a core |
+
+An export after one step was compared with plain JAX on one device. All 38 leaves agree: the worst is off by 2.3e-6, and
+may be by 1e-4. Without commits the median step was 2.33 s, so their cost is lost in the noise.
+
+## Failures
+
+Times are seconds from the fault. "Lost" is the wait for a step that had not been reached before, less a usual step, so
+it includes replaying, and is uncertain by the spread of one step: about a second.
+
+| workers (machines) | usual step | fault | aborts | median | worst | next step ended | lost |
+|---|--:|---|--:|--:|--:|--:|--:|
+| 16 (4) | 1.7 | worker killed | 15 | 0.03 | 0.04 | 1.8 | 5.2 |
+| | | machine paused | 12 | 4.96 | 4.97 | 8.9 | 13.9 |
+| | | machine cut off | 16 | 4.55 | 4.56 | 9.2 | 13.0 |
+| | | coordinator's machine destroyed | 12 | 4.68 | 4.92 | 8.3 | 10.0 |
+| 512 (64) | 2.6 | worker killed | 511 | 0.02 | 0.06 | 2.0 | 1.3 |
+| | | worker killed | 511 | 0.01 | 0.05 | 4.2 | 5.7 |
+| | | machine paused | 504 | 4.97 | 5.01 | 8.2 | 6.1 |
+| | | machine cut off | 512 | 4.32 | 4.36 | 7.4 | 5.7 |
+| | | coordinator's machine destroyed | 504 | 4.74 | 5.16 | 8.2 | 6.8 |
+
+The 16 workers ran "small" on 4x4 and committed every third step (a634182), which is why they lost more than the 512. The
+independent checker found no violation in any of these records, and every run ended with the digest of an undisturbed
+one. For the 16 that came from one Intel machine. No event marks the start of a step, but after a crash at 512 workers
+the new epoch began within 0.03 s and its first step had *ended* within 4.2 s, against a target of 5 s for its start.
+Size made no difference to abort times: they are the 5 s of silence, or nothing.
+
+**Goodput with a failure every five minutes.** 512 workers ran for 665 s with a commit after every step (e193e71). The
+coordinator's machine was paused for 36 s, and 300 s later another machine was destroyed. They cost 5.8 and 10.7 s, and
+the run kept **97.7%** of the speed of its own undisturbed steps (target 90%). Derived from those: 96.4% if the dearer one
+came every 300 s.
+
+## Why the step is not near the bound
+
+The plan sends 285 MB a step out of each machine. With all 64 flooding 16 connections each, plain TCP delivered 334 to
+859 MB/s to a machine (median 515), and an idle round trip took 0.5 to 1.1 ms. The slowest machine gives a bound of
+0.85 s. **The step takes 2.8 times that, and the target of 1.5 is missed.** (Against the median machine it is 4.3.)
+
+We had expected 45 to 135 MB/s, from single connections, and so that bytes would decide the step. They do not. A
+timeline of the first two steps (`--trace`), in milliseconds, as the mean over workers:
+
+| | step 1 | step 2 |
+|---|--:|--:|
+| Gathering all weights before the layers, and reducing all gradients after them | 858 | 864 |
+| Arithmetic (the slowest worker's: 572 and 489) | 377 | 339 |
+| Everything else | 623 | 1,368 |
+
+The two collectives that carry most bytes run at about the bound, but nothing overlaps them. The 500 collectives inside
+the layers stay within a machine and take about 0.2 s. The rest is a dozen small collectives between machines, around the
+embedding, the loss and the gradient's norm. Each takes a few milliseconds for the last worker to arrive and 50 to 250
+for the average one, because all wait for the slowest machine or connection. Each machine retransmitted 150 to 290
+segments a second, its tunnels included, and among 512 workers somebody is always unlucky. The planner prices a round at
+its usual latency, and not at its worst.
+
+## Shards of 430 MB, and two bugs
+
+`benchmarks/large_state.py` on 10 workers over 5 machines (a634182). A commit came about 8 s after its step, copies included.
+The power was cut on all machines at once, twice, each time with saves in flight or just made. The run resumed from the
+last reported commit both times. Its final digest and its 4.3 GB export (43 s, from all five machines) equal those of an
+undisturbed run on one machine. **But the run went badly on the way**, and showed two bugs that small states had hidden:
+
+1. With a commit asked for every 2 s, writing outran copying. Eight saves were allowed to be open, which filled the 8 GB
+   disks, and their copies competed, so that nothing was committed for 40 s. Now only two may be open unless saves are quick,
+   and the oldest is copied first (e084dc1).
+2. After the power cut those saves were garbage, but agents kept them for a whole epoch, and four saves failed for lack of
+   space. An agent dropped the first order to collect, which came before it knew that its disk was its own (e084dc1).
+
+## Faults under load
+
+Six machines of 2 cores: ten workers and a spare, two coordinators and three etcd members among them. A decoder of 3
+million parameters took 0.12 to 0.15 s a step and committed every fourth, and an export ran every 20 s. One schedule of 27
+faults in six minutes, about half of them on etcd's machines, was recorded and judged by the checker
+([how](../docs/promises.md#on-real-machines)). The second run had other victims, and two machines were also destroyed and
+replaced by new ones.
