@@ -1,0 +1,138 @@
+# Checking the promises from outside
+
+Meshcut's own tests were written by the people who wrote the code, and share their blind spots. So
+[docs/promises.md](../docs/promises.md) and `checker/` were written independently, from the documents, `--help` and what
+a running system shows. This page has the design, the results, and every run that failed.
+
+## Design
+
+**Drivers, record and judge are separate.** The judge sees only JSON lines: events, faults, and observations. So the same
+judge takes a record from real machines, a record can be judged again when the judge gets stricter (which happened three
+times), and each check is tested on a small history that breaks it.
+
+**Events are copied as they appear**, not read at the end. A power loss takes the end of `events.jsonl` with it, and the
+lines that it takes are the very reports that must not turn out false.
+
+**The oracle is an undisturbed run that commits every step**, made afterwards, as far as any disturbed run got. Its
+exports are compared with plain JAX on one device: over 1,075 steps the worst float leaf was off by 7e-7, and no integer
+at all. The job's integer leaves hash the whole history, so one wrong step never heals. A run has no last step until its
+faults are done; then it is stopped, and resumed with one.
+
+| Need | Used | Instead of, and why |
+|---|---|---|
+| Power loss | `EXT4_IOC_SHUTDOWN` without a flush, on a loop device mounted with `data=writeback,noauto_da_alloc` | Copying the backing file is not atomic, and SIGKILL keeps the page cache. A canary that is written unsynced was gone after all 28 losses of the first campaign. |
+| A fault inside a commit or a collective | A preloaded library that raises the signal at the Nth sync or send | With random timing, a coordinator is hardly ever caught between deciding to commit and writing. |
+| A diverging worker | The same library drops or repeats one message | Flipping bytes in shared memory would also hit payloads, which nothing promises to notice. |
+| Clock jumps | The same library, and a time namespace for each machine | libfaketime would be one more package for ten lines of C. |
+| Cuts | A router between network namespaces, with one nftables hook | A drop in the sender's own namespace is reported to its TCP stack, and so is not silent. |
+| Cleaning up | Each run is the first process of its own PID, mount and network namespaces | The kernel then removes every process, mount, loop device and link, even if the checker is killed. |
+
+**`process_bytes` alone is a weak check**: the small job's workers use 129 MB of 175. So one job is large, and what its
+workers hold beyond those of the small job is held against `peak_bytes`: 60.0 MB of 65.0.
+
+**Not produced here.** The kernel has no netem, so a slow link is a token bucket (2 to 20 Mbit/s, with a 200 ms queue
+and drops), and nothing is reordered; the simulator does that. etcd makes its system calls directly, so the library cannot
+move its clock or fail its syncs. Workers on one machine talk through shared memory, so only those that use TCP are made
+to diverge. A worker that spins for ever, and damage to the log itself, are left to the runtime's and the store's tests.
+
+## Every run
+
+All ran on a 32-core machine that other work kept at a load of 60 to 230, each from a frozen build of one commit.
+
+| Run | Commit | Faults | Outcome |
+|---|---|---|---|
+| First soak | 9a21a91 | | Did not start: the native modules were of a later commit. Frozen trees are now built from their own source. |
+| Trial, seed 0 | 45045bd | 62 | Bug 1, six times |
+| Campaign, seed 1 | 31cef9e | 647 | Bug 1 (53 times), bug 2 (13 times), and mistakes 1 to 3 |
+| The same again, with outages added | b36fa1a | 669 | Bug 3, once |
+| `--engine jax`, seed 2 | 42a078b | 76 | Bugs 4 and 5 |
+| Large job on local disks, twice | e4e36f9 | 3, 9 | Clean. The first showed mistake 6 |
+| Only etcd and power, seed 3 | e4e36f9 | 68 | Bug 3, in 3 of 8 runs |
+| The same, after its fix | ce7228b | 88 | Clean |
+| The share that `make test` runs | e193e71 | | Clean; 7 minutes on 8 overloaded cores, 15 processor-minutes |
+| Campaign, seed 1 | e193e71 | 674 | Bugs 7, 8 and 9, once each |
+
+### Bugs in Meshcut
+
+1. **A standby exited with 0 when the leader was stopped**, though the steps were not done, so a launcher would have
+   taken the job for finished. It now ends as the leader does (41d2f6d).
+2. **A false abort 0.8 to 2.9 s after a partition healed**, saying that an agent was gone which had already rejoined. Once,
+   that made the agent miss the end of the job and stay behind. The connection from before the cut was delivering its
+   last bytes late. The coordinator now ignores a connection that an agent has given up (41d2f6d).
+3. **`meshcut etcd` exited with 0 and no message**, leaving two members for good. Power had failed after a member left
+   the cluster in order to rejoin, so it restarted from data that no longer belonged to it. It now rejoins (b318dd7).
+4. **On the jax engine, a frozen Gloo thread was noticed after 31 s**, by Gloo's own timeout. A paused thread now aborts the step
+   (5de82c2).
+5. **A woken, fenced machine logged `worker_started` for ranks that it had lost** (e4e36f9). Found by reading bug 4's record.
+6. **The `train` command grew by 24 bytes a step**, which is under the soak's limit of 2 MiB but plainly a straight
+   line. It is bounded now (5ffca9a). The limit cannot be much lower: each worker grew by 1 MB once, after about ten
+   minutes, and then stayed flat. So read a soak's samples as well as its verdict.
+7. **A hang for ever.** One worker left out a message and waited for the answer. Usually the next message's header gives
+   that away, but this once in 35 there was no next message: all six waited for each other, with live heartbeats, for the
+   120 s that the checker watched. A mesh in which all wait and no byte moves now aborts (341a5ab).
+8. **A healthy leader was deposed** 0.1 s after the old leader's machine, whose coordinator had been restarted and then
+   cut off, came back. It acted on a stale claim to lead (341a5ab).
+9. **Ranks went back to their earlier workers with no `worker_started`**, in that same run. The events then named the
+   wrong machine, so the next fault struck a spare, and no abort came (341a5ab).
+
+Bugs 7 to 9 showed only in the third campaign of the same seed. The seed does not fix the timing, so one clean campaign
+says little about faults as rare as these. No run ever showed a wrong bit, a lost commit or a broken memory bound.
+
+### Mistakes in the checker
+
+No limit, timing or seed was eased. The first two replaced injections that were wrong.
+
+1. `hang-worker` froze the thread that had used the most processor time. Just after a start that is one which only loads
+   the program, so twice the run went on at full speed and the judge missed an abort. It now freezes the thread that is
+   busiest at that moment.
+2. `damage-every-copy` stopped waiting for a refusal at the first `commit` event. A new leader reports a commit that its
+   predecessor made and never reported, so once the run was killed before it could refuse. It now waits for a `step`.
+3. **The judge excused any abort for 10 s after a fault**, and so saw only 2 of the 13 cases of bug 2. An excuse now ends
+   with the first commit after the recovery.
+4. The late report of a woken worker made the judge think that the next fault had met no running step, and a later fault
+   excused workers that had already reported. Both only dropped checks. Counting what goes unchecked showed them.
+5. A planted commit-before-sync was caught only as a lack of progress. It is now named as `synced-first`.
+6. The undisturbed run could be too short for its memory to be read, and `peak_bytes` then went unchecked without a word.
+
+## Results
+
+**The campaign on e193e71**: 674 faults in 63 runs and ten minutes. It checked 39,673 metrics and digests, 725 exports
+and 1,344 leaves against one device. Times are from the fault to the last running worker's report. Deaths are seen at
+once; everything else waits for 5 s of silence, and load adds little.
+
+| fault | injected | aborts timed | median s | worst s |
+|---|---|---|---|---|
+| corrupt-disk | 14 | 14 | 0.06 | 0.13 |
+| cut-control-link | 12 | 12 | 5.03 | 5.13 |
+| cut-data-link | 16 | 16 | 5.08 | 5.21 |
+| diverge-worker | 11 | 11 | 0.04 | never (bug 7) |
+| empty-disk | 13 | 13 | 0.07 | 0.13 |
+| hang-worker | 17 | 17 | 5.37 | 5.60 |
+| kill-agent | 21 | 18 | 0.04 | 0.16 |
+| kill-command | 11 | 9 | 0.04 | 0.09 |
+| kill-coordinator | 25 | 24 | 0.04 | 0.10 |
+| kill-coordinator-in-commit | 11 | 11 | 0.02 | 0.18 |
+| kill-machine | 29 | 25 | 0.04 | 0.09 |
+| kill-worker | 23 | 23 | 0.04 | 0.15 |
+| kill-worker-in-save | 13 | 13 | 0.05 | 0.12 |
+| old-disk | 12 | 12 | 0.07 | 32.16 (bug 9) |
+| one-way-partition | 14 | 14 | 5.06 | 5.48 |
+| partition | 25 | 24 | 5.02 | 5.06 |
+| pause-agent | 12 | 12 | 4.99 | 5.09 |
+| pause-coordinator | 12 | 12 | 4.94 | 4.98 |
+| pause-leader-in-commit | 12 | 11 | 4.98 | 5.00 |
+| pause-machine | 13 | 13 | 5.01 | 5.09 |
+| pause-worker | 24 | 24 | 5.02 | 5.09 |
+| power-loss | 20 | 20 | 5.01 | 5.11 |
+| truncated-disk | 12 | 12 | 0.05 | 0.09 |
+
+These need no abort, or leave nobody to report one: brief-pause 12, clock-jump 14, damage-every-copy 12, failing-disk
+12, full-disk 12, kill-etcd 17, lose-etcd-majority 12, partition-etcd 13, pause-etcd 13, power-loss-everywhere 25,
+replace-etcd-disk 12, second-train 12, slow-disk 14, slow-link 13, slow-worker 12, stop-command 74, stranger 12,
+stuck-disk 11.
+
+**The soak**, on 45e7b1b: 61 minutes, 4 always-busy workers confined by `taskset` to 2 cores, which other work also used
+(the machine's load was 130 at the end). There was no abort in 59,747 steps, 2,988 commits and 60 exports, and open files
+never grew. After the first quarter no worker, agent or coordinator grew by more than 0.3 MB. The command had bug 6.
+
+**Not yet checked on real processes:** the fixes of bugs 4, 5, 7, 8 and 9.
