@@ -78,7 +78,7 @@ def test_bit_generator_advances_and_carries(low_word):
 @pytest.mark.parametrize("device", [0, 123_456_789, 3**19 - 1])
 def test_positions_beyond_32_bits(device):
     """Too large to generate, so we look at one device's block."""
-    shape, mesh = (3**7 * 2, 3**12 * 5), Mesh.of({"rows": 3**7, "columns": 3**12})
+    shape, mesh = (3**7 * 2, 3**12 * 5), Mesh((("rows", 3**7), ("columns", 3**12)))
     op = Op("iota_2x32_shape", [], [Value(ArrayType(shape, np.dtype(np.uint32))) for _ in range(2)])
     strategy = mesh.parts_of("rows"), mesh.parts_of("columns")
     local = Local(op, rule_for(op), strategy, jnp.int32(device), transfer=None, kernel={}.get)
