@@ -31,6 +31,7 @@ class Row:
     """None is the decoder without rules or mesh, which JAX cannot plan."""
     limit_bytes: float | None
     expert: str | None = None
+    with_jax: bool = True
 
 
 def decoder_row(size: str, data: int, model: int, limit_bytes: float, expert: str) -> Row:
@@ -49,9 +50,10 @@ def all_rows() -> list[Row]:
         decoder_row("full", 512, 1, 110 * GB, "one-line"),
         decoder_row("deep", 64, 8, 291 * MB, "one-line"),
         decoder_row("small", 4, 4, 210 * MB, "one-line"),
-        Row("full, no rules", None, 110 * GB),
-        Row("full, unrolled", Case("decoder_unrolled", "data=64,model=8", "full"), 110 * GB),
-        Row("full 512x8", Case("decoder", "data=512,model=8", "full"), None),
+        Row("full, no rules", None, 110 * GB, with_jax=False),
+        # Counting JAX's traffic for 48 unrolled layers takes many minutes.
+        Row("full, unrolled", Case("decoder_unrolled", "data=64,model=8", "full"), 110 * GB, with_jax=False),
+        Row("full 512x8", Case("decoder", "data=512,model=8", "full"), None, with_jax=False),
         example_row("gqa_lm", "data=64,model=8"),
         example_row("vit", "data=128,model=4"),
         example_row("moe", "data=4,expert=64,model=2"),
@@ -78,7 +80,7 @@ def plan(row: Row, with_jax: bool) -> dict:
     arguments = row.case.arguments() if row.case else UNANNOTATED
     result = {"limit_bytes": row.limit_bytes, "meshcut": measure([runs.MESHCUT, "plan", *arguments, "--json"])}
     peer = [sys.executable, str(runs.PEER / "jax_plan.py"), *arguments]
-    if with_jax and row.case and row.limit_bytes:
+    if with_jax and row.with_jax:
         result["jax"] = measure(peer)
     if with_jax and row.expert:
         result["jax expert"] = measure([*peer, "--expert", row.expert])
