@@ -51,6 +51,7 @@ All ran on a 32-core machine that other work kept at a load of 60 to 230, each f
 | The same, after its fix | ce7228b | 88 | Clean |
 | The share that `make test` runs | e193e71 | | Clean; 7 minutes on 8 overloaded cores, 15 processor-minutes |
 | Campaign, seed 1 | e193e71 | 674 | Bugs 7, 8 and 9, once each |
+| Only `diverge-worker`, seed 0 | 217133c | 44 | Clean. Two of the 40 were deadlocks as in bug 7; the worst abort took 7.08 s |
 
 ### Bugs in Meshcut
 
@@ -93,6 +94,26 @@ No limit, timing or seed was eased. The first two replaced injections that were 
    excused workers that had already reported. Both only dropped checks. Counting what goes unchecked showed them.
 5. A planted commit-before-sync was caught only as a lack of progress. It is now named as `synced-first`.
 6. The undisturbed run could be too short for its memory to be read, and `peak_bytes` then went unchecked without a word.
+
+## Review of replaced fault tests
+
+By someone who wrote neither the product nor these tests.
+
+- **`hang-worker` (ba0566c): sound.** Freezing a thread that has no more work is no fault, so the old form demanded an
+  abort that nothing promises. The new one draws the same random numbers, still takes its time before the freeze, and is
+  judged by the same 10 s.
+- **`damage-every-copy` (ba0566c): sound.** Only the driver's wait changed. The judge still requires code 1 and the file's
+  name, and a run that used the damaged shard reports a step before any commit of its own. The same commit's change to
+  the judge only shortens the time in which an abort is excused.
+- **The scripted protocol tests' move into the simulator (e084dc1): looser in one test of 20, now mended.** Every timing
+  and assertion was kept, but the world around them changed. Simulated agents hang up on a silent leader, so in "a leader
+  that was replaced cannot end the run" its last word never arrived. With the agents' check of its epoch removed, the old
+  test failed and all 29 scripted tests passed. A new test delivers the message, and fails on that bug.
+- In the same move, a failed save became a full disk, which also stops the log. A planted commit after a failed save was
+  still caught, but the original case, with a log that can be written, is back beside it. The 20 original tests also
+  pass unchanged on 217133c.
+
+Reading the assertions showed nothing wrong with that move. Only planting the bug did.
 
 ## Results
 

@@ -157,4 +157,5 @@ The whole history of the runtime's, store's, wire's, transport's and checker's f
   every 10, and with 2 ms and 100. Both pass, and the first is now a test beside the slow one.
 - **The checker's judge** times more aborts and excuses fewer than it did. Nothing else was loosened.
 - The scripted protocol tests moved into the simulator with their timings and assertions. A full disk is now a real one,
-  except where the log must stay writable. That move is this author's, so it is not covered by this review.
+  except where the log must stay writable. That move is this author's, so it had
+  [a review of its own](promise-checks.md#review-of-replaced-fault-tests), which found one test that could no longer fail.

@@ -6,7 +6,7 @@ import pytest
 
 from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.coordinator import Phase
-from meshcut.runtime.protocol.messages import Outcome
+from meshcut.runtime.protocol.messages import Finish, Outcome
 from meshcut.store import Damaged, SaveFailed, Shards
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
@@ -173,6 +173,22 @@ def test_a_leader_that_was_replaced_cannot_end_the_run():
     assert_goes_on(world)
 
 
+def test_agents_that_still_hear_a_replaced_leader_ignore_its_end():
+    """Above they have hung up by then, so its last word never arrives. Here it is handed to them."""
+    world = running(seats=2)
+    old = world.seats[0].coordinator
+    old.pause()
+    world.run(7)
+    effects = old.core.handle(old.clock.read(), s.LogFailed("damaged", permanent=True))
+    finish = next(each.message for each in effects if isinstance(each, s.ToAgent) and isinstance(each.message, Finish))
+    assert finish.outcome.error
+    for host in ("host0", "host1"):
+        world.machines[host].agent.feed(s.CoordinatorSaid(0, finish))
+    world.run(1)
+    assert not world.events("agent_quit")
+    assert_goes_on(world)
+
+
 def test_standbys_learn_the_outcome():
     world = Scripted(seats=2, last_step=20)
     world.run(5)
@@ -201,6 +217,17 @@ def test_a_failed_save_is_skipped_and_training_goes_on():
     world.run(2)
     assert world.commits == committed and world.events("save_failed") and not world.events("abort")
     world.shared_disk.full = 0
+    assert_goes_on(world)
+
+
+def test_a_failed_save_is_not_committed_though_the_log_can_be_written(monkeypatch):
+    world = running()
+    committed = list(world.commits)
+    with monkeypatch.context() as patch:
+        patch.setattr(Shards, "put", Mock(side_effect=SaveFailed("no space")))
+        world.run(2)
+    assert world.commits == committed and world.events("save_failed") and not world.events("abort")
+    assert world.open_log().latest.step == committed[-1]
     assert_goes_on(world)
 
 
