@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <string_view>
 #include <vector>
 
 #include "channel.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kMaxBufferBytes = 128 * 1024;
 constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
 constexpr int kMaxRetransmitMsOption = 44;  // TCP_RTO_MAX_MS, from Linux 6.15.
+constexpr int kMinRetransmitUsOption = 45;  // TCP_RTO_MIN_US, likewise.
 constexpr uint8_t kEstablished = 1;         // TCP_ESTABLISHED, whose header clashes with linux/tcp.h.
 
 struct Buffer {
@@ -38,6 +40,9 @@ class TcpChannel final : public Channel {
     set(IPPROTO_TCP, TCP_KEEPCNT, 60);
     // Where the kernel has it: do not back off so far that a short outage looks twice as long.
     set(IPPROTO_TCP, kMaxRetransmitMsOption, 1000);
+    // The whole mesh waits for a lost segment, and the usual 200 ms is meant for the Internet.
+    set(IPPROTO_TCP, kMinRetransmitUsOption, 10'000);
+    avoid_bbr();
   }
 
   size_t write(Cursor& from) override {
@@ -96,6 +101,17 @@ class TcpChannel final : public Channel {
 
  private:
   void set(int level, int option, int value) { setsockopt(socket_.fd(), level, option, &value, sizeof value); }
+
+  // With BBR, steps on 64 machines were slower (journal/cluster.md). Any other choice of the site's stands.
+  void avoid_bbr() {
+    constexpr std::string_view kCubic = "cubic";
+    char name[16] = {};
+    socklen_t length = sizeof name - 1;
+    getsockopt(socket_.fd(), IPPROTO_TCP, TCP_CONGESTION, name, &length);
+    if (std::string_view(name) == "bbr") {
+      setsockopt(socket_.fd(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+    }
+  }
 
   size_t send_some(ConstBytes bytes) {
     return moved(send(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
