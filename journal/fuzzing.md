@@ -38,15 +38,16 @@ in tests. Workers use the real settings.
 
 | fault | whose |
 |---|---|
-| a list passed to `lax.fft`; a NumPy integer taken for a traced offset; a scatter with an empty index vector | rules |
+| a list passed to `lax.fft`; a NumPy integer taken for a traced offset | rules |
 | NumPy integers in a slice's bounds could not be shipped, so the compile crashed | transfers |
 | an index outside a device's block read its neighbour's elements, through merged dynamic slices | XLA; avoided |
 | collectives deadlocked, and replicas differed after an exchange ([jax-engine.md](jax-engine.md)) | jax engine |
 | XLA cannot compile `mulhi` in a `shard_map`, or in some fusions | XLA; spelled out |
 | XLA's simplifier crashed on the select that ordered collectives; we never found the exact condition | XLA; avoided |
 
-The reference was wrong twice. Plain JAX miscomputes a grouped convolution with negative padding, which we confirmed against
-NumPy, and it merges dynamic slices too. The tests' reference avoids both. Three other mismatches were the fuzzer's own
+The reference was wrong in three ways. Plain JAX miscomputes a grouped convolution with negative padding, which we confirmed
+against NumPy, and it merges dynamic slices too; the tests' reference avoids both. It can also lose updates of a scatter whose
+index vector is empty, so those are not drawn. Three other mismatches were the fuzzer's own
 fault: it compared eigenvectors with their signs, sorted zeros whose sign a deferred sum had changed, and allowed too little
 for a long float16 sum, which XLA adds in float16.
 

@@ -17,7 +17,7 @@ from meshcut.partition import Array, Program, overlap
 from meshcut.planner import Problem, reuse
 from meshcut.runtime import Workers
 from tests.fuzz.cases import Case, precision
-from tests.fuzz.draws import FLOATS, NUMBERS
+from tests.fuzz.draws import COMPLEX, INTEGERS, WIDE_FLOATS
 from tests.support import native, partitioned
 
 
@@ -28,18 +28,20 @@ class NoReference(Exception):
 def forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Any valid strategies must give the right answer, however bad they are."""
     program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
-    return partitioned.run_poisoned(program, case.arguments(), _disturb), program
+    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
 
 
 def planned(case: Case) -> tuple[list[np.ndarray], Program]:
     """The real search, with no cap, or with a tight or an impossible one."""
     program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3], _overlaps(case))
-    return partitioned.run_poisoned(program, case.arguments(), _disturb), program
+    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
 
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
     program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
-    return native.run_on_workers(program, case.arguments(), _links(case), _workers("native"), _disturb), program
+    return native.run_on_workers(
+        program, case.arguments(), _links(case), _workers("native"), functools.partial(_disturb, case)
+    ), program
 
 
 def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray], Program]:
@@ -74,13 +76,14 @@ def check(case: Case, way: str) -> None:
         case.assert_right(got, wanted, partitioned.outline(program))
 
 
-def _disturb(backend: Any, array: Array, block: jax.Array) -> jax.Array:
+def _disturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Array:
     """Also moves a little between the terms of a pending sum, which only a truly linear operation does not notice.
 
-    Narrow floats have too few whole numbers to spare.
+    That is exact only among whole numbers, of which narrow floats have too few to spare.
     """
-    is_narrow_float = array.type.dtype in FLOATS and array.type.dtype.itemsize < 4
-    if array.layout.combiner is Combiner.SUM and array.type.dtype in NUMBERS and not is_narrow_float:
+    is_rounded = any(var.epsilon for step in case.draws.steps for var in step.results)
+    shifted = INTEGERS if is_rounded else INTEGERS + WIDE_FLOATS + COMPLEX
+    if array.layout.combiner is Combiner.SUM and array.type.dtype in shifted:
         for part in array.layout.partial:
             place = part.coordinate(backend.rank())
             block += (place == 0).astype(block.dtype) - (place == 1).astype(block.dtype)
