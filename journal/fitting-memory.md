@@ -41,3 +41,13 @@ the user's checkpoints stand as written, since nothing then says how much memory
 3 GB of products in place of gathered weights: 1% faster by our CPU's figures, but 83.3 GB sent against the scanned model's
 76.5, and a second search. On an accelerator, whose arithmetic is far cheaper, that would be the wrong way round. Now only
 what the unconstrained plan leaves is spare.
+
+## The rent that was never tried
+
+The unrolled decoder came out at 85 to 87 GB against the scanned one's 76.5. We first blamed the moves, and made part swaps
+aim at the costliest disagreements; that removed some pointless permutes and not the gap. The cause was the first rent, which
+was a share of the *step's* time. At full size that is 13 s for a gigabyte, and the best plan is the cheapest only between
+about 0.45 and 1. The first rent is now a share of the time spent communicating. That alone lost the good plan on two of the
+scanned model's four meshes (92 and 87 GB), where the high rent had been finding it by luck. With twice the fresh starts and
+one deliberately high rent, all four meshes and the unrolled model (64x8, 128x4) send 76.4 to 76.6 GB, for about 1.4 times
+the search's CPU time.

@@ -98,8 +98,10 @@ class Descent {
       for (int part = parts - 1; part >= 0; --part) reassign_parts({part}, place);
       for (const auto& axis : axes)
         if (axis.size() > 1) reassign_parts(axis, place);
-      for (int part = 0; part + 1 < parts; ++part)
+      for (auto [one, other] : costliest_disagreements(parts / 2 + 1)) trade_parts(one, other);
+      for (int part = sweep % 2; part + 1 < parts; part += 2) {
         trade_parts(part, part + 1 + static_cast<int>(random() % (parts - part - 1)));
+      }
       follow_neighbours();
       if (sweep > 0 && seconds() >= before - enough) return;
     }
@@ -111,6 +113,30 @@ class Descent {
   double edge_seconds(int edge, const Label* producer, const Label* consumer) {
     return edge_weights_[edge] * costs_.reshard_seconds(edge, *producer, *consumer) +
            costs_.copy_seconds(edge, *producer, *consumer);
+  }
+
+  // Pairs of parts that the two ends of costly edges have in the same place. Trading them may make those edges free.
+  std::vector<std::pair<int, int>> costliest_disagreements(std::size_t most) {
+    std::map<std::pair<int, int>, double> stakes;
+    for (int index = 0; index < std::ssize(model_.edges); ++index) {
+      const Edge& edge = model_.edges[index];
+      const double stake = costs_.reshard_seconds(index, *current_[edge.producer], *current_[edge.consumer]);
+      if (stake == 0) continue;
+      const Port& port = model_.sites[edge.producer].ports[edge.producer_port];
+      const Layout from = layout_of(port, current_[edge.producer]->strategy);
+      const Layout to =
+          layout_of(model_.sites[edge.consumer].ports[edge.consumer_port], current_[edge.consumer]->strategy);
+      for (int dim = 0; dim < port.type.rank(); ++dim) {
+        const auto held = from.slots.in(dim), wanted = to.slots.in(dim);
+        const auto [one, other] = std::ranges::mismatch(held, wanted);
+        if (one != held.end() && other != wanted.end()) stakes[std::minmax<int>({one->part, other->part})] += stake;
+      }
+    }
+    std::vector<std::pair<int, int>> pairs;
+    for (const auto& [pair, stake] : stakes) pairs.push_back(pair);
+    std::ranges::stable_sort(pairs, std::greater{}, [&](const auto& pair) { return stakes.at(pair); });
+    pairs.resize(std::min(pairs.size(), most));
+    return pairs;
   }
 
   void move(const std::function<Offers(int, const Assignment&)>& offers_for) {

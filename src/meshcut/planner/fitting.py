@@ -27,8 +27,8 @@ class Effort:
 
 QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1, shortlist=2)
 
-FIRST_RENT = 0.05
-"""What the fastest solution's peak costs at first, as a share of its time."""
+FIRST_RENT = 0.4
+"""What the fastest solution's peak costs at first, as a share of its time spent communicating."""
 RENT_GROWTH = 3.0
 HIGHEST_RENT = 1e5
 """Beyond this multiple of the fastest solution's time, only memory counts."""
@@ -61,17 +61,19 @@ class Fitter:
                 enough = rent
             else:
                 too_low = rent
+        # Near the budget, very different plans cost almost the same. A far higher rent shows the lean ones clearly.
+        self._solve(enough * RENT_GROWTH**2, budget_bytes)
+        shortlist = self._shortlist(budget_bytes, (too_low.sum() + enough.sum()) / 2)
         with ThreadPoolExecutor() as pool:
-            self.found += pool.map(
-                lambda each: self._refitted(each, enough, budget_bytes), self._shortlist(budget_bytes)
-            )
+            self.found += pool.map(lambda each: self._refitted(each, enough, budget_bytes), shortlist)
         return self._best(budget_bytes)
 
-    def _shortlist(self, budget_bytes: float) -> list[Solution]:
-        """The best that fits, and the fastest with other splits of the arithmetic, whether or not they fit."""
+    def _shortlist(self, budget_bytes: float, seconds_per_byte: float) -> list[Solution]:
+        """The best that fits, the latest, and the best bargains with other splits of the arithmetic, fitting or not."""
         working = [index for index, site in enumerate(self.search.sites) if site.rule.flops]
         distinct: dict[str, Solution] = {}
-        for solution in (self._best(budget_bytes), *sorted(self.found, key=lambda each: each.seconds)):
+        bargains = sorted(self.found, key=lambda each: each.seconds + seconds_per_byte * each.peak_bytes)
+        for solution in (self._best(budget_bytes), self.found[-1], *bargains):
             distinct.setdefault(repr([solution.choice[index] for index in working]), solution)
         return list(distinct.values())[: self.effort.shortlist]
 
@@ -88,14 +90,16 @@ class Fitter:
 
     def _solve(self, rent: np.ndarray, budget_bytes: float) -> Solution:
         starts = {id(each): each.choice for each in (self.found[-1], self._best(budget_bytes), self.fastest)}
-        self.found.append(self.search.solve(list(starts.values()), rent, self.effort.fresh_starts // 4, 2))
+        self.found.append(self.search.solve(list(starts.values()), rent, self.effort.fresh_starts // 2, 2))
         return self.found[-1]
 
     def _raise_rent(self, budget_bytes: float) -> tuple[np.ndarray, np.ndarray]:
         """The last rent that was too low, and the first that was enough."""
         solution = self.fastest
         too_low = rent = np.zeros_like(solution.memory)
-        increase, highest = (share * solution.seconds / solution.peak_bytes for share in (FIRST_RENT, HIGHEST_RENT))
+        # Memory is mostly traded for traffic, so that sets the scale. Arithmetic may take a thousand times longer.
+        increase = FIRST_RENT * max(solution.reshard_seconds, solution.seconds / 1000) / solution.peak_bytes
+        highest = HIGHEST_RENT * solution.seconds / solution.peak_bytes
         while solution.peak_bytes > budget_bytes and increase < highest:
             excess = np.maximum(solution.memory - max(budget_bytes, 0.8 * solution.peak_bytes), 0)
             too_low, rent, before = rent, rent + increase * excess / excess.sum(), solution

@@ -28,6 +28,7 @@ Choice = list[list[list[int]]]
 class Solution:
     choice: Choice
     seconds: float
+    reshard_seconds: float
     memory: np.ndarray
     """Estimated bytes at each tick."""
 
@@ -93,7 +94,10 @@ class Search:
         held = np.array([*measured.port_bytes, *measured.copy_bytes])[self.buffers]
         changes = np.bincount(self.first_ticks, held, self.lifetimes.ticks + 1)
         changes -= np.bincount(self.last_ticks + 1, held, self.lifetimes.ticks + 1)
-        return Solution(choice, math.fsum([*measured.site_seconds, *measured.edge_seconds]), np.cumsum(changes)[:-1])
+        reshard_seconds = math.fsum(measured.edge_seconds)
+        return Solution(
+            choice, math.fsum(measured.site_seconds) + reshard_seconds, reshard_seconds, np.cumsum(changes)[:-1]
+        )
 
     def choice_of(self, strategies: Sequence[Strategy]) -> Choice:
         """From one strategy for each of the problem's sites."""

@@ -1,0 +1,26 @@
+"""The main model, unchanged, against the best plans that experts have written for it by hand."""
+
+import pytest
+
+import meshcut
+
+BEST_HAND_PLAN_BYTES = {"full": 94.7e9, "deep": 291e6, "small": 210e6}
+
+
+def plan(size, data, model, job="examples/decoder.py"):
+    return meshcut.plan(job, {"data": data, "model": model}, settings={"size": size})
+
+
+@pytest.mark.parametrize(
+    ("size", "data", "model"),
+    [("full", 64, 8), ("full", 128, 4), ("full", 256, 2), ("full", 512, 1), ("deep", 64, 8), ("small", 4, 4)],
+)
+def test_it_fits_its_cap_and_sends_less_than_an_expert(size, data, model):
+    found = plan(size, data, model)
+    assert found.peak_bytes <= found.compiled.cap_bytes
+    assert found.sent_bytes <= BEST_HAND_PLAN_BYTES[size]
+
+
+def test_unrolling_its_layers_changes_the_traffic_by_under_five_percent():
+    unrolled = plan("full", 64, 8, "examples/decoder_unrolled.py")
+    assert unrolled.sent_bytes == pytest.approx(plan("full", 64, 8).sent_bytes, rel=0.05)
