@@ -140,3 +140,13 @@ uncommitted saves, a number chosen so that millisecond steps could be saved ever
 their copies shared the links, nothing was committed for 40 s. Now two may be open, and 8 only once saves are measured to
 be quick; each machine copies its oldest first. The same run showed that a restarted agent was told what to collect before
 it knew that the disk was its own, and so kept 6 GB of an old epoch's saves.
+
+## A takeover before the first step
+
+The Slurm preemption test failed once in a full test run on a loaded machine: the run's first `resume` was from step 0,
+before any fault. Its events were not kept, so the cause is inferred. A standby ignored a rival's newer epoch only if some
+agent had already seen an epoch, so at the very start it could depose a leader whose claim was written but not yet synced.
+The simulator shows exactly that history when the leader's directory syncs take 80 ms, and not at 60 or 100. Thirty real
+starts did not show it. Our first cure, a longer wait for standbys at the start, only moved the window, and was dropped.
+Now a rival's epoch that no agent has heard of always gets one silence to show itself. The price is up to 5 s when a run is
+resumed with other coordinators than before. The Slurm test was not changed.

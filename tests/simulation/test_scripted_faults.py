@@ -10,7 +10,7 @@ from meshcut.runtime.protocol.messages import Finish, Outcome
 from meshcut.store import Damaged, SaveFailed, Shards
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
-from tests.simulation.kernel import sleep
+from tests.simulation.kernel import current_process, sleep
 from tests.simulation.network import Condition
 from tests.simulation.world import Setup, World
 
@@ -353,3 +353,19 @@ def test_a_rank_that_goes_back_to_its_old_worker_is_recorded_again():
     world.run(3)
     assert world.worker(2) is first
     assert [event["pid"] for event in world.events("worker_started") if event["rank"] == 2][-1] == first.pid
+
+
+@pytest.mark.parametrize("sync_s", [0.06, 0.07, 0.08, 0.09, 0.1])
+def test_a_standby_does_not_take_over_from_a_leader_whose_first_claim_is_slow(sync_s):
+    world = Scripted(seats=2)
+    sync_directory = world.shared_disk.sync_directory
+
+    def slowly(directory):  # Meanwhile the claim can be read, though its maker has not heard that it succeeded.
+        if (process := current_process()) and process.machine.name == "seat0":
+            sleep(sync_s)
+        sync_directory(directory)
+
+    world.shared_disk.sync_directory = slowly
+    world.run(30)
+    assert world.commits
+    assert not world.events("resume") and not world.events("stepped_down")

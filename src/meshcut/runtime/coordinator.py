@@ -32,7 +32,9 @@ def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int |
         case s.BeginEpoch(reason, takeover, log_length, known_epoch):
             if takeover:
                 log.refresh(log_length)
-            if 0 < known_epoch < log.epoch and not log.leads:
+            # A rival whose epoch no agent has heard of yet may be about to tell them.
+            is_rivals = not log.leads and log.leader not in ("", ADMISSION, leader)
+            if known_epoch is not None and known_epoch < log.epoch and is_rivals:
                 return s.Fenced(log.epoch)
             is_first = log.leader in ("", ADMISSION) and log.latest is None
             log.begin_epoch(leader, reason[:1000])

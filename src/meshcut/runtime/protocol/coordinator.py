@@ -253,7 +253,7 @@ class Coordinator:
             self._quiet_since = max(self._quiet_since, self._now)
         elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
             self.phase = Phase.CLAIMING
-            known_epoch = max(self._roster.epoch, self._rival_epoch) if has_rivals else 0
+            known_epoch = max(self._roster.epoch, self._rival_epoch) if has_rivals else None
             self._scribe.ask(s.BeginEpoch("a coordinator took the lead", True, self._roster.log_length, known_epoch))
 
     def _gather(self) -> None:

@@ -97,8 +97,9 @@ class BeginEpoch(Effect, frozen=True):
     """Whether to read what others have written first. Otherwise any such entry fences this coordinator."""
     log_length: int = 0
     """By the agents' account. A log that is shorter has lost entries."""
-    known_epoch: int = 0
-    """The latest that was known of when the takeover was decided, if any. A later one makes that decision stale."""
+    known_epoch: int | None = None
+    """The latest that was known of when the takeover was decided. A rival's later one makes that decision stale.
+    None where there are no rivals."""
 
 
 class RecordPlacement(Effect, frozen=True):
