@@ -12,6 +12,7 @@ from checker import report
 from checker.campaign import run_campaign
 from checker.schedule import Scenario
 from checker.system import System
+from meshcut import _search
 
 
 class Bug(NamedTuple):
@@ -68,6 +69,12 @@ BUGS = {
 
 def plant(bug: Bug, source: Path) -> None:
     shutil.copytree(Path(meshcut.__file__).parent, source / "meshcut", ignore=shutil.ignore_patterns("__pycache__"))
+    # An editable install keeps the native modules elsewhere, and has a finder that would outrank this copy.
+    for module in Path(_search.__file__).parent.glob("*.so"):
+        shutil.copy(module, source / "meshcut")
+    (source / "sitecustomize.py").write_text(
+        "import sys\nsys.meta_path[:] = [each for each in sys.meta_path if 'meshcut' not in type(each).__module__]\n"
+    )
     path = source / "meshcut" / bug.file
     text = path.read_text()
     for old, new in bug.replacements.items():
