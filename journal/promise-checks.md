@@ -94,6 +94,11 @@ No limit, timing or seed was eased. The first two replaced injections that were 
    excused workers that had already reported. Both only dropped checks. Counting what goes unchecked showed them.
 5. A planted commit-before-sync was caught only as a lack of progress. It is now named as `synced-first`.
 6. The undisturbed run could be too short for its memory to be read, and `peak_bytes` then went unchecked without a word.
+7. **On real machines, a recovery was faster than the clocks agreed.** A killed worker's clock was 0.09 s ahead, so all 127
+   aborts and the `resume` were stamped before the kill, and the judge timed the next fault's aborts instead: 32.5 s.
+   Allowing for skew everywhere would have excused a real second fault just after a resume. So the judge believes this
+   order only if the aborts name the victim and no other fault was under way. Of 188 records judged again, only that one
+   changed, to 0.01 s.
 
 ## Review of replaced fault tests
 

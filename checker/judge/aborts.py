@@ -15,7 +15,7 @@ def check_reports(record: Record, verdict: Verdict) -> None:
     for fault in record.faults:
         if fault.kind.abort is not Abort.MUST:
             continue
-        resumed = last_resume_time(record, fault.time)
+        resumed = _resume_before(record, fault)
         aborts, since = _aborts_since_resume(record, resumed), max(resumed, fault.time - SKEW_S)
         if between(aborts, resumed, since) or not _hits_the_mesh(record, fault):
             verdict.unchecked["abort after a fault that met no running step"] += 1
@@ -67,6 +67,18 @@ def _overlaps(other: Fault, fault: Fault) -> bool:
     """Whether the victims of `other` were out of action at some time when `fault` was to be reported."""
     over = other.kind.victims is Victims.FROZEN and other.until < fault.time
     return other.time <= fault.time + ABORT_LIMIT_S and not over
+
+
+def _resume_before(record: Record, fault: Fault) -> float:
+    """On a clock that is behind, the recovery from a worker's crash can seem to come before the crash.
+
+    That is believed only if the aborts name this worker, and no other fault can have caused them.
+    """
+    latest, earlier = (last_resume_time(record, fault.time - skew_s) for skew_s in (0, SKEW_S))
+    aborts = between(_aborts_since_resume(record, earlier), earlier, latest)
+    named = any(event.get("suspect") in fault.ranks for event in aborts)
+    alone = not any(other.time < fault.time and other.until >= earlier for other in record.faults)
+    return earlier if named and alone and aborts[0]["time"] >= fault.time - SKEW_S else latest
 
 
 def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:

@@ -140,5 +140,22 @@ def test_reports_are_timed_on_the_true_clock():
     assert judge(history(jump=jump, abort1=abort(121 - 86_400, 1)), UNDISTURBED).violations
 
 
+def test_a_recovery_that_is_stamped_just_before_its_crash_counts_only_for_that_crash():
+    def late(**changes) -> bool:
+        skewed = {
+            "fault": {"fault": "kill-worker", "time": 110, "ranks": [2]},
+            **{f"abort{rank}": abort(109.9, rank) | {"suspect": 2} for rank in (0, 1)},
+            "resume": event(109.95, "resume", step=2, epoch=2),
+            "woken": None,
+        }
+        return any(each.promise == "abort" for each in judge(history(**skewed | changes), UNDISTURBED).violations)
+
+    assert not late()
+    assert late(abort1=None)
+    assert late(abort0=abort(109.9, 0), abort1=abort(109.9, 1))
+    assert late(abort0=abort(109, 0))
+    assert late(first={"fault": "kill-worker", "time": 109.85, "ranks": [2]})
+
+
 def test_an_empty_record_proves_nothing():
     assert judge(Record([])).violations
