@@ -98,7 +98,12 @@ No limit, timing or seed was eased. The first two replaced injections that were 
    aborts and the `resume` were stamped before the kill, and the judge timed the next fault's aborts instead: 32.5 s.
    Allowing for skew everywhere would have excused a real second fault just after a resume. So the judge believes this
    order only if the aborts name the victim and no other fault was under way. Of 188 records judged again, only that one
-   changed, to 0.01 s.
+   changed, to 0.01 s. A second reviewer found the change sound.
+8. **The judge demanded an abort from a worker that had never been in a step.** A worker was killed, all aborted, and a
+   standby took its rank; 20 ms after the first kill, and before any resume, an agent was killed too. The run resumed
+   without either victim, and committed 0.5 s later. The judge timed the standby's report of the next fault: 17.1 s. Such
+   a worker is now excused only if the resume leaves out the second fault's victims. A first version lacked that
+   condition, and judging the old records again showed that it dropped a real check.
 
 ## Review of replaced fault tests
 

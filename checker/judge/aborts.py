@@ -22,7 +22,7 @@ def check_reports(record: Record, verdict: Verdict) -> None:
             continue
         first_report = {event["rank"]: event["time"] for event in reversed(between(aborts, since))}
         delays = {}
-        for worker in members(record, fault.time):
+        for worker in _running(record, fault, resumed, victims):
             reported = first_report.get(worker.rank, math.inf)
             struck = [other.time for other in record.faults if worker in victims[other] and _overlaps(other, fault)]
             if not struck or fault.time < reported < min(struck):
@@ -79,6 +79,21 @@ def _resume_before(record: Record, fault: Fault) -> float:
     named = any(event.get("suspect") in fault.ranks for event in aborts)
     alone = not any(other.time < fault.time and other.until >= earlier for other in record.faults)
     return earlier if named and alone and aborts[0]["time"] >= fault.time - SKEW_S else latest
+
+
+def _running(record: Record, fault: Fault, resumed: float, victims: dict[Fault, set[Worker]]) -> list[Worker]:
+    """One that took the rank of an earlier fault's victim, after the abort, is in no step until the next resume.
+
+    It has nothing to report if this fault's victims have been replaced by then too.
+    """
+    next_resume = min((event["time"] for event in between(record.events("resume"), fault.time)), default=fault.time)
+    if not victims[fault] or victims[fault].intersection(members(record, next_resume)):
+        return members(record, fault.time)
+    aborted = min([fault.time, *(event["time"] for event in _aborts_since_resume(record, resumed))])
+    earlier = [other for other in record.faults if resumed < other.time < fault.time]
+    vacated = {worker.rank for other in earlier for worker in victims[other]}
+    in_the_step = members(record, aborted)
+    return [worker for worker in members(record, fault.time) if worker in in_the_step or worker.rank not in vacated]
 
 
 def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:

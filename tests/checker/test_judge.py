@@ -157,5 +157,25 @@ def test_a_recovery_that_is_stamped_just_before_its_crash_counts_only_for_that_c
     assert late(first={"fault": "kill-worker", "time": 109.85, "ranks": [2]})
 
 
+def test_a_replacement_need_not_report_a_fault_until_it_has_resumed():
+    def late(**changes) -> bool:
+        quick = {
+            "fault": {"fault": "kill-worker", "time": 110, "ranks": [2]},
+            **{f"abort{rank}": abort(110.01, rank) for rank in (0, 1)},
+            "new_worker": event(110.02, "worker_started", rank=2, host="a", pid=13),
+            "second": {"fault": "kill-worker", "time": 110.03, "ranks": [1]},
+            "second_replaced": event(110.04, "worker_started", rank=1, host="a", pid=14),
+            "woken": None,
+        }
+        return any(each.promise == "abort" for each in judge(history(**quick | changes), UNDISTURBED).violations)
+
+    resumed = {"resume": event(110.025, "resume", step=2, epoch=2), "again0": abort(111, 0, epoch=2)}
+    assert not late()
+    assert late(abort0=None)
+    assert late(second_replaced=None)
+    assert late(**resumed)
+    assert not late(**resumed, again2=abort(111, 2, epoch=2))
+
+
 def test_an_empty_record_proves_nothing():
     assert judge(Record([])).violations
