@@ -9,6 +9,12 @@ import numpy as np
 
 COLOURS = {"jax": "#c4c4c4", "jax expert": "#757575", "meshcut": "#0b6bcb"}
 LABELS = {"jax": "JAX, same annotations", "jax expert": "JAX, expert's constraints", "meshcut": "Meshcut"}
+RENAMED = {
+    "speed-up over JAX's best": "decoder, against the expert",
+    "goodput under faults over JAX's": "the same, a kill every minute",
+    "geometric mean speed-up over JAX": "those examples' geometric mean",
+    "jobs an hour over JAX's": "a stream of short jobs",
+}
 
 
 def draw_traffic(axes, plans: dict[str, dict]):
@@ -30,7 +36,7 @@ def draw_ratios(axes, goodput: dict):
     figures = [figure for figure in goodput["figures"] if figure["higher_is_better"] and "over JAX" in figure["name"]]
     medians = np.array([figure["median"] for figure in figures])
     lowest, highest = (np.array([extreme(figure["values"]) for figure in figures]) for extreme in (min, max))
-    names = [figure["name"].removesuffix(": speed-up over JAX") for figure in figures]
+    names = [RENAMED.get(figure["name"], figure["name"].removesuffix(": speed-up over JAX")) for figure in figures]
     bars = axes.barh(names, medians, 0.6, xerr=[medians - lowest, highest - medians], color=COLOURS["meshcut"])
     axes.bar_label(bars, fmt="{:.1f}x", padding=3, size=8)
     axes.axvline(1, color=COLOURS["jax expert"], linewidth=1)

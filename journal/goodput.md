@@ -1,0 +1,58 @@
+# Goodput on one machine
+
+The job is `decoder` "small" on 4x4 unless stated: 16 workers on 16 cores, with the workload's own annotations and cap.
+JAX has the expert's "one-line" constraint, which was its fastest style on this mesh when the peer was first measured;
+we did not try the others again here. The machine is a 32-CPU AMD EPYC virtual machine with nothing else on it. Figures are
+from commit b612769, as the median and the worst of three alternating runs. Every run's answers were checked. All values
+are in `benchmarks/results/goodput.json`, and `benchmarks/goodput.py` measures them again. [cluster.md](cluster.md) has the
+rows for several machines.
+
+| | median | worst | JAX, median | target | |
+|---|--:|--:|--:|--:|---|
+| step | 1.45 s | 1.45 s | 2.55 s | | `baseline` (99be6b1): 1.78 s |
+| speed-up over JAX | 1.84 | 1.76 | | 1.7 | met |
+| share of the matmul limit | 48% | 48% | | 70% | **missed** |
+| 11 other examples, geometric mean speed-up | 4.85 | 4.76 | | 1.5 | met |
+| the least of them, `recommender` | 2.11 | 1.97 | | 1 | met |
+| 99th percentile step over the median, with saves | 1.39 | 1.45 | | 1.25 | **missed** |
+| cost of a commit every 10 steps | 0.6% | 1.4% | | 2% | met |
+| first step, cold, over JAX's | 0.32 | 0.35 | 20.5 s | 0.75 | met |
+| first step, warm | 4.06 s | 4.43 s | 6.9 s | 4 s | **missed** |
+| crash to the next step's start | 0.05 s | 0.49 s | 3.0 s | 1 s | met |
+| lost per failure, saves included | 3.5 s | 5.5 s | 10.4 s | | |
+| goodput kept, a kill every minute, a commit every 2 steps | 95.0% | 93.3% | 87.3% | 95% | **at the limit** |
+| goodput under those faults, over JAX's | 1.76 | 1.66 | | | |
+| short jobs an hour, over JAX's | 3.23 | 3.21 | 354 | 3 | met |
+| error of the predicted step, after calibration | 2% | 3% | | 25% | met |
+
+A later commit (4adb4fa), on another such machine and on every second CPU, took 1.59 s against JAX's 2.84 s: 1.82 times.
+
+## How far to trust it
+
+- **The runs are short.** A step's median is over 6 steps (3 for the other examples). A run with commits has 35 steps, so its
+  99th percentile is nearly its worst step. A run with faults has 41 steps, in which Meshcut met one failure and JAX one or two.
+- **Most rows shared the machine.** The step and prediction rows ran alone. For the rest, the examples ran on the other 16 CPUs
+  at the same time. Alone, one run of 60 steps had a 99th percentile of 1.12, so that miss may be ours and not Meshcut's.
+- **The other examples compare with JAX given the same annotations,** not with an expert. Much of that gain is the plan: JAX
+  sends 16 times our bytes for `moe`. `neural_operator` is left out, because JAX's partitioned program fails a check in
+  XLA's FFT. Meshcut runs it, and matches one device.
+- **Recovery is timed from outside,** as the end of the next step less a median step. That is good to about 0.1 s.
+
+## What we learnt
+
+**Two runs of one command can differ by more than the effect being measured.** We first priced commits by comparing a run that
+saves with one that does not. That gave 15%, and then -6%, 27% and 0%. Now the yardstick is the same run's steps that met
+neither a save nor a failure, which gave 1.4%, -0.8% and 0.6%. The catch is that it cannot see a cost spread evenly over all
+steps, so the benchmark still prints the other figure too.
+
+**Seconds lost per failure are replayed steps, not recovery.** The mesh is stepping again within half a second. The rest of the
+3.5 s is the work since the last commit, and a commit every second step. At 1.45 s a step there is little room under 5% of a minute.
+
+**A wrong guess about the matmul limit.** We thought that the 16 CPUs were 8 cores with two threads each. They are not: one CPU
+multiplies at 93 GFLOP/s alone and at about 89 with 16 busy, and taking every second CPU changed nothing. One of Meshcut's runs
+took 1.00 s a step, which is 70% of the limit, while the others took 1.45 to 1.59 s. So the arithmetic can reach the target,
+and something that differs between runs usually stops it. **We have not found what.** Collectives are not enough to explain
+it: one layer's take 19 ms on this machine (`benchmarks/collectives.py`), or about 0.15 s a step.
+
+**A busy machine flatters us.** At load 40, `moe` was 17 times as fast as JAX and `unet` 25 times. On the quiet machine they are
+7.1 and 9.6 times. No figure in the table is from the busy one.

@@ -1,0 +1,60 @@
+# The plans, beside JAX's and an expert's
+
+GB for one step on the worst device, from `benchmarks/plans.py` at commit cc049fd. Nothing was run, so the full-size figures
+are predictions. JAX's traffic is its "fair" count. `benchmarks/results/plans.json` has the exact bytes; it leaves out the
+times, because that machine was at load 90.
+
+| job | sent | limit | peak | JAX, same annotations | JAX, best expert style | by hand |
+|---|--:|--:|--:|--:|--:|--:|
+| full 64x8 | 76.5 | 110 | 29.4 | 12,541 | 108.7 | 98.7 |
+| full 128x4 | 76.5 | 110 | 29.4 | 24,815 | 108.7 | 98.7 |
+| full 256x2 | 76.5 | 96 | 29.4 | 49,610 | 94.7 | 98.7 |
+| full 512x1 | 76.6 | 110 | 29.4 | 99,322 | 107.9 | 98.7 |
+| full, no rules, `--devices 512` | 89.8 | 110 | 22.2 | | | 98.7 |
+| full 64x8, unrolled | 76.4 | 110 | 29.1 | | | 98.7 |
+| full on 4,096 devices | 33.0 | | 17.6 | | | |
+| deep 64x8 | 0.191 | 0.291 | 0.063 | 10.1 | 0.291 | |
+| small 4x4 | 0.154 | 0.210 | 0.188 | 0.810 | 0.210 | |
+| `gqa_lm` | 95.2 | 192.8 | 30.9 | 12,507 | | 154.3 |
+| `vit` | 44.3 | 76.0 | 24.1 | 4,913 | | 60.8 |
+| `moe` | 6.8 | 11.0 | 15.5 | 2,909 | | 8.8 |
+| `long_context` | 5.72 | 7.15 | 22.6 | 1,237 | | 5.72 |
+| `recommender` | 0.034 | 0.100 | 0.73 | 0.92 | | 0.080 |
+
+Every plan fits its cap and its limit. The [hand plans](../docs/hand-plans.md) were written before the planner existed. We
+expected to be held to 1.25 times them, and the planner matched one and beat the rest. They were too thrifty with memory:
+JAX's best expert style needs 25.1 GB on CPUs and 13.7 on a TPU, and the planner spends what is left of the 32.
+
+The plan without rules is 17% worse than the annotated one, though it is free to choose the same layouts. The search is not
+exact at this size.
+
+## Time to plan
+
+One run each from an empty cache, on a quiet 32-CPU AMD EPYC machine, at commit 4adb4fa. It includes building the executable.
+
+| | measured | target | |
+|---|--:|--:|---|
+| "full" | 11.0 s | 20 s | met |
+| 4,096 devices over 512 | 1.15 | 1.5 | met |
+| the planning process | 1.7 GB | 4 GB | met |
+| 48 layers unrolled | 90.9 s | 60 s | **missed** |
+
+At that commit the unrolled plan also sent 1.11 times the scanned one. e7422ca brought it to 1.00. We have timed that only at
+load 90, where it took 119 s. In an earlier profile, under load, the search was 28% of the time, and lowering and XLA's
+compilation of some 40,000 instructions were half.
+
+## What the budgets found
+
+`tests/planner/test_regressions.py` holds 64 programs at 512 devices to plans written by hand. With the examples they found
+four faults. Three gave right answers, so no comparison with one device would have shown them.
+
+| symptom | cause | after |
+|---|---|---|
+| `long_context` sent 7.3 GB against 5.72 | in the gradient of a shift, devices whose share of a one-row piece was all padding still fetched a row | 5.72 GB |
+| a contrastive loss sent 510 MB against 105 | from `P(("x", "y"))` to `P("y")`, a few owners did all the spreading | within budget |
+| an argmax sent 13 sets of candidates | staged all-gathers, where two all-reduces will do | within budget |
+| `constrain(x, P())` crashed | `P()` is falsy | works |
+
+Two of our budgets were wrong instead. A 2-D FFT holds five blocks and not three: we had forgotten the transpose and the
+kernel's own copy. And with no cap, the planner copied a stack of weights to save a few messages, which is its right; that
+test now gives its memory budget as the cap.
