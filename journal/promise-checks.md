@@ -7,7 +7,7 @@ a running system shows. This page has the design, the results, and every run tha
 ## Design
 
 **Drivers, record and judge are separate.** The judge sees only JSON lines: events, faults, and observations. So the same
-judge takes a record from real machines, a record can be judged again when the judge gets stricter (which happened three
+judge takes a record from real machines, a record can be judged again when the judge changes (which happened five
 times), and each check is tested on a small history that breaks it.
 
 **Events are copied as they appear**, not read at the end. A power loss takes the end of `events.jsonl` with it, and the
@@ -52,6 +52,8 @@ All ran on a 32-core machine that other work kept at a load of 60 to 230, each f
 | The share that `make test` runs | e193e71 | | Clean; 7 minutes on 8 overloaded cores, 15 processor-minutes |
 | Campaign, seed 1 | e193e71 | 674 | Bugs 7, 8 and 9, once each |
 | Only `diverge-worker`, seed 0 | 217133c | 44 | Clean. Two of the 40 were deadlocks as in bug 7; the worst abort took 7.08 s |
+| `--engine jax`, only `hang-worker` and `pause-leader-in-commit`, seed 0 | 217133c | 17 | Clean; the worst abort took 5.39 s |
+| Final campaign, seed 1 | 9b2eab7 | 680 | Mistake 8, once; otherwise clean |
 
 ### Bugs in Meshcut
 
@@ -127,43 +129,48 @@ Reading the assertions showed nothing wrong with that move. Only planting the bu
 
 ## Results
 
-**The campaign on e193e71**: 674 faults in 63 runs and ten minutes. It checked 39,673 metrics and digests, 725 exports
-and 1,344 leaves against one device. Times are from the fault to the last running worker's report. Deaths are seen at
-once; everything else waits for 5 s of silence, and load adds little.
+**The final campaign, on 9b2eab7**: 680 faults in 63 runs and nine minutes, at a load of 81 to 127, with 12 or more of each
+of 41 kinds. It was run once. **As run, it reported one violation**, a 17.12 s abort after `kill-agent`, which was the judge's
+mistake 8. The same records, judged again after that was mended, have none, and no other figure changed.
+
+It checked 40,484 metrics and digests, 825 exports and 1,392 leaves against one device. It could not check 6 faults that
+met no running step and one digest, and 2 more faults found nothing to strike. Times are from the fault to the last running
+worker's report. Deaths are seen at once, a deadlock after 7 s, and everything else after 5 s of silence.
 
 | fault | injected | aborts timed | median s | worst s |
 |---|---|---|---|---|
-| corrupt-disk | 14 | 14 | 0.06 | 0.13 |
-| cut-control-link | 12 | 12 | 5.03 | 5.13 |
-| cut-data-link | 16 | 16 | 5.08 | 5.21 |
-| diverge-worker | 11 | 11 | 0.04 | never (bug 7) |
-| empty-disk | 13 | 13 | 0.07 | 0.13 |
-| hang-worker | 17 | 17 | 5.37 | 5.60 |
-| kill-agent | 21 | 18 | 0.04 | 0.16 |
-| kill-command | 11 | 9 | 0.04 | 0.09 |
-| kill-coordinator | 25 | 24 | 0.04 | 0.10 |
-| kill-coordinator-in-commit | 11 | 11 | 0.02 | 0.18 |
-| kill-machine | 29 | 25 | 0.04 | 0.09 |
-| kill-worker | 23 | 23 | 0.04 | 0.15 |
-| kill-worker-in-save | 13 | 13 | 0.05 | 0.12 |
-| old-disk | 12 | 12 | 0.07 | 32.16 (bug 9) |
-| one-way-partition | 14 | 14 | 5.06 | 5.48 |
-| partition | 25 | 24 | 5.02 | 5.06 |
-| pause-agent | 12 | 12 | 4.99 | 5.09 |
-| pause-coordinator | 12 | 12 | 4.94 | 4.98 |
-| pause-leader-in-commit | 12 | 11 | 4.98 | 5.00 |
-| pause-machine | 13 | 13 | 5.01 | 5.09 |
-| pause-worker | 24 | 24 | 5.02 | 5.09 |
-| power-loss | 20 | 20 | 5.01 | 5.11 |
+| corrupt-disk | 14 | 14 | 0.04 | 0.10 |
+| cut-control-link | 12 | 12 | 5.06 | 5.10 |
+| cut-data-link | 16 | 16 | 5.08 | 5.19 |
+| diverge-worker | 12 | 12 | 0.04 | 7.05 |
+| empty-disk | 13 | 13 | 0.05 | 0.10 |
+| hang-worker | 17 | 17 | 5.34 | 5.57 |
+| kill-agent | 21 | 18 | 0.02 | 0.10 |
+| kill-command | 12 | 10 | 0.03 | 0.13 |
+| kill-coordinator | 25 | 25 | 0.03 | 0.06 |
+| kill-coordinator-in-commit | 12 | 12 | 0.01 | 0.02 |
+| kill-machine | 29 | 25 | 0.03 | 0.14 |
+| kill-worker | 23 | 23 | 0.03 | 0.33 |
+| kill-worker-in-save | 13 | 13 | 0.04 | 0.07 |
+| old-disk | 12 | 12 | 0.04 | 0.10 |
+| one-way-partition | 14 | 14 | 5.09 | 5.50 |
+| partition | 25 | 25 | 5.01 | 5.11 |
+| pause-agent | 12 | 12 | 5.03 | 5.07 |
+| pause-coordinator | 12 | 11 | 4.96 | 5.00 |
+| pause-leader-in-commit | 12 | 12 | 4.94 | 5.00 |
+| pause-machine | 14 | 14 | 4.99 | 5.10 |
+| pause-worker | 23 | 23 | 5.04 | 5.10 |
+| power-loss | 20 | 20 | 5.02 | 5.10 |
 | truncated-disk | 12 | 12 | 0.05 | 0.09 |
 
-These need no abort, or leave nobody to report one: brief-pause 12, clock-jump 14, damage-every-copy 12, failing-disk
-12, full-disk 12, kill-etcd 17, lose-etcd-majority 12, partition-etcd 13, pause-etcd 13, power-loss-everywhere 25,
-replace-etcd-disk 12, second-train 12, slow-disk 14, slow-link 13, slow-worker 12, stop-command 74, stranger 12,
-stuck-disk 11.
+These need no abort, or leave nobody to report one: brief-pause 12, clock-jump 14, damage-every-copy 12,
+failing-disk 12, full-disk 12, kill-etcd 17, lose-etcd-majority 12, partition-etcd 13, pause-etcd 13,
+power-loss-everywhere 25, replace-etcd-disk 12, second-train 12, slow-disk 14, slow-link 14, slow-worker 12,
+stop-command 75, stranger 12, stuck-disk 12.
 
 **The soak**, on 45e7b1b: 61 minutes, 4 always-busy workers confined by `taskset` to 2 cores, which other work also used
 (the machine's load was 130 at the end). There was no abort in 59,747 steps, 2,988 commits and 60 exports, and open files
 never grew. After the first quarter no worker, agent or coordinator grew by more than 0.3 MB. The command had bug 6.
 
-**Not yet checked on real processes:** the fixes of bugs 4, 5, 7, 8 and 9.
+**How far the last fixes are confirmed.** Bugs 4 and 7 were provoked again on real processes, and aborted in time. Bugs 8
+and 9 did not return, but they had shown only once in three campaigns, so the real evidence is their scripted tests.
