@@ -88,14 +88,6 @@ def has_paused_thread() -> bool:
     return any(is_paused(int(thread)) for thread in os.listdir("/proc/self/task"))
 
 
-def keep_work_on(core: int, cores: Sequence[int]) -> None:
-    """Pins this process's working threads to one core, and lets its helpers run on any of `cores`."""
-    for task in Path("/proc/self/task").iterdir():
-        with contextlib.suppress(OSError):  # The thread may have ended.
-            is_helper = (task / "comm").read_text().startswith(HELPER_PREFIX)
-            os.sched_setaffinity(int(task.name), cores if is_helper else [core])
-
-
 def process_age_s() -> float:
     _, fields = _stat("/proc/self/stat")
     return time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")

@@ -46,7 +46,6 @@ class Worker:
         """Of a step, not counting waits for other workers. Older steps count for less and less."""
         engine.load(bundle)
         self._is_limited = False
-        self._cores = sorted(os.sched_getaffinity(0))
         self._recorder = Recorder(program.traced_steps, tether.tell)
         schema = store.Schema.of(bundle.mesh, bundle.state)
         self._snapshot = Snapshot(schema, store.Shards(setup.run_dir), self._recorder, self._saved)
@@ -74,9 +73,6 @@ class Worker:
         self._recorder.rank, span = rank, self._recorder.span
         with self._tether.patience(), span("connect", start.step + 1):
             self._engine.connect(self._program.id, epoch, rank, start.endpoints)
-        if len(join.machine_ranks) == len(self._cores):
-            # With no core to spare, the kernel may leave two workers on one, and then every step waits for them.
-            processes.keep_work_on(self._cores[list(join.machine_ranks).index(rank)], self._cores)
         if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
             self._is_limited = True
