@@ -56,3 +56,9 @@ it: one layer's take 19 ms on this machine (`benchmarks/collectives.py`), or abo
 
 **A busy machine flatters us.** At load 40, `moe` was 17 times as fast as JAX and `unet` 25 times. On the quiet machine they are
 7.1 and 9.6 times. No figure in the table is from the busy one.
+
+**A wrong guess about the scheduler.** Waiting workers yield, so we thought that the kernel might be leaving two of them on one
+core, which JAX's pinned workers avoid. Pinning each worker's working threads (422a299) changed nothing in four alternating runs:
+1.57 s (1.52 to 1.61) against 1.58 s (1.56 to 1.61), with the same digest. It was removed. Those eight runs were alone on their
+machine, with 16 CPUs: their worst step was within 1.10 of the median, and a warm start took 3.4 to 3.7 s. What we would try
+next is a `--trace` of a slow and a fast run there, and the products' block sizes, which were tuned on Intel's caches.

@@ -65,3 +65,7 @@ keeps XLA from merging nested dynamic slices wrongly, so virtual devices get tha
   we use the exact exchange instead.
 - Workers load a serialised executable and never compile. Shipping StableHLO would suit accelerators, but here every
   worker would compile again after every abort.
+
+Two set-ups in this engine's fault tests were corrected: the cut-links test had not given its agents `--engine`, and the
+frozen-thread test now picks the busiest thread. An independent review found both as strict as before: every rank must still
+abort within the limit, and the digest must still match.

@@ -131,7 +131,7 @@ Reading the assertions showed nothing wrong with that move. Only planting the bu
 
 **The final campaign, on 9b2eab7**: 680 faults in 63 runs and nine minutes, at a load of 81 to 127, with 12 or more of each
 of 41 kinds. It was run once. **As run, it reported one violation**, a 17.12 s abort after `kill-agent`, which was the judge's
-mistake 8. The same records, judged again after that was mended, have none, and no other figure changed.
+mistake 8. The same records, judged again after that was mended, have none, and only that row of the table changed.
 
 It checked 40,484 metrics and digests, 825 exports and 1,392 leaves against one device. It could not check 6 faults that
 met no running step and one digest, and 2 more faults found nothing to strike. Times are from the fault to the last running
@@ -172,5 +172,9 @@ stop-command 75, stranger 12, stuck-disk 12.
 (the machine's load was 130 at the end). There was no abort in 59,747 steps, 2,988 commits and 60 exports, and open files
 never grew. After the first quarter no worker, agent or coordinator grew by more than 0.3 MB. The command had bug 6.
 
-**How far the last fixes are confirmed.** Bugs 4 and 7 were provoked again on real processes, and aborted in time. Bugs 8
+**How far the last fixes are confirmed.** Bugs 4 and 7 were provoked again on real processes, and aborted in time. None of
+six leaders that woke on the jax engine showed bug 5. Bugs 8
 and 9 did not return, but they had shown only once in three campaigns, so the real evidence is their scripted tests.
+
+A second reviewer also read change 8 (5cebc95), and found it sound: it excuses only a worker that replaced an earlier fault's
+victim, was in no step, and resumed without this fault's victims.
