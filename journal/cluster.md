@@ -66,6 +66,7 @@ Size made no difference to abort times: they are the 5 s of silence, or nothing.
 The independent checker found no violation at 16 or 512 workers. **At 128 it reported one**: aborts 21 s after the worker
 was killed. The record shows otherwise. The victim's clock was 0.09 s ahead, so all 127 aborts and the resume were stamped
 just *before* the kill, and the judge matched it with the next fault's aborts. That row was read from the events by hand.
+The judge was then mended by someone else, and finds no violation in the same record ([promise-checks.md](promise-checks.md)).
 
 **Goodput with a failure every five minutes.** 512 workers ran for 665 s with a commit after every step (e193e71). The
 coordinator's machine was paused for 36 s, and 300 s later another machine was destroyed. They cost 5.8 and 10.7 s, and
@@ -142,12 +143,14 @@ replaced by new ones.
 | e4e36f9 | 27 | 0 | 2,874 and 17 |
 | e193e71 | 29 | 0 | 4,376 and 25 |
 
+Those two runs together:
+
 | fault | injected | slowest worker's abort: least and worst, in seconds |
 |---|--:|---|
 | Worker, agent, coordinator or all of a machine's programs killed | 10 | 0.02 to 0.16 |
 | Worker, agent, coordinator or machine paused for 12 s | 8 | 4.87 to 5.16 |
-| Partition of one or two machines | 4 | 5.2 to 5.40 |
-| One-way partition, in either direction | 4 | 5.2 to 5.42 |
+| Partition of one or two machines | 4 | 5.17 to 5.40 |
+| One-way partition, in either direction | 4 | 5.20 to 5.42 |
 | Power lost on one machine, which came back with its disk intact, empty or corrupt | 8 | 0.45 to 0.80 |
 | Machine destroyed and replaced: an etcd member's, then a coordinator's | 2 | 5.15 to 5.20 |
 | Power lost everywhere | 4 | nobody was left to abort |
@@ -155,3 +158,18 @@ replaced by new ones.
 | Clock a day ahead, full disk, slow disk, slow lossy link, pause of 2 s | 10 | none allowed, and none came |
 
 The run kept the machines about 70% busy. It saved twice a second, but power cuts were not aimed at a save.
+
+## The final code (9b2eab7)
+
+**The same schedule of 27 faults**, on six new machines: no violation. The worst abort took 5.14 s, and 2,183 metrics and
+digests and 15 exports equal an undisturbed run's. With the two runs above that makes 83 faults.
+
+**512 workers again**, on 65 new machines, because the planner had changed: the plan now has 590 collectives, not 546, and
+sends 280 MB out of a machine. The median of 24 steps was **2.09 s** (2.00 to 2.60) with a commit after each. That is within the
+earlier 1.81 to 2.16, but the machines were others and those runs did not commit, so we cannot say which plan is faster. It
+sent exactly what it planned, and held 199 MB of a promised 236. Its first loss and gradient norm equal the earlier plan's;
+its state was not compared with one device's again.
+
+In a second run a worker was killed (worst abort 0.04 s, next step ended at 2.4 s) and the coordinator's machine destroyed
+(5.09 s; 10.3 s lost). The checker found no violation, and the digest is the undisturbed one. One step of that run took 9.8 s
+with no fault and no abort. Steps of 4 to 7 s had come now and then in other runs too, and we did not find out why.
