@@ -171,5 +171,6 @@ sent exactly what it planned, and held 199 MB of a promised 236. Its first loss 
 its state was not compared with one device's again.
 
 In a second run a worker was killed (worst abort 0.04 s, next step ended at 2.4 s) and the coordinator's machine destroyed
-(5.09 s; 10.3 s lost). The checker found no violation, and the digest is the undisturbed one. One step of that run took 9.8 s
-with no fault and no abort. Steps of 4 to 7 s had come now and then in other runs too, and we did not find out why.
+(5.09 s; 10.3 s lost). The checker found no violation, and the digest is the undisturbed one. The third step after that recovery
+took 9.8 s, with no abort. It is not in the 10.3 s, and may or may not be an after-effect.
+Steps of 4 to 7 s had come now and then in other runs too, and we did not find out why.
