@@ -105,7 +105,8 @@ No limit, timing or seed was eased. The first two replaced injections that were 
    standby took its rank; 20 ms after the first kill, and before any resume, an agent was killed too. The run resumed
    without either victim, and committed 0.5 s later. The judge timed the standby's report of the next fault: 17.1 s. Such
    a worker is now excused only if the resume leaves out the second fault's victims. A first version lacked that
-   condition, and judging the old records again showed that it dropped a real check.
+   condition, and judging the old records again showed that it dropped a real check. A second reviewer found the
+   final form sound.
 
 ## Review of replaced fault tests
 
@@ -171,6 +172,13 @@ stop-command 75, stranger 12, stuck-disk 12.
 **The soak**, on 45e7b1b: 61 minutes, 4 always-busy workers confined by `taskset` to 2 cores, which other work also used
 (the machine's load was 130 at the end). There was no abort in 59,747 steps, 2,988 commits and 60 exports, and open files
 never grew. After the first quarter no worker, agent or coordinator grew by more than 0.3 MB. The command had bug 6.
+
+**The second soak**, on e4e36f9 and so not on the final code: 60 minutes in the same way, with no violation. There was no
+abort in 59,922 steps, 2,997 commits and 59 exports. From the second quarter to the last, open files did not grow, and
+no process grew by more than 0.15 MB (the agent); the command grew by 0.05 MB, so bug 6 is gone. A soak has no
+undisturbed run, and does not check bits.
+
+**The simulator**, on 9b2eab7: none of 100,000 schedules failed, and [the slowest abort](simulation.md#every-long-run) took 9.40 s.
 
 **How far the last fixes are confirmed.** Bugs 4 and 7 were provoked again on real processes, and aborted in time. None of
 six leaders that woke on the jax engine showed bug 5. Bugs 8

@@ -92,8 +92,10 @@ the supervisor is sometimes paused too.
 | 5, with up to 8 faults | over 95,000 | 3 | bugs 5 and 6; cut short by a time limit |
 | 6, after fixes | 100,000 | 0 | but its slowest abort showed bug 9 |
 | 7, after that fix, in two parts | 100,000 | 0 | the slowest abort of the last 25,000 was 8.95 s |
+| 8, the final code (9b2eab7) | 100,000 | 0 | 288,263 faults; the slowest abort was 9.40 s |
 
-Run 7 came before the three fixes for the checker's last findings. Only the 2,000 seeds of CI were played after those.
+Run 8's slowest abort keeps the promise, but is more than the design's 9 s and 2% of clock drift explain. The run does not
+print that schedule's seed, and the cause was not looked for.
 
 Seeds name schedules only for one version of the simulator, so each bug has a scripted test or is one of those planted.
 
