@@ -65,12 +65,13 @@ about 2,000 cases were run from plain seeds while the rules were being written.
 | 5 | 350957a | 5000 | 3,500, stopped | `mulhi`; XLA's crash; the float16 tolerance |
 | 6 | dd002ea | 6000 | 19,900 | one batch of 200, by a rounding that the fuzzer itself had added |
 | 7 | cc049fd | 7002 | 1,800 | none |
+| 8 | 9b2eab7 | 6000 | 20,000 | none |
 
-**No run of 20,000 has been wholly clean.** Run 6 took 34 minutes and 5.6 core-hours. Its 19,900 cases were 18,581 distinct
+**Run 8 is the clean run of 20,000:** the seeds of run 6 again, on the final code, in 11 minutes on an idle machine. Run 6 took 34 minutes and 5.6 core-hours. Its 19,900 cases were 18,581 distinct
 ones of 189,239 operations, and each of the 181 primitives was in at least 7. JAX could not run 8 more on one device. In its
 one failure a result was off by 3.7e-4 where 2.4e-4 was allowed. The gradient of an FFT scales a pending sum by 1/384 and back,
 which magnified the rounding from our own shifting of terms. Floats are now shifted only in exact cases, and with no other
-change that batch passes. There was no time for another long run, so run 7 is a short one on the later code.
+change that batch passes. Run 7 is a short one with fresh seeds.
 
 Resharding is checked apart: all 5,139 pairs of the 92 layouts of a matrix on a 2x3x2 mesh, pending sums included, for an
 even and an uneven shape. CI runs all of them on the native transport, and one in 16 on the jax engine (`--every-pair` runs all).

@@ -62,3 +62,9 @@ core, which JAX's pinned workers avoid. Pinning each worker's working threads (4
 1.57 s (1.52 to 1.61) against 1.58 s (1.56 to 1.61), with the same digest. It was removed. Those eight runs were alone on their
 machine, with 16 CPUs: their worst step was within 1.10 of the median, and a warm start took 3.4 to 3.7 s. What we would try
 next is a `--trace` of a slow and a fast run there, and the products' block sizes, which were tuned on Intel's caches.
+
+**The final code on an idle Xeon** (9b2eab7, three alternating runs): 0.99 s a step against JAX's 1.89 s, so 1.95 times (worst
+1.91), and 42% of the matmul limit. The two speeds show here too: one of the three runs took about 0.63 s. In four more runs (1.01,
+1.01, 0.97 and 0.72 s) the least busy worker computed for 0.55 to 0.68 s and the busiest for 0.67 to 0.86, against 0.42 s for one
+worker alone, and the busiest was a different rank each time. So all workers slow down together, which points at something that
+they share, such as memory bandwidth or the host's cores, and away from the collectives. Only the step row was measured again on the final code.
