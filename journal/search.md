@@ -57,4 +57,4 @@ caps it was exact in 4 of 6 and within 0.95% in the others. HiGHS took up to 115
 ## Repeated layers
 
 Above 3,000 sites, those that look the same for eight edges around are tied together. The unrolled 48-layer decoder
-sends 78.7 GB against the scanned one's 76.5. Smaller graphs are not tied, since that only removes choices.
+sends 76.4 GB against the scanned one's 76.5 ([at first it was worse](fitting-memory.md)). Smaller graphs are not tied, since that only removes choices.
