@@ -100,5 +100,19 @@ step came after 12 s, the exported array that we checked was exact, and workers 
 ## etcd members and their disks
 
 An empty disk is easy to notice, and an old one is not. So `meshcut etcd` does not try: a member that finds the other two
-working always rejoins under a new identity. That takes a few seconds on every restart. A member trusts its disk only
-when there is no majority without it, and `docs/storage.md` says what that leaves open.
+working always rejoins under a new identity. That takes a few seconds on every restart.
+
+At first a member trusted its disk when there was no majority without it, and we wrote that down as a limit. It could lose a
+confirmed commit: A and B commit while C is down, A's disk is put back, and A and C elect a leader before B returns. A test now
+does just that, and on the old code the stale pair formed a majority.
+
+| option | verdict |
+|---|---|
+| Wait until all members are there, then start all | not enough: A and C can still win the election, and truncate B's log |
+| Start the best alone, with `--force-new-cluster` | not built: etcd then drops entries beyond its commit mark, which it does not sync |
+| Note a heartbeat on each disk, and distrust the oldest | misses a disk that is old by less than one beat |
+| Compare the ends of the Raft logs, and keep the least out of the election | kept |
+
+etcd says where its log ends only once it has a majority, so we read its write-ahead files: 60 lines, held against etcd's own
+figure by a test. The cost is availability. Two members that are down must both return, where one used to be enough; an empty
+replacement counts. The test of that case had expected one to be enough, which was the unsafe behaviour, so it now starts both.

@@ -5,6 +5,7 @@ import random
 import shutil
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -48,6 +49,10 @@ class TrialCluster(contextlib.AbstractContextManager):
     def start(self, index, new=False, say=print):
         command = self.members.prepare(self.members.addresses[index], self.data_dir(index), new, say)
         self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def start_together(self, *indices):
+        with ThreadPoolExecutor(len(indices)) as pool:
+            list(pool.map(self.start, indices))
 
     def wait_for(self, *indices):
         for index in indices:

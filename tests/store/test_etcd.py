@@ -1,5 +1,6 @@
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 from meshcut import store
 from meshcut.errors import BadInput
 from meshcut.store import etcd
+from meshcut.store.etcd_wal import log_end
 from tests.store.etcd_cluster import TrialCluster, needs_etcd
 from tests.store.support import assert_holds_step, save_step, small_schema, start_run
 
@@ -60,8 +62,8 @@ def test_a_minority_neither_writes_nor_answers(cluster, tmp_path):
         log.commit(2, CHECKSUMS)
     with pytest.raises(store.LogUnavailable):
         log.refresh()
-    cluster.start(1)
-    cluster.wait_for(0, 1)
+    cluster.start_together(1, 2)
+    cluster.wait_for(0, 1, 2)
     log.commit(2, CHECKSUMS)
     assert steps(tmp_path, cluster.settings()) == [1, 2]
 
@@ -96,6 +98,58 @@ def test_an_empty_member_does_not_vote_when_the_others_have_no_majority(cluster)
     shutil.rmtree(cluster.data_dir(0))
     with pytest.raises(InterruptedError, match="waits for the others"):
         cluster.start(0, say=interrupt)
+
+
+def commit_what_only_member_1_keeps(cluster, tmp_path):
+    """Member 2 misses a commit, and member 0 takes part in it and is then put back to before it."""
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings(0, 1))
+    log.commit(1, CHECKSUMS, keep=None)
+    cluster.kill(2)
+    shutil.copytree(cluster.data_dir(0), tmp_path / "old")
+    log.commit(2, CHECKSUMS, keep=None)
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.data_dir(0))
+    shutil.move(tmp_path / "old", cluster.data_dir(0))
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls):
+    with TrialCluster(tmp_path, tls) as cluster, ThreadPoolExecutor(1) as pool:
+        commit_what_only_member_1_keeps(cluster, tmp_path)
+        stale_pair = pool.submit(cluster.start_together, 0, 2)
+        try:
+            with pytest.raises(store.LogUnavailable):
+                store.open_log(tmp_path, cluster.settings(0, 2))
+        finally:
+            cluster.start(1)
+        stale_pair.result()
+        cluster.wait_for(0, 1, 2)
+        assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1, 2]] * 3
+
+
+def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, tmp_path):
+    start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(1))
+    cluster.start_together(0, 1, 2)
+    cluster.wait_for(0, 1, 2)
+    assert steps(tmp_path, cluster.settings(1)) == [1]
+
+
+def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
+    start_run(tmp_path, small_schema(), etcd=cluster.settings(0)).commit(1, CHECKSUMS)
+    member = etcd.EtcdCluster(cluster.settings(0))._members[0][1]
+    status = member.post(member.get_url("/maintenance/status"), json={})
+    cluster.kill(0, 1, 2)
+    term, position = log_end(cluster.data_dir(0))
+    assert (term, position) == (int(status["raftTerm"]), int(status["raftIndex"]))
+
+    (file,) = cluster.data_dir(0).glob("member/wal/*.wal")
+    data = file.read_bytes()
+    with file.open("r+b") as damaged:
+        damaged.seek(data.rindex(b"meshcut/run/log"))
+        damaged.write(bytes(8))
+    assert log_end(cluster.data_dir(0)) == (term, position - 1)
 
 
 def test_a_directory_with_its_own_log_refuses_etcd(tmp_path):

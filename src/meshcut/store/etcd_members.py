@@ -2,11 +2,13 @@
 
 Raft assumes that a member never forgets a vote or an entry, and a disk that is empty or old has. So a member
 that finds the others working without it never trusts its disk: it leaves the cluster, and joins as a new one.
+One that finds no majority takes part in a roll call.
 """
 
 import contextlib
 import datetime
 import ipaddress
+import itertools
 import os
 import shutil
 import time
@@ -18,11 +20,19 @@ from typing import Any
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.store.disk import Disk, publish
 from meshcut.store.etcd import Etcd, EtcdCluster
+from meshcut.store.etcd_roll_call import announcing, ask
+from meshcut.store.etcd_wal import NO_LOG, LogEnd, log_end
 from meshcut.store.failures import LogUnavailable
 from meshcut.wire import Address
 
 QUOTA_BYTES = 8 << 30
 """Over a million commits of 512 ranks."""
+
+_NO_DATA = "This member has no data, and waits for the others. To found a cluster, give all of them --new."
+_MAYBE_OLD = (
+    "There is no majority, and this member's disk might be old, so it waits for the others. "
+    "Start every member that is down; one whose machine is gone, on an empty disk."
+)
 
 
 @dataclass(frozen=True)
@@ -36,20 +46,26 @@ class Members:
         return tuple(map(self._url, self.addresses))
 
     def prepare(self, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]) -> list[str]:
-        """Returns the command that runs this member safely. An empty one waits for the others unless `new`."""
+        """Returns the command that runs this member, once that is safe. `new` lets an empty one found a cluster."""
         others = tuple(self._url(address) for address in self.addresses if address != me)
         if not others:
             return self.command(me, data_dir)
         cluster = EtcdCluster(Etcd.of(others, "", self.tls_dir), patience_s=0)
         while True:
-            try:
-                cluster.call("/kv/range", {"key": "AA=="})  # Answered only by a majority.
+            trusted = not self._left(data_dir).exists()
+            end = log_end(data_dir) if trusted else NO_LOG
+            founder = new and trusted and not (data_dir / "member").exists()
+            with announcing(end, _bind(me), self.tls_dir):
+                for attempt in itertools.count():
+                    if _has_majority(cluster):
+                        break
+                    if founder or self._outranks_a_minority(me, end):
+                        return self.command(me, data_dir)
+                    if attempt == 0:
+                        say(_NO_DATA if end == NO_LOG else _MAYBE_OLD)
+                    time.sleep(0.3)
+            with contextlib.suppress(LogUnavailable):
                 return self._rejoin(cluster, me, data_dir, new, say)
-            except LogUnavailable:
-                if (new or (data_dir / "member").exists()) and not self._left(data_dir).exists():
-                    return self.command(me, data_dir)
-                say("This member has no data, and waits for the others. To found a cluster, give all of them --new.")
-                time.sleep(2)
 
     def distrust(self, data_dir: Path) -> None:
         """From now on, even after a power cut, this member starts only by rejoining."""
@@ -61,7 +77,7 @@ class Members:
         program = shutil.which("etcd")
         if program is None:
             raise MeshcutError("etcd is not installed. On Debian, run: apt install etcd-server")
-        bind = me if _is_ip(me.host) else me._replace(host="127.0.0.1" if me.host == "localhost" else "0.0.0.0")
+        bind = _bind(me)
         flags = {
             "name": _name(me),
             "data-dir": data_dir,
@@ -83,6 +99,11 @@ class Members:
                 flags[f"{prefix}cert-file"] = self.tls_dir / "cert.pem"
                 flags[f"{prefix}key-file"] = self.tls_dir / "key.pem"
         return [program, *(f"--{flag}={value}" for flag, value in flags.items())]
+
+    def _outranks_a_minority(self, me: Address, end: LogEnd) -> bool:
+        others = {address: ask(self._url(address), self.tls_dir) for address in self.addresses if address != me}
+        behind = sum(theirs is not None and (theirs, address) < (end, me) for address, theirs in others.items())
+        return end != NO_LOG and behind >= (len(self.addresses) - 1) // 2
 
     def _rejoin(
         self, cluster: EtcdCluster, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]
@@ -160,6 +181,18 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
     )
     (tls_dir / "key.pem").touch(mode=0o600)
     (tls_dir / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+
+
+def _has_majority(cluster: EtcdCluster) -> bool:
+    try:
+        cluster.call("/kv/range", {"key": "AA=="})  # Answered only by a majority.
+    except LogUnavailable:
+        return False
+    return True
+
+
+def _bind(me: Address) -> Address:
+    return me if _is_ip(me.host) else me._replace(host="127.0.0.1" if me.host == "localhost" else "0.0.0.0")
 
 
 def _name(address: Address) -> str:
