@@ -7,6 +7,7 @@ from unittest import mock
 import jax
 import numpy as np
 import pytest
+from jax.interpreters import mlir
 from jax.sharding import PartitionSpec as P
 
 from meshcut.errors import BadInput
@@ -39,6 +40,8 @@ def test_a_rule_splits_the_work(page):
 
 def test_without_a_rule_only_small_arrays_run(page):
     unknown = page["define"]("unknown", lambda x: x + 1)
+    unknown.def_impl(np.negative)  # Neither is JAX code, so nothing says how it could be split.
+    mlir.register_lowering(unknown, lambda context, x: [x])
     assert [op.name for op in problem_of(unknown.bind, [POINTS], {"x": 2}).unsplit] == ["unknown"]
     with pytest.raises(BadInput, match=r'test_adding_a_rule.py:\d+ uses "unknown"'):
         problem_of(lambda x: unknown.bind(x), [MANY_POINTS], {"x": 2})

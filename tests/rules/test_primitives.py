@@ -9,8 +9,9 @@ from meshcut.rules.registry import EXPANSIONS, RULES
 
 REASONS = {
     "It communicates by hand, and a single-device program has no named axes to do that over.": (
-        "all_gather all_to_all axis_index pmax pmin ppermute psum ragged_all_to_all"
+        "all_gather all_to_all axis_index ppermute ragged_all_to_all"
     ),
+    "Over an axis that `vmap` named, it is defined by a plain reduction.": "pmax pmin psum",
     "It orders effects on the host, which workers do not have.": "after_all create_token",
     "It has no results, so it is removed as dead code.": "dce_sink",
     "It exists only while JAX differentiates, and cannot run on one device either.": "custom_lin",

@@ -102,7 +102,7 @@ class _Emitter:
                 return self.move([transfer for transfer, _ in instruction.transfers], blocks, when)
             case Finish():
                 self.token, moved = self.backend.finish(self.token, blocks[0], self.latest_product)
-                return [from_stored(block, array.type) for block, array in zip(moved, instruction.results, strict=True)]
+                return [_received(block, array.type) for block, array in zip(moved, instruction.results, strict=True)]
             case Unreduce():
                 old, new = instruction.operands[0].layout, instruction.results[0].layout
                 is_first = block_index([part for part in new.partial if part not in old.partial], self.device) == 0
@@ -147,7 +147,7 @@ class _Emitter:
         else:
             self.token, moved = self.backend.transfer(self.token, moves, self.latest_product, when)
             self.latest_product = []
-        return [from_stored(block, type) for block, type in zip(moved, types, strict=True)]
+        return [_received(block, type) for block, type in zip(moved, types, strict=True)]
 
     def slice(self, transfer: Transfer, block: Block) -> Block:
         for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.target.dims, strict=True)):
@@ -206,7 +206,18 @@ class _Emitter:
 
 def _stored_moves(transfers: Sequence[Transfer], blocks: Sequence[Block]) -> list[tuple[Transfer, Block]]:
     pairs = zip(transfers, blocks, strict=True)
-    return [(_on_stored(each, ArrayType(each.shape, block.dtype)), to_stored(block)) for each, block in pairs]
+    return [(_on_stored(each, ArrayType(each.shape, block.dtype)), _sendable(block)) for each, block in pairs]
+
+
+def _sendable(block: Block) -> Block:
+    """A message is whole bytes, so each element of a packed type travels in one of its own, which holds it exactly."""
+    if ArrayType((), block.dtype).is_packed:
+        return block.astype(jnp.float8_e4m3fn if jnp.issubdtype(block.dtype, jnp.floating) else jnp.int8)
+    return to_stored(block)
+
+
+def _received(block: Block, type: ArrayType) -> Block:
+    return block.astype(type.dtype) if type.is_packed else from_stored(block, type)
 
 
 def _on_stored(transfer: Transfer, type: ArrayType) -> Transfer:

@@ -3,7 +3,8 @@
 Operations keep JAX's primitive names and parameters, apart from these, which the importer puts in one form:
 
     scan        (consts, carries, stacked) -> (carries, stacked); one region
-    while       (consts, carries) -> carries; the regions are the test and the body, and both take every operand
+    while       (consts, carries) -> carries; the regions are the test and the body, and both take every operand.
+                It has a `length` if its trips can be counted
     cond        (index, operands) -> results; a region for each branch
     barrier     passes its operands through, where `jax.checkpoint` starts to recompute
     constrain   passes its operand through, in the layout that the user asked for
@@ -47,8 +48,18 @@ class ArrayType(NamedTuple):
         return not isinstance(self.dtype, np.dtype) and jax.dtypes.issubdtype(self.dtype, jax.dtypes.prng_key)
 
     @property
-    def is_number(self) -> bool:
-        return not self.is_key and jax.dtypes.issubdtype(self.dtype, np.number)
+    def is_packed(self) -> bool:
+        """Whether XLA keeps several elements in one byte."""
+        return not self.is_key and self.dtype != np.bool_ and jax.dtypes.itemsize_bits(self.dtype) < 8
+
+    @property
+    def is_quantised(self) -> bool:
+        return self.is_packed or (self.dtype.itemsize == 1 and jax.dtypes.issubdtype(self.dtype, np.floating))
+
+    @property
+    def is_summable(self) -> bool:
+        """Whether devices may each hold a term of it."""
+        return not self.is_key and jax.dtypes.issubdtype(self.dtype, np.number) and not self.is_quantised
 
     @property
     def dtype_name(self) -> str:

@@ -1,5 +1,6 @@
 """Turns a jaxpr into a Region: calls are inlined, and control flow takes the forms listed in graph.py."""
 
+import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -14,6 +15,7 @@ from meshcut.ir.annotate import Spec
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
 from meshcut.ir.jax_internals import to_plain_jaxpr
 from meshcut.ir.sources import source_of
+from meshcut.ir.trips import counted_trips
 
 Expander = Callable[[Op], Callable[..., Any] | None]
 """Offers a JAX function that computes an operation from simpler ones."""
@@ -26,13 +28,27 @@ CALLS = {
     "custom_jvp_call": "call_jaxpr",
     "custom_vjp_call": "call_jaxpr",
     "custom_vmap_call": "call",
+    "compute_on": "jaxpr",
+    "xla_metadata_call": "jaxpr",
 }
 """Primitives that only wrap a jaxpr, and the parameter that holds it."""
 
-IDENTITIES = {"stop_gradient", "copy", "name", "device_put", "layout_constraint", "pvary"}
-HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
+IDENTITIES = {
+    "stop_gradient",
+    "copy",
+    "name",
+    "device_put",
+    "layout_constraint",
+    "pvary",
+    "shard_alike",
+    "xla_metadata_value",
+}
+DEBUGGING = {"debug_callback", "debug_print"}
+HOST_CALLBACKS = {"io_callback", "pure_callback", "buffer_callback"}
 STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index"}
 CONSTRAINTS = {"constrain": "layout", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
+
+_WARNED: dict[Any, Any] = {}
 
 
 def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:
@@ -90,10 +106,19 @@ class _Importer:
             return [self.constrain(op.operands[0], op.params[CONSTRAINTS[op.name]], op.source)]
         if op.name in STRUCTURED:
             return getattr(self, f"add_{op.name}")(op)
+        if op.name in DEBUGGING:
+            message = f"Workers run only compiled code, so this {op.name} is left out. Return the value as a metric."
+            warnings.warn_explicit(message, UserWarning, op.source.file, op.source.line, registry=_WARNED)
+            return []
         if op.name in HOST_CALLBACKS:
             raise BadInput(
                 f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
                 "Return the value as a metric, or do this work in the job's batch function."
+            )
+        if op.name == "shard_map":
+            raise BadInput(
+                f"{op.source} uses shard_map, which is code for each of several devices.\n"
+                "Write it for whole arrays on one device, and Meshcut adds the collectives."
             )
         if function := self.expander(op):
             return self.expand(function, op)
@@ -155,7 +180,10 @@ class _Importer:
         test.params[for_test:for_test] = [Value(param.type) for param in body.params[:for_body]]
         body.params[:0] = [Value(param.type) for param in test.params[:for_test]]
         params = {"num_consts": for_test + for_body, "num_carry": len(op.results)}
-        return self.emit("while", op.operands, op.results, params, op.source, test, body)
+        self.emit("while", op.operands, op.results, params, op.source, test, body)
+        if (trips := counted_trips(self.ops[-1])) is not None:
+            params["length"] = max(trips, 1)
+        return op.results
 
     def add_cond(self, op: Op) -> list[Value]:
         index, branches = op.operands[0], op.params["branches"]

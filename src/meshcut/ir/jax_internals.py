@@ -1,11 +1,13 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
 
+import inspect
 from functools import partial
 from typing import Any
 
 import jax
 import numpy as np
 from jax._src.core import internal_mutable_array_effect
+from jax._src.interpreters import mlir
 from jax._src.interpreters.partial_eval import lower_jaxpr2
 from jax._src.lax import lax as lax_core
 from jax._src.lax.scaled_dot import _scaled_dot_impl
@@ -90,6 +92,14 @@ class GlooRuntime(CpuRuntime):
 def key_implementation(dtype):
     """The functions behind a typed key's dtype, which work on its raw words."""
     return dtype._impl
+
+
+def lowered_as(primitive):
+    """The JAX function that `mlir.lower_fun` made the primitive's lowering from, if it did."""
+    rule: Any = getattr(mlir._lowerings.get(primitive), "rule", None)
+    if getattr(rule, "__code__", None) is not mlir.lower_fun(print).__code__:
+        return None
+    return inspect.getclosurevars(rule).nonlocals["fun"]
 
 
 def to_plain_jaxpr(closed):

@@ -73,4 +73,4 @@ def sendings(program: Program, links: Links) -> Iterator[Sending]:
 
 
 def trips_of(control: Control) -> int:
-    return WHILE_TRIPS if control.op.name == "while" else control.op.params.get("length", 1)
+    return control.op.params.get("length", WHILE_TRIPS if control.op.name == "while" else 1)

@@ -185,7 +185,7 @@ class Problem:
         values = [*used, *defined]
         shape = min((value.shape for value in values), key=len)
         stacked = tuple(value.rank - len(shape) for value in values)
-        linear = may_be_partial and values[0].type.is_number
+        linear = may_be_partial and values[0].type.is_summable
         key = (shape, stacked, len(used), linear)
         if key not in self._rules:
             dims = parallel(shape)

@@ -1,12 +1,14 @@
 """Finds the rule for an operation, by its primitive's name."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any, TypeVar
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op
 from meshcut.layout import Combiner
 from meshcut.rules.factors import Rule, factors_of
+from meshcut.rules.stand_ins import implementation, widened
 
 RuleMaker = Callable[[Op], Rule | None]
 Expansion = Callable[[Op], Callable[..., Any] | None]
@@ -36,14 +38,17 @@ def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[
 
 
 def expand(op: Op) -> Callable[..., Any] | None:
-    return EXPANSIONS[op.name](op) if op.name in EXPANSIONS else None
+    if op.name in EXPANSIONS:
+        return EXPANSIONS[op.name](op) or widened(op)
+    return widened(op) if op.name in RULES else implementation(op)
 
 
 def rule_for(op: Op) -> Rule | None:
     """None means that the operation has no rule, and is small enough to run whole on every device."""
     if op.name in RULES and (found := RULES[op.name](op)):
         _validate(op, found)
-        return found
+        is_quantised = found.linear and any(operand.type.is_quantised for operand in op.operands)
+        return replace(found, linear=()) if is_quantised else found
     largest = max((*op.operands, *op.results), key=lambda value: value.type.bytes)
     if largest.type.bytes >= REPLICATION_LIMIT_BYTES:
         raise BadInput(

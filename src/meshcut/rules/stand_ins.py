@@ -1,0 +1,64 @@
+"""Expansions that apply to operations of any name."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+from jax.extend.core import Jaxpr, jaxprs_in_params
+
+from meshcut.ir import ArrayType, Op
+from meshcut.ir.jax_internals import lowered_as
+
+_COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "scatter-", "select_and_scatter_add")
+"""The starts of the names of operations whose results devices may have to combine."""
+_WITH_OWN_TYPES = ("reduce", "reduce_window", "reduce_precision")
+
+
+def implementation(op: Op) -> Callable[..., Any] | None:
+    """A library's own primitive is usually defined by ordinary JAX code, which can be split like any other."""
+    call = partial(lowered_as(op.primitive) or op.primitive.impl, **op.params)
+    try:
+        traced = jax.make_jaxpr(call)(*(jax.ShapeDtypeStruct(*operand.type) for operand in op.operands))
+    except Exception:  # Whatever it raises, it is not such code: it is missing, or wants NumPy arrays or a device.
+        return None
+    agrees = [(aval.shape, aval.dtype) for aval in traced.out_avals] == [result.type for result in op.results]
+    return call if agrees and not _uses(traced.jaxpr, op.primitive) else None
+
+
+def _uses(jaxpr: Jaxpr, primitive: Any) -> bool:
+    return any(
+        equation.primitive is primitive or any(_uses(inner, primitive) for inner in jaxprs_in_params(equation.params))
+        for equation in jaxpr.eqns
+    )
+
+
+def widened(op: Op) -> Callable[..., Any] | None:
+    """Terms that were each rounded to 8 bits or fewer would lose the sum, so it is made wide and rounded once.
+
+    Packed operands are widened whatever the result, because XLA fails on some products of those.
+    """
+    if not op.name.startswith(_COMBINING) or op.name in _WITH_OWN_TYPES:
+        return None
+    result = op.results[0].type
+    if not result.is_quantised and not any(operand.type.is_packed for operand in op.operands):
+        return None
+
+    def in_wide_types(*operands: Any) -> Any:
+        wide = [lax.convert_element_type(x, _wide(value.type)) for x, value in zip(operands, op.operands, strict=True)]
+        if op.name.startswith("scatter-"):  # Its parameters include the update, traced in the narrow type.
+            scatter = getattr(lax, op.name.replace("-", "_"))
+            return scatter(*wide, op.params["dimension_numbers"], mode=op.params["mode"]).astype(result.dtype)
+        params = {key: _wide(result) if key == "preferred_element_type" else value for key, value in op.params.items()}
+        return op.primitive.bind(*wide, **params).astype(result.dtype)
+
+    return in_wide_types
+
+
+def _wide(array: ArrayType) -> np.dtype:
+    if not array.is_quantised:
+        return array.dtype
+    return np.dtype(np.float32 if jnp.issubdtype(array.dtype, jnp.floating) else np.int32)

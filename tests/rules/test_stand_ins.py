@@ -1,0 +1,50 @@
+"""Operations that are rewritten whatever their name: those of other libraries, and sums in quantised types."""
+
+import equinox.internal
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+from jax.experimental import sparse
+
+from tests.support.partitioned import QUICK, assert_matches_one_device, problem_of
+
+X = np.arange(35, dtype=np.float32).reshape(5, 7) % 3
+ROWS = np.array([3, 0, 3, 1, 4])
+
+
+def sparse_product(x):
+    return sparse.BCOO((x[:, 0], np.stack([ROWS, ROWS[::-1]], 1)), shape=(5, 5)) @ x
+
+
+def checkpointed_loop(x):
+    start, go_on = (0, x), lambda state: state[0] < 2
+    step = lambda state: (state[0] + 1, jnp.sin(state[1]))  # noqa: E731
+    return equinox.internal.while_loop(go_on, step, start, max_steps=2, kind="checkpointed")[1]
+
+
+FOREIGN = {
+    "sparse": sparse_product,
+    "equinox": checkpointed_loop,
+    "vmapped axis": jax.vmap(lambda row: row - lax.pmean(row, "i") + lax.pmax(row, "i"), axis_name="i"),
+}
+
+
+@pytest.mark.parametrize("name", FOREIGN)
+def test_a_library_primitive_is_split_by_its_implementation(name):
+    assert_matches_one_device(FOREIGN[name], X, **QUICK)
+
+
+@pytest.mark.parametrize("dtype", [jnp.float8_e4m3fn, jnp.float4_e2m1fn, jnp.int4])
+def test_quantised_arrays_move_and_are_never_partial(dtype):
+    def function(x):
+        x = (x // 2).astype(dtype)  # Every sum below is then exact.
+        combined = [lax.dot(x, x.T), lax.reduce_sum(x, [0]), x.max(1), lax.cumsum(x), x.at[ROWS].add(x)]
+        return [array.astype(np.float32) for array in (*combined, x[ROWS], jnp.roll(x, 2, 1))]
+
+    assert_matches_one_device(function, X, rtol=0, **QUICK)
+    for site in problem_of(function, [X], {"x": 2}).sites:
+        if site.op and site.op.name != "gather":
+            ports = zip(site.rule.ports, site.values, strict=True)
+            assert not any(port.partial and value.dtype == dtype for port, value in ports)
