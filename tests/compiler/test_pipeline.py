@@ -14,7 +14,10 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
+from meshcut.compiler.planning import Planner
 from meshcut.job import JobSpec, load_job
+from meshcut.job.tracing import trace_job
+from meshcut.layout import Mesh
 
 MESH = {"data": 4, "model": 2}
 FRESH = Options(cache=False)
@@ -148,3 +151,12 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
     unannotated = JobSpec(spec.path, {"rules": "no"})
     assert choose_mesh(unannotated, 24) == {"devices": 24}
     assert compile_job(load_job(unannotated, {"devices": 24}), FRESH).sent_bytes < 10**6
+
+
+def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
+    """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
+    cap_bytes = compile_job(layers_job(), FRESH).peak_bytes
+    wasteful = Planner(trace_job(layers_job()), Mesh.of(MESH), meshcut.Links()).within(10**9)
+    within = Planner.within
+    monkeypatch.setattr(Planner, "within", lambda self, budget: within(self, None) if budget is None else wasteful)
+    assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes

@@ -116,3 +116,12 @@ def test_dynamic_slices_keep_every_bit_at_every_start(length, ways):
         for start in map(np.int64, [*range(-1, 39), 1 << 32, -(1 << 32) + 5]):
             got, wanted = run(x, update, start), alone(x, update, start)
             assert [each.tobytes() for each in got] == [np.asarray(each).tobytes() for each in wanted], start
+
+
+@pytest.mark.parametrize(("start", "length"), [(0, 30), (1, 35), (9, 3), (20, 9), (33, 9), (-40, 8)])
+def test_a_constant_position_is_clamped_like_any_other(start, length):
+    def swap(x, update):
+        position = (2 * jnp.int32(start) - start, 1)
+        return lax.dynamic_slice(x, position, update.shape), lax.dynamic_update_slice(x, update, position)
+
+    partitioned.assert_matches_one_device(swap, numbers(37, 6), numbers(length, 4), rtol=0, seeds=range(3))

@@ -95,3 +95,12 @@ def test_a_long_signal_and_its_gradients():
     check(gradients(convolution(lhs_dilation=(3,))), [(1, 2, 200_000_033), (3, 2, 5)], 2)
     check(lambda x, at: lax.dynamic_slice(x, [at], [1 << 28]), [(1 << 30,), START], 0)
     check(lambda x, at: lax.dynamic_update_slice(x, -x[: 1 << 28], [at]), [(1 << 30,), START], 0)
+
+
+def test_updating_the_interior_in_a_loop_sends_only_edges():
+    def smooth(x):
+        return lax.fori_loop(0, 4, jax.checkpoint(lambda _, x: x.at[1:-1].add(x[2:] - x[:-2])), x)
+
+    field = jax.ShapeDtypeStruct((1 << 30,), np.float32)
+    compiled = assert_holds_a_share(gradients(smooth), field, layouts=[split_on(0)], slack=2 * SLACK)
+    assert compiled.sent_bytes < 1000

@@ -96,6 +96,8 @@ def _fastest_that_fits(planner: Planner, builder: Builder, cap_bytes: int | None
         budget_bytes, previous_bytes = exact_bytes * (1 - 0.04 * attempt**2), estimated_bytes
     if any(each.overlaps for each in tried[-1].functions.values()):
         tried.append(builder.build({name: replace(each, overlaps=False) for name, each in tried[-1].functions.items()}))
+    # The estimate may have steered the wrong way, and a cap that the plan with no cap meets must never be refused.
+    tried.append(builder.build(planner.within(None)[0]))
     return min(tried, key=lambda built: built.bundle.peak_bytes)
 
 

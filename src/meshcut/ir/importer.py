@@ -14,6 +14,7 @@ from meshcut.errors import BadInput
 from meshcut.ir.annotate import Spec
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
 from meshcut.ir.jax_internals import to_plain_jaxpr
+from meshcut.ir.known import Known
 from meshcut.ir.sources import source_of
 from meshcut.ir.trips import counted_trips
 
@@ -46,13 +47,14 @@ IDENTITIES = {
 DEBUGGING = {"debug_callback", "debug_print"}
 HOST_CALLBACKS = {"io_callback", "pure_callback", "buffer_callback"}
 STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index"}
+SIMPLER_IF_KNOWN = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
 CONSTRAINTS = {"constrain": "layout", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
 
 _WARNED: dict[Any, Any] = {}
 
 
 def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:
-    return _Importer(expander).region(to_plain_jaxpr(jaxpr), Source())
+    return _Importer(expander, Known()).region(to_plain_jaxpr(jaxpr), Source())
 
 
 def _new_value(aval: Any) -> Value:
@@ -68,13 +70,15 @@ def _constant(array: Any, aval: Any) -> Value:
 
 
 class _Importer:
-    def __init__(self, expander: Expander):
-        self.expander = expander
+    def __init__(self, expander: Expander, known: Known):
+        self.expander, self.known = expander, known
         self.ops: list[Op] = []
 
-    def region(self, jaxpr: ClosedJaxpr, caller: Source) -> Region:
-        inner = _Importer(self.expander)
+    def region(self, jaxpr: ClosedJaxpr, caller: Source, unchanged: Sequence[Value] = ()) -> Region:
+        """Its leading parameters always equal `unchanged`."""
+        inner = _Importer(self.expander, self.known)
         params = [_new_value(var.aval) for var in jaxpr.jaxpr.invars]
+        self.known.pass_on(unchanged, params)
         return Region(params, inner.ops, inner.inline(jaxpr, params, caller))
 
     def inline(self, code: ClosedJaxpr | Jaxpr, operands: Sequence[Value], caller: Source) -> list[Value]:
@@ -98,6 +102,8 @@ class _Importer:
         return [read(atom) for atom in jaxpr.outvars]
 
     def add(self, op: Op) -> list[Value]:
+        if op.name in SIMPLER_IF_KNOWN:
+            op.operands = [self.known.as_constant(operand) for operand in op.operands]
         if op.name in CALLS:
             return self.call(op)
         if op.name in IDENTITIES:
@@ -122,6 +128,7 @@ class _Importer:
             )
         if function := self.expander(op):
             return self.expand(function, op)
+        self.known.learn(op)
         self.ops.append(op)
         return op.results
 
@@ -165,18 +172,21 @@ class _Importer:
             # Without the barrier, the recomputation would be merged with the forward pass that it repeats.
             held = list(dict.fromkeys(operand for operand in operands if operand.constant is None))
             passed = self.emit("barrier", held, [Value(value.type) for value in held], {}, op.source)
+            self.known.pass_on(held, passed)
             operands = [dict(zip(held, passed, strict=True)).get(operand, operand) for operand in operands]
         return self.inline(op.params["jaxpr"], operands, op.source)
 
     def add_scan(self, op: Op) -> list[Value]:
         params = {key: op.params[key] for key in ("length", "reverse", "num_consts", "num_carry")}
-        return self.emit("scan", op.operands, op.results, params, op.source, self.region(op.params["jaxpr"], op.source))
+        body = self.region(op.params["jaxpr"], op.source, op.operands[: params["num_consts"]])
+        return self.emit("scan", op.operands, op.results, params, op.source, body)
 
     def add_while(self, op: Op) -> list[Value]:
         if op.params["cond_jaxpr"].out_avals[0].shape:
             return self.expand(_while_any(op.params), op)
-        test, body = (self.region(op.params[key], op.source) for key in ("cond_jaxpr", "body_jaxpr"))
         for_test, for_body = op.params["cond_nconsts"], op.params["body_nconsts"]
+        test = self.region(op.params["cond_jaxpr"], op.source)
+        body = self.region(op.params["body_jaxpr"], op.source, op.operands[for_test : for_test + for_body])
         test.params[for_test:for_test] = [Value(param.type) for param in body.params[:for_body]]
         body.params[:0] = [Value(param.type) for param in test.params[:for_test]]
         params = {"num_consts": for_test + for_body, "num_carry": len(op.results)}
@@ -192,7 +202,7 @@ class _Importer:
             return self.inline(branches[chosen], op.operands[1:], op.source)
         if platforms := op.params.get("branches_platforms"):
             return self.inline(branches[_portable_branch(platforms)], op.operands[1:], op.source)
-        regions = (self.region(branch, op.source) for branch in branches)
+        regions = (self.region(branch, op.source, op.operands[1:]) for branch in branches)
         return self.emit("cond", op.operands, op.results, {}, op.source, *regions)
 
     def add_platform_index(self, op: Op) -> list[Value]:

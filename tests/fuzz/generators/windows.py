@@ -1,7 +1,7 @@
 """Generators for the operations that exchange ranges: reshapes, slices, convolutions, pools and running sums."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -104,20 +104,28 @@ def _run_time_slice(d: Draws, x: Var) -> tuple[list[int], list[Var]]:
     return lengths, [d.new((), dtype, -3, min(size + 2, 127)) for size in x.shape]
 
 
+def _some_constant(d: Draws, starts: list[Var]) -> Callable[..., list[jax.Array]]:
+    """Puts constants in the place of some starts, as `x.at[1:-1]` does."""
+    constants = {dim: d.inputs[start] for dim, start in enumerate(starts) if d.flag()}
+    return lambda *traced: [constants.get(dim, start) for dim, start in enumerate(traced)]
+
+
 @generator("dynamic_slice")
 def dynamic_slice(d: Draws) -> None:
     x = _moved(d)
     lengths, starts = _run_time_slice(d, x)
-    d.apply(lambda x, *starts: lax.dynamic_slice(x, starts, lengths, allow_negative_indices=False), x, *starts)
+    position = _some_constant(d, starts)
+    d.apply(lambda x, *at: lax.dynamic_slice(x, position(*at), lengths, allow_negative_indices=False), x, *starts)
 
 
 @generator("dynamic_update_slice")
 def dynamic_update_slice(d: Draws) -> None:
     def update(x: jax.Array, piece: jax.Array, *starts: jax.Array) -> jax.Array:
-        return lax.dynamic_update_slice(x, piece, starts, allow_negative_indices=False)
+        return lax.dynamic_update_slice(x, piece, position(*starts), allow_negative_indices=False)
 
     x = _moved(d)
     lengths, starts = _run_time_slice(d, x)
+    position = _some_constant(d, starts)
     d.apply(update, x, d.array(x.dtype, shape=lengths, rounded_ok=True), *starts)
 
 

@@ -7,9 +7,10 @@ Who sends what to whom is fixed at compile time, so it cannot follow that positi
     more than a block       a barrel shifter: shifts by 1, 2, 4, ... blocks, kept or not as the position's bits say
 
 Devices that do not own an element contribute zero bits, and the pieces meet by bitwise OR. A sum would lose -0.0.
+Along a dimension whose position is a constant, none of that is needed: it is a range exchange like any other.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial, reduce
 from typing import Any
@@ -19,27 +20,46 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op
+from meshcut.ir import Op, Value
 from meshcut.layout import Combiner, Transfer, ceil_div
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.local import Local, Placed
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import Held, with_dims
-from meshcut.rules.windows import between, cut, filled, read, spaced
+from meshcut.rules.windows import Sweep, between, cut, filled, read, spaced
 
 _THIN = 4096
 """A slab this many times thinner than its array is smaller than a block of the array on any mesh we plan for."""
 
 
-def _dims(shape: Sequence[int], lengths: Sequence[int], held: Sequence[int]) -> tuple[list[Dim], list[Dim]]:
+def _is_thin(size: int, length: int) -> bool:
+    return length < size and (length <= 1 or length * _THIN <= size)
+
+
+def _fixed(starts: Sequence[Value], shape: Sequence[int], lengths: Sequence[int]) -> dict[int, int]:
+    """The constant positions of pieces that are split with their array."""
+    return {
+        dim: min(max(int(start.constant), 0), size - length)
+        for dim, (start, size, length) in enumerate(zip(starts, shape, lengths, strict=True))
+        if start.constant is not None and length < size and not _is_thin(size, length)
+    }
+
+
+def _dims(
+    shape: Sequence[int], lengths: Sequence[int], held: Sequence[int], sweeps: Mapping[int, Sweep]
+) -> tuple[list[Dim], list[Dim]]:
     """For the array, and for the piece of it. `held` is what the operands have in each dimension."""
     whole: list[Dim] = []
     piece: list[Dim] = []
-    for size, length, total in zip(shape, lengths, held, strict=True):
-        is_thin = length < size and (length <= 1 or length * _THIN <= size)
-        whole.append(Factor(size, None if is_thin or length == size else partial(_moved, size, length, total)))
-        piece.append(None if is_thin else whole[-1])
+    for dim, (size, length, total) in enumerate(zip(shape, lengths, held, strict=True)):
+        moved = partial(_swept, sweeps[dim], total) if dim in sweeps else partial(_moved, size, length, total)
+        whole.append(Factor(size, None if _is_thin(size, length) or length == size else moved))
+        piece.append(None if _is_thin(size, length) else whole[-1])
     return whole, piece
+
+
+def _swept(sweep: Sweep, held: int, ways: int) -> float:
+    return sweep.moved(ways) * sweep.size / held
 
 
 def _moved(size: int, length: int, held: int, ways: int) -> float:
@@ -77,7 +97,9 @@ def _shift_blocks(local: Local, held: Held, dim: int, count: jax.Array, most: in
 @rule("dynamic_slice")
 def dynamic_slice(op: Op) -> Rule:
     shape, lengths = op.operands[0].shape, op.results[0].shape
-    whole, piece = _dims(shape, lengths, shape)
+    fixed = _fixed(op.operands[1:], shape, lengths)
+    sweeps = {dim: Sweep(shape[dim], lengths[dim], -start) for dim, start in fixed.items()}
+    whole, piece = _dims(shape, lengths, shape, sweeps)
 
     def lower(local: Local, block: jax.Array, *given: Any) -> jax.Array:
         placed, starts = local.operand(), _clamped(given, shape, lengths)
@@ -92,12 +114,19 @@ def dynamic_slice(op: Op) -> Rule:
             if piece[dim] is None:
                 terms = with_dims(held.placed, dim, 1, [lengths[dim] * placed.ways(dim)], [placed.layout.dims[dim]])
                 held = Held(terms, _contribution(held, dim, starts[dim], lengths[dim]))
+            elif dim in sweeps:
+                held = _sweep(local, held, dim, sweeps[dim])
             elif lengths[dim] < shape[dim]:
                 held = _slice_split(local, held, dim, starts[dim], lengths[dim])
         return held.block
 
     # Not declared linear: a layout has one combiner, so a pending sum cannot pass through an OR.
     return Rule([whole, *[[]] * len(shape)], [piece], Combiner.OR, lower=lower)
+
+
+def _sweep(local: Local, held: Held, dim: int, sweep: Sweep) -> Held:
+    swept = with_dims(held.placed, dim, 1, [sweep.steps], [held.placed.layout.dims[dim]])
+    return Held(swept, read(local, *held, {dim: sweep.reach(swept.ways(dim)).window}))
 
 
 def _contribution(held: Held, dim: int, start: jax.Array, length: int) -> jax.Array:
@@ -125,7 +154,9 @@ def _slice_split(local: Local, held: Held, dim: int, start: jax.Array, length: i
 @rule("dynamic_update_slice")
 def dynamic_update_slice(op: Op) -> Rule:
     shape, lengths = op.operands[0].shape, op.operands[1].shape
-    whole, piece = _dims(shape, lengths, [size + length for size, length in zip(shape, lengths, strict=True)])
+    fixed = _fixed(op.operands[2:], shape, lengths)
+    sweeps = {dim: Sweep(lengths[dim], shape[dim], start) for dim, start in fixed.items()}
+    whole, piece = _dims(shape, lengths, [size + length for size, length in zip(shape, lengths, strict=True)], sweeps)
 
     def lower(local: Local, block: jax.Array, update: jax.Array, *given: Any) -> jax.Array:
         placed, held = local.operand(), Held(local.operand(1), update)
@@ -137,7 +168,10 @@ def dynamic_update_slice(op: Op) -> Rule:
         starts = _clamped(given, shape, lengths)
         offsets = {dim: starts[dim] - placed.start(dim) for dim in split}
         for dim in split:
-            held = _deliver(local, held, placed, dim, starts[dim])
+            if dim in sweeps:
+                held = _sweep(local, held, dim, sweeps[dim])
+            else:
+                held = _deliver(local, held, placed, dim, starts[dim])
             starts[dim] = jnp.clip(offsets[dim], 0, block.shape[dim] - held.block.shape[dim])
         old = lax.dynamic_slice(block, starts, held.block.shape, allow_negative_indices=False)
         firsts = {dim: offsets[dim] - starts[dim] for dim in split}
