@@ -5,6 +5,19 @@
 #include <ranges>
 
 namespace meshcut {
+namespace {
+
+// The processor does not foresee short runs with gaps between them.
+void prefetch_later_run(const Region& region, const std::byte* run, size_t runs_left) {
+  constexpr size_t kAheadBytes = 4096, kLineBytes = 64;
+  if (region.run_bytes < kLineBytes || region.run_bytes > kAheadBytes) return;
+  const size_t runs_ahead = static_cast<uint32_t>(kAheadBytes) / static_cast<uint32_t>(region.run_bytes);
+  if (runs_ahead > runs_left) return;
+  const std::byte* later = run + runs_ahead * region.grid.front().stride_bytes;
+  for (size_t at = 0; at < region.run_bytes; at += kLineBytes) __builtin_prefetch(later + at, 0, 2);
+}
+
+}  // namespace
 
 void Regions::add(uint32_t buffer, size_t itemsize, size_t offset, size_t first, size_t count,
                   std::span<const Axis> box) {
@@ -69,6 +82,7 @@ void Cursor::next_run() {
     run_start_ += region_->grid.front().stride_bytes;
     run_ = {run_start_, std::min(region_->run_bytes, end - next_byte_)};
     next_byte_ += region_->run_bytes;
+    prefetch_later_run(*region_, run_start_, runs_left_in_row_);
   }
 }
 
