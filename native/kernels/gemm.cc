@@ -2,9 +2,12 @@
 // second-level cache, and a few rows of the left operand at a time are multiplied with all of it.
 #include "gemm.h"
 
+#include <new>
+
 #include "lanewise.h"
 #include "packing.h"
 #include "simd.h"
+#include "spare_threads.h"
 #include "tile.h"
 #include "transpose.h"
 
@@ -12,85 +15,109 @@ namespace meshcut {
 namespace {
 
 constexpr int64_t kRowBlock = 48;
-constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 256 << 10, kSumsBytes = 1 << 20;
-static_assert(kRightBytes + kLeftBytes + kSumsBytes == kWorkspaceBytes);
+constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 208 << 10, kStateBytes = 112 << 10;
+static_assert(kRightBytes + kLeftBytes + kStateBytes == kThreadBytes);
 
+constexpr int64_t blocks_in(int64_t length, int64_t block) { return (length + block - 1) / block; }
+constexpr int64_t length_of(const Nest& nest) { return nest.end - nest.begin; }
+
+// One run of the depth, for a box of the result. Its tasks are blocks of that box: by item, then column, then row.
+struct Pass {
+  int64_t first_item, items, first_column, column_blocks, first_row, rows;
+  int64_t k;
+
+  int64_t row_blocks() const { return blocks_in(rows, kRowBlock); }
+  int64_t tasks() const { return items * column_blocks * row_blocks(); }
+};
+
+// What one thread needs to do tasks. It keeps its block of the right operand packed from one to the next.
 template <class Stored, class Out>
 class Gemm {
   using T = Wide<Stored>;
   static constexpr bool kNarrowOut = !std::is_same_v<Out, T>;
 
  public:
-  Gemm(const Product& product, const Workspace& workspace)
+  Gemm(const Product& product, const Pass& pass, int64_t column_block, char* packing, char* sums)
       : product_(product),
-        right_(reinterpret_cast<T*>(workspace.memory)),
-        left_(reinterpret_cast<T*>(workspace.memory + kRightBytes)),
-        sums_(reinterpret_cast<T*>(workspace.memory + kRightBytes + kLeftBytes)),
-        column_block_(choose_column_block(workspace.cache_bytes)) {}
+        pass_(pass),
+        right_(reinterpret_cast<T*>(packing)),
+        left_(reinterpret_cast<T*>(packing + kRightBytes)),
+        sums_(reinterpret_cast<T*>(sums)),
+        column_block_(column_block) {}
 
-  void run() {
-    const Nest &batch = product_.batch, &rows = product_.rows, &columns = product_.columns;
-    // A 16-bit result is summed in f32, a band of rows at a time, and rounded once.
-    const int64_t band = kNarrowOut ? kSumsBytes / sizeof(T) / column_block_ : rows.end;
-    for (int64_t item = batch.begin; item < batch.end; ++item) {
-      lhs_ = static_cast<const Stored*>(product_.lhs) + Offsets::offset_of(batch, &Axis::lhs, item);
-      rhs_ = static_cast<const Stored*>(product_.rhs) + Offsets::offset_of(batch, &Axis::rhs, item);
-      out_ = static_cast<Out*>(product_.out) + Offsets::offset_of(batch, &Axis::out, item);
-      for (int64_t column = columns.begin; column < columns.end; column += column_block_) {
-        for (int64_t row = rows.begin; row < rows.end; row += band) {
-          multiply_band(row, smaller(row + band, rows.end), column, smaller(column_block_, columns.end - column));
-        }
-      }
+  void run(int64_t task, int64_t likely_next) {
+    const int64_t row_blocks = pass_.row_blocks(), right_block = task / row_blocks;
+    const Corner corner{pass_.first_item + right_block / pass_.column_blocks,
+                        pass_.first_column + right_block % pass_.column_blocks * column_block_, pass_.k};
+    const bool packs_right = corner != corner_ || !keeps_right_;
+    if (packs_right) {
+      aim_at(corner);
+      keeps_right_ = row_blocks > 1;
+    }
+    const bool is_followed = likely_next >= 0 && likely_next / row_blocks == right_block;
+    const auto [row, rows] = rows_of(task);
+    const auto [next_row, next_rows] = rows_of(is_followed ? likely_next : task);
+    lhs_rows_.fill(product_.rows, &Axis::lhs, row, rows);
+    next_lhs_rows_.fill(product_.rows, &Axis::lhs, next_row, is_followed ? next_rows : 0);
+    aim_at_rows(row, rows);
+    multiply_block(product_.accumulate || pass_.k > product_.depth.begin, packs_right);
+    if constexpr (kNarrowOut) {
+      if (pass_.k + kDepthBlock >= product_.depth.end) round_rows(rows);
     }
   }
 
  private:
-  // As wide as half of the cache allows, and then evened out.
-  int64_t choose_column_block(int64_t cache_bytes) const {
-    const int64_t steps = smaller(kDepthBlock, product_.depth.end - product_.depth.begin);
-    const int64_t fit = smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / steps;
-    const int64_t most = smaller(fit, Offsets::kCapacity) / kTileColumns<T>;
-    const int64_t panels = (product_.columns.end - product_.columns.begin + kTileColumns<T> - 1) / kTileColumns<T>;
-    const int64_t blocks = (panels + most - 1) / most;
-    return (panels + blocks - 1) / blocks * kTileColumns<T>;
+  // Where a block of the right operand begins.
+  struct Corner {
+    int64_t item = -1, column = -1, k = -1;
+    bool operator==(const Corner&) const = default;
+  };
+
+  std::pair<int64_t, int64_t> rows_of(int64_t task) const {
+    const int64_t before = task % pass_.row_blocks() * kRowBlock;
+    return {pass_.first_row + before, smaller(kRowBlock, pass_.rows - before)};
   }
 
-  void multiply_band(int64_t row_begin, int64_t row_end, int64_t first_column, int64_t columns) {
-    const Nest& depth = product_.depth;
-    rhs_columns_.fill(product_.columns, &Axis::rhs, first_column, columns);
-    aim_at_columns(first_column, columns);
-    for (int64_t k = depth.begin; k < depth.end; k += kDepthBlock) {
-      const int64_t steps = smaller(kDepthBlock, depth.end - k);
-      lhs_depth_.fill(depth, &Axis::lhs, k, steps);
-      rhs_depth_.fill(depth, &Axis::rhs, k, steps);
+  void aim_at(Corner corner) {
+    const Nest &batch = product_.batch, &depth = product_.depth;
+    lhs_ = static_cast<const Stored*>(product_.lhs) + Offsets::offset_of(batch, &Axis::lhs, corner.item);
+    rhs_ = static_cast<const Stored*>(product_.rhs) + Offsets::offset_of(batch, &Axis::rhs, corner.item);
+    out_ = static_cast<Out*>(product_.out) + Offsets::offset_of(batch, &Axis::out, corner.item);
+    if (corner.column != corner_.column) {
+      const int64_t columns = smaller(column_block_, product_.columns.end - corner.column);
+      rhs_columns_.fill(product_.columns, &Axis::rhs, corner.column, columns);
+      aim_at_columns(corner.column, columns);
+    }
+    if (corner.k != corner_.k) {
+      const int64_t steps = smaller(kDepthBlock, depth.end - corner.k);
+      lhs_depth_.fill(depth, &Axis::lhs, corner.k, steps);
+      rhs_depth_.fill(depth, &Axis::rhs, corner.k, steps);
       lhs_steps_ = lhs_depth_.stretch<T>(0, steps);
       rhs_steps_ = rhs_depth_.stretch<T>(0, steps);
       lhs_depth_is_dense_ = lhs_depth_.is_dense(0, steps);
-      for (int64_t row = row_begin; row < row_end; row += kRowBlock) {
-        lhs_rows_.fill(product_.rows, &Axis::lhs, row, smaller(2 * kRowBlock, row_end - row));
-        aim_at_rows(row, smaller(kRowBlock, row_end - row), row_begin);
-        multiply_block(product_.accumulate || k > depth.begin, row == row_begin);
-      }
     }
-    if constexpr (kNarrowOut) round_band(row_begin, row_end, first_column, columns);
+    corner_ = corner;
   }
 
   void aim_at_columns(int64_t first, int64_t count) {
     if constexpr (kNarrowOut) {
       const Axis padded{.size = column_block_, .lhs = 0, .rhs = 0, .out = 1};
       out_columns_.fill(Nest{&padded, 1, 0, padded.size}, &Axis::out, 0, padded.size);
+      narrow_columns_.fill(product_.columns, &Axis::out, first, count);
     } else {
       out_columns_.fill(product_.columns, &Axis::out, first, count);
     }
     dense_columns_ = out_columns_.stretch<T>(0, out_columns_.count).dense;
   }
 
-  void aim_at_rows(int64_t first, int64_t count, int64_t band_begin) {
-    if constexpr (kNarrowOut) {
-      for (int64_t i = 0; i < count; ++i) targets_[i] = sums_ + (first - band_begin + i) * column_block_;
-    } else {
-      out_rows_.fill(product_.rows, &Axis::out, first, count);
-      for (int64_t i = 0; i < count; ++i) targets_[i] = out_ + out_rows_.at[i];
+  void aim_at_rows(int64_t first, int64_t count) {
+    out_rows_.fill(product_.rows, &Axis::out, first, count);
+    for (int64_t i = 0; i < count; ++i) {
+      if constexpr (kNarrowOut) {
+        targets_[i] = sums_ + (first - pass_.first_row + i) * column_block_;
+      } else {
+        targets_[i] = out_ + out_rows_.at[i];
+      }
     }
   }
 
@@ -118,10 +145,10 @@ class Gemm {
       if (packs_right && panels_left > 1) {
         upcoming_.spread(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column + width, width), tiles_in_panel);
       } else if (packs_right || column == 0) {
-        upcoming_.spread(lhs_, lhs_rows_.stretch<T>(rows.count, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
+        upcoming_.spread(lhs_, next_lhs_rows_.stretch<T>(0, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
       }
       // A panel that no later rows will read is overwritten by the next, which keeps it in the cache.
-      T* panel = packs_right && lhs_rows_.count <= kRowBlock ? right_ : right_ + column * rhs_steps_.count;
+      T* panel = keeps_right_ ? right_ + column * rhs_steps_.count : right_;
       if (packs_right) pack(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
       multiply_panel(rows.count, column, panel, add);
     }
@@ -147,24 +174,26 @@ class Gemm {
     }
   }
 
-  void round_band(int64_t row_begin, int64_t row_end, int64_t first_column, int64_t columns) {
-    out_columns_.fill(product_.columns, &Axis::out, first_column, columns);
-    const bool dense = out_columns_.is_dense(0, columns);
-    const int64_t* at = out_columns_.at;
-    for (int64_t row = row_begin; row < row_end; ++row) {
-      const T* sums = sums_ + (row - row_begin) * column_block_;
-      Out* out = out_ + Offsets::offset_of(product_.rows, &Axis::out, row);
+  void round_rows(int64_t rows) {
+    const bool dense = narrow_columns_.is_dense(0, narrow_columns_.count);
+    const int64_t *at = narrow_columns_.at, columns = narrow_columns_.count;
+    for (int64_t row = 0; row < rows; ++row) {
+      const T* sums = targets_[row];
+      Out* out = out_ + out_rows_.at[row];
       for (int64_t i = 0; i < columns; ++i) narrow(sums[i], out[dense ? at[0] + i : at[i]]);
     }
   }
 
   const Product& product_;
+  const Pass& pass_;
   T *const right_, *const left_, *const sums_;
   const int64_t column_block_;
 
+  Corner corner_;
+  bool keeps_right_ = false;
   const Stored *lhs_, *rhs_;
   Out* out_;
-  Offsets lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_;
+  Offsets lhs_rows_, next_lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_, narrow_columns_;
   Stretch lhs_steps_, rhs_steps_;
   Upcoming upcoming_;
   const T* starts_[kRowBlock];
@@ -173,11 +202,57 @@ class Gemm {
   bool lhs_depth_is_dense_;
 };
 
+// As wide as half of the cache allows, and then evened out.
+template <class T>
+int64_t choose_column_block(const Product& product, int64_t cache_bytes) {
+  const int64_t fit =
+      smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / smaller(kDepthBlock, length_of(product.depth));
+  const int64_t most = smaller(fit, Offsets::kCapacity) / kTileColumns<T>;
+  const int64_t panels = blocks_in(length_of(product.columns), kTileColumns<T>);
+  return blocks_in(panels, blocks_in(panels, most)) * kTileColumns<T>;
+}
+
+template <class Stored, class Out>
+void multiply_in_passes(const Product& product, const Workspace& workspace) {
+  using Thread = Gemm<Stored, Out>;
+  const Nest &batch = product.batch, &rows = product.rows, &columns = product.columns, &depth = product.depth;
+  const int64_t column_block = choose_column_block<Wide<Stored>>(product, workspace.cache_bytes);
+  static_assert(sizeof(Thread) <= kStateBytes && std::is_trivially_destructible_v<Thread>);
+  Pass pass;
+  void* threads[1 + kMostSpareThreads];
+  for (int index = 0; index <= spare_threads(); ++index) {
+    char* packing = workspace.memory + kSumsBytes + index * kThreadBytes;
+    threads[index] =
+        new (packing + kRightBytes + kLeftBytes) Thread(product, pass, column_block, packing, workspace.memory);
+  }
+  const auto run = [](void* thread, int64_t task, int64_t next) { static_cast<Thread*>(thread)->run(task, next); };
+  const auto sum_up = [&](Pass box) {
+    for (pass = box; pass.k < depth.end; pass.k += kDepthBlock) {
+      const int64_t block = smaller(kRowBlock, pass.rows) * smaller(column_block, length_of(columns));
+      run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, threads});
+    }
+  };
+  if constexpr (std::is_same_v<Out, Wide<Stored>>) {
+    const int64_t column_blocks = blocks_in(length_of(columns), column_block);
+    sum_up({batch.begin, length_of(batch), columns.begin, column_blocks, rows.begin, length_of(rows), depth.begin});
+  } else {
+    // A 16-bit result is summed in f32, a band of rows at a time, and rounded once.
+    const int64_t band = kSumsBytes / sizeof(Wide<Stored>) / column_block;
+    for (int64_t item = batch.begin; item < batch.end; ++item) {
+      for (int64_t column = columns.begin; column < columns.end; column += column_block) {
+        for (int64_t row = rows.begin; row < rows.end; row += band) {
+          sum_up({item, 1, column, 1, row, smaller(band, rows.end - row), depth.begin});
+        }
+      }
+    }
+  }
+}
+
 template <class Stored, class Out>
 void multiply_into(const Product& product, const Workspace& workspace) {
   const bool left_has_columns = product.columns.axes[0].lhs != 0;
   if (left_has_columns) return Lanewise<Stored, Out>(product).run();
-  Gemm<Stored, Out>(product, workspace).run();
+  multiply_in_passes<Stored, Out>(product, workspace);
 }
 
 template <class Stored>

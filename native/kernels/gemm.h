@@ -12,7 +12,8 @@
 namespace meshcut {
 
 inline constexpr int64_t kDepthBlock = 512;
-inline constexpr int64_t kWorkspaceBytes = 2304 << 10;
+inline constexpr int64_t kSumsBytes = 1 << 20, kThreadBytes = 1344 << 10;
+inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 4 * kThreadBytes;
 
 enum class Element { kF16, kBF16, kF32, kF64, kInt32, kInt64 };
 
@@ -33,7 +34,7 @@ struct Product {
   const void* rhs;
   void* out;
   Nest batch, rows, columns, depth;  // With no depth at all, it is the copy of transpose.h.
-  bool accumulate;  // Add to what `out` holds. Not for 16-bit results.
+  bool accumulate;                   // Add to what `out` holds. Not for 16-bit results.
 };
 
 struct Workspace {

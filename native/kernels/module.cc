@@ -1,14 +1,32 @@
 #include <nanobind/nanobind.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
+#include <sys/mman.h>
 
+#include <system_error>
+
+#include "../common/cores.h"
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
+#include "spare_threads.h"
 #include "threefry.h"
 
 namespace nb = nanobind;
 using namespace meshcut;
+
+namespace {
+
+// For the rest of the process's life.
+nb::capsule share_cores(int table_fd) {
+  void* table = mmap(nullptr, Cores::kTableBytes, PROT_READ | PROT_WRITE, MAP_SHARED, table_fd, 0);
+  if (table == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  auto* cores = new Cores(table);
+  use_spare_threads(*cores, kMostSpareThreads);
+  return nb::capsule(cores);
+}
+
+}  // namespace
 
 NB_MODULE(_kernels, module) {
   module.doc() = "Local arithmetic with bounded scratch and the same bits on every machine, and XLA's memory pool.";
@@ -26,6 +44,11 @@ NB_MODULE(_kernels, module) {
   });
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
+
+  module.attr("CORE_TABLE_BYTES") = Cores::kTableBytes;
+  module.attr("MOST_CORES") = CPU_SETSIZE;
+  module.def("share_cores", share_cores);
+  module.def("spared_tasks", spared_tasks);
 
   nb::class_<BlockPool::Usage>(module, "PoolUsage")
       .def_ro("used_bytes", &BlockPool::Usage::used_bytes)

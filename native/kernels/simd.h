@@ -60,11 +60,15 @@ Vector<T> multiply_add(Vector<T> a, Vector<T> b, Vector<T> c) {
   } else {
     constexpr bool single = std::is_same_v<T, float>;
 #if defined(__AVX512F__)
-    if constexpr (single) return _mm512_fmadd_ps(a, b, c);
-    else return _mm512_fmadd_pd(a, b, c);
+    if constexpr (single)
+      return _mm512_fmadd_ps(a, b, c);
+    else
+      return _mm512_fmadd_pd(a, b, c);
 #elif defined(__AVX2__)
-    if constexpr (single) return _mm256_fmadd_ps(a, b, c);
-    else return _mm256_fmadd_pd(a, b, c);
+    if constexpr (single)
+      return _mm256_fmadd_ps(a, b, c);
+    else
+      return _mm256_fmadd_pd(a, b, c);
 #else
     for (int lane = 0; lane < kLanes<T>; ++lane) {
       c[lane] = single ? __builtin_fmaf(a[lane], b[lane], c[lane]) : __builtin_fma(a[lane], b[lane], c[lane]);

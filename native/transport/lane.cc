@@ -13,6 +13,7 @@ namespace meshcut {
 namespace {
 
 constexpr int kBeatMs = 250;
+constexpr int64_t kOfferAfterNs = 50'000;  // Shorter waits are for a peer that is in the same collective.
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -56,7 +57,10 @@ bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
     return false;
   }
   span_.end_ns = now_ns();
-  if (!options_.background) status_.stalled_ns += span_.waited_ns;
+  if (!options_.background) {
+    status_.stalled_ns += span_.waited_ns;
+    if (status_.cores) status_.cores->hold(span_.end_ns);
+  }
   status_.spans.add(span_);
   return true;
 }
@@ -97,10 +101,14 @@ template <typename Attempt, typename Blockers>
 void Lane::wait(Attempt attempt, Blockers blockers) {
   int64_t start_ns = waiting_since_ns_ = now_ns();
   bool spin = std::ranges::all_of(blockers(), [](Blocker blocker) { return blocker.channel->worth_spinning(); });
+  Cores* cores = options_.background ? nullptr : status_.cores;
+  std::optional<Cores::Offer> offer;
   int peer = kNobody;
   for (bool moved = false; !moved;) {
     waiting_for_ = peer = blockers().front().channel->peer();
-    if (spin && now_ns() - start_ns < options_.spin_ns) {
+    const int64_t so_far_ns = now_ns() - start_ns;
+    if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
+    if (spin && so_far_ns < options_.spin_ns) {
       sched_yield();
       moved = attempt();
     } else {

@@ -100,6 +100,8 @@ void bind_status(nb::module_& module) {
   nb::class_<StatusHandle>(module, "Status")
       .def(nb::init())
       .def("set_lease_end_ns", [](StatusHandle& self, int64_t end_ns) { self.status->lease_end_ns = end_ns; })
+      .def("offer_cores",
+           [](StatusHandle& self, nb::capsule cores) { self.status->cores = static_cast<Cores*>(cores.data()); })
       .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
       .def("beats", [](StatusHandle& self) { return self.status->beats.load(); })
       .def("silence_ns", [](StatusHandle& self) { return self.status->silence_ns.load(); })

@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "../common/cores.h"
+
 namespace meshcut {
 
 struct Span {
@@ -53,6 +55,7 @@ struct Status {
   std::atomic<int64_t> stalled_ns = 0;  // That the calling thread has spent waiting for peers.
   std::atomic<int64_t> silence_ns = 0;  // Of the link that has been silent longest.
   SpanLog spans;
+  Cores* cores = nullptr;  // If set, the calling thread offers its core while it waits.
 };
 
 }  // namespace meshcut

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <sys/mman.h>
-#include <time.h>
 #include <unistd.h>
 
 #include <cstddef>
@@ -10,16 +9,11 @@
 #include <system_error>
 #include <utility>
 
+#include "../common/clock.h"
+
 namespace meshcut {
 
 constexpr int64_t kMillisecondNs = 1'000'000;
-
-// The clock of Python's time.monotonic().
-inline int64_t now_ns() {
-  timespec time;
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
 
 class File {
  public:

@@ -40,6 +40,7 @@ class AgentShell(Shell):
         self._network = network_towards(setup.coordinators, setup.host, setup.ports)
         self._program_file = processes.MemoryFile("program")
         self._batch_file = processes.MemoryFile("batches")
+        self._cores_file = processes.MemoryFile("cores")
         self._forks = ForkServer(self._child_setup(name), self._on_notice)
         self._events = EventWriter(setup.run_dir)
         self._sweeper = ThreadPoolExecutor(1)
@@ -109,6 +110,7 @@ class AgentShell(Shell):
             run_dir=setup.run_dir,
             program_path=self._program_file.path,
             batches_path=self._batch_file.path,
+            cores_path=self._cores_file.path,
             workers_per_core=setup.slots / len(os.sched_getaffinity(0)),
             likely_job=setup.likely_job,
         )

@@ -77,6 +77,8 @@ class ChildSetup(Message, frozen=True):
     run_dir: str = ""
     program_path: str = ""
     batches_path: str = ""
+    cores_path: str = ""
+    """Where workers note which cores they are using."""
     workers_per_core: float = 1.0
     likely_job: JobSource | None = None
     """The feeder builds it while the compiler is still at work."""

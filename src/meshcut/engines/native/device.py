@@ -3,6 +3,7 @@
 Importing this starts no thread and creates no backend, so workers can be forked afterwards.
 """
 
+import os
 from collections.abc import Sequence
 from functools import cache
 
@@ -26,6 +27,14 @@ def warm() -> None:
     """Does what needs no bundle, and takes over XLA's memory for the rest of the process's life."""
     _kernels.route_to_pool("libjax_common.so")
     _runtime()
+
+
+def share_cores(table_path: str, transport: Transport) -> None:
+    """Lends this worker's core while it waits, and borrows one for its products, among all who name this file."""
+    if (os.cpu_count() or 1) <= _kernels.MOST_CORES:
+        with open(table_path, "r+b") as table:
+            table.truncate(_kernels.CORE_TABLE_BYTES)
+            transport.offer_cores(_kernels.share_cores(table.fileno()))
 
 
 class Device:

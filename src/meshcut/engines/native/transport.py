@@ -120,6 +120,10 @@ class Transport:
         self._aborted_through = -1
         self._abort = Fault("aborted", "the transport is not connected", None)
 
+    def offer_cores(self, cores: object) -> None:
+        """Takes what `_kernels.share_cores` returns. The calling thread's core is then on offer while it waits."""
+        self._status.offer_cores(cores)
+
     def load(self, bundle: Bundle, rank: int) -> None:
         """Works out this rank's schedules for all functions. They apply from the next `connect`."""
         buckets = [bucket for function in bundle.functions.values() for bucket in function.collectives]

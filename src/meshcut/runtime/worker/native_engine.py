@@ -42,6 +42,8 @@ class NativeEngine:
         self._connected_epoch = 0
         self._beats = 0
         device.warm()
+        if setup.cores_path and setup.workers_per_core <= 1:
+            device.share_cores(setup.cores_path, self.transport)
 
     def load(self, bundle: Bundle) -> None:
         self._bundle = bundle
