@@ -7,7 +7,7 @@
 #include "lanewise.h"
 #include "packing.h"
 #include "simd.h"
-#include "spare_threads.h"
+#include "spare_thread.h"
 #include "tile.h"
 #include "transpose.h"
 
@@ -219,17 +219,16 @@ void multiply_in_passes(const Product& product, const Workspace& workspace) {
   const int64_t column_block = choose_column_block<Wide<Stored>>(product, workspace.cache_bytes);
   static_assert(sizeof(Thread) <= kStateBytes && std::is_trivially_destructible_v<Thread>);
   Pass pass;
-  void* threads[1 + kMostSpareThreads];
-  for (int index = 0; index <= spare_threads(); ++index) {
-    char* packing = workspace.memory + kSumsBytes + index * kThreadBytes;
-    threads[index] =
-        new (packing + kRightBytes + kLeftBytes) Thread(product, pass, column_block, packing, workspace.memory);
-  }
+  const auto set_up = [&](char* own) {
+    return new (own + kRightBytes + kLeftBytes) Thread(product, pass, column_block, own, workspace.memory);
+  };
+  Thread* caller = set_up(workspace.memory + kSumsBytes);
+  Thread* spare = set_up(workspace.memory + kSumsBytes + kThreadBytes);
   const auto run = [](void* thread, int64_t task, int64_t next) { static_cast<Thread*>(thread)->run(task, next); };
   const auto sum_up = [&](Pass box) {
     for (pass = box; pass.k < depth.end; pass.k += kDepthBlock) {
       const int64_t block = smaller(kRowBlock, pass.rows) * smaller(column_block, length_of(columns));
-      run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, threads});
+      run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, caller, spare});
     }
   };
   if constexpr (std::is_same_v<Out, Wide<Stored>>) {

@@ -12,8 +12,9 @@
 namespace meshcut {
 
 inline constexpr int64_t kDepthBlock = 512;
+// The wide sums of a 16-bit result, and what each of the two threads packs.
 inline constexpr int64_t kSumsBytes = 1 << 20, kThreadBytes = 1344 << 10;
-inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 4 * kThreadBytes;
+inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 2 * kThreadBytes;
 
 enum class Element { kF16, kBF16, kF32, kF64, kInt32, kInt64 };
 

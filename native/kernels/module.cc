@@ -9,7 +9,7 @@
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
-#include "spare_threads.h"
+#include "spare_thread.h"
 #include "threefry.h"
 
 namespace nb = nanobind;
@@ -22,7 +22,7 @@ nb::capsule share_cores(int table_fd) {
   void* table = mmap(nullptr, Cores::kTableBytes, PROT_READ | PROT_WRITE, MAP_SHARED, table_fd, 0);
   if (table == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
   auto* cores = new Cores(table);
-  use_spare_threads(*cores, kMostSpareThreads);
+  start_spare_thread(*cores);
   return nb::capsule(cores);
 }
 
