@@ -48,6 +48,8 @@ steps, so the benchmark still prints the other figure too.
 **Seconds lost per failure are replayed steps, not recovery.** The mesh is stepping again within half a second. The rest of the
 3.5 s is the work since the last commit, and a commit every second step. At 1.45 s a step there is little room under 5% of a minute.
 
+The next paragraphs are as we wrote them then. The cause was hardware threads after all: see [lending-cores.md](lending-cores.md).
+
 **A wrong guess about the matmul limit.** We thought that the 16 CPUs were 8 cores with two threads each. They are not: one CPU
 multiplies at 93 GFLOP/s alone and at about 89 with 16 busy, and taking every second CPU changed nothing. One of Meshcut's runs
 took 1.00 s a step, which is 70% of the limit, while the others took 1.45 to 1.59 s. So the arithmetic can reach the target,
