@@ -35,6 +35,11 @@ Epoch::~Epoch() {
   if (watcher_.joinable()) watcher_.join();
 }
 
+void Epoch::next_invocation() {
+  foreground_.next_invocation();
+  background_.next_invocation();
+}
+
 bool Epoch::transfer(Call call, Buffers buffers) {
   const Schedule* schedule = find(call, buffers);
   return (schedule && foreground_.run(*schedule, call, buffers)) || stop();

@@ -27,6 +27,10 @@ class Epoch {
         std::shared_ptr<Status> status);
   ~Epoch();
 
+  // Before each call of a function. Otherwise a worker that left a loop one trip early would find that trip's
+  // collective again in its next step, and the two would match.
+  void next_invocation();
+
   // Each returns false after a fault. By then no thread uses the buffers of any collective, so they may be freed.
   bool transfer(Call call, Buffers buffers);
   bool begin(Call call, Buffers buffers, bool wanted = true);  // One that is not wanted is done at once.

@@ -25,6 +25,10 @@ std::string describe_difference(const Header& expected, const Header& found, int
     return sender + " is in epoch " + to_string(found.identity.epoch) + ", but " + self + " is in epoch " +
            to_string(expected.identity.epoch);
   }
+  if (found.invocation != expected.invocation) {
+    return sender + " is in call " + to_string(found.invocation) + " of this epoch, but " + self + " is in call " +
+           to_string(expected.invocation) + ", so they issued different numbers of collectives";
+  }
   if (found.sequence != expected.sequence || found.site != expected.site) {
     return sender + " issued " + position(found) + ", but " + self + " is in " + position(expected);
   }

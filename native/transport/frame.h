@@ -29,7 +29,8 @@ struct Header {
   uint32_t magic = kMagic;
   int32_t sender;
   Identity identity;
-  uint64_t sequence;  // How many collectives the lane has begun in this epoch, this one included.
+  uint32_t sequence;    // How many collectives the lane has begun in this invocation, this one included.
+  uint32_t invocation;  // How many times a function, such as the step, has been called in this epoch.
   uint64_t key;
   uint32_t site;
   uint32_t round;

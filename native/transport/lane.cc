@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #if defined(__x86_64__)
 #include <xmmintrin.h>
@@ -42,7 +43,8 @@ bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
   std::lock_guard lock(running_);
   if (alarm_.raised()) return false;
   [[maybe_unused]] FlushSubnormals flush;
-  stamp_.sequence = ++sequence_;
+  ++sequence_;
+  ++stamp_.sequence;
   stamp_.key = call.key;
   stamp_.site = site_ = call.site;
   span_ = {call.site, options_.background, now_ns(), 0, 0, std::nullopt};
@@ -63,6 +65,12 @@ bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
   }
   status_.spans.add(span_);
   return true;
+}
+
+void Lane::next_invocation() {
+  std::lock_guard lock(running_);
+  ++stamp_.invocation;
+  stamp_.sequence = 0;
 }
 
 void Lane::run_rounds(const Schedule& schedule, Buffers buffers) {
@@ -160,7 +168,8 @@ void Lane::check_unexpected_messages() {
     std::memcpy(&found, mail.data(), sizeof found);
     expected.sender = peer;
     bool same_call = found.key == stamp_.key && found.site == stamp_.site;
-    if (found.sequence < stamp_.sequence || (found.sequence == stamp_.sequence && !same_call)) {
+    auto order = std::pair(found.invocation, found.sequence) <=> std::pair(stamp_.invocation, stamp_.sequence);
+    if (order < 0 || (order == 0 && !same_call)) {
       throw Fault{"diverged", describe_difference(expected, found, options_.rank), peer};
     }
   }

@@ -26,6 +26,7 @@ class Lane {
 
   // Returns false if the alarm is raised, by this call or by anyone else. Afterwards nobody uses the buffers.
   bool run(const Schedule& schedule, Call call, Buffers buffers);
+  void next_invocation();
   // Once the alarm is raised, this returns when the lane has stopped for good.
   void join() { std::lock_guard lock(running_); }
 

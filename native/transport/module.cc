@@ -137,6 +137,7 @@ void bind_epoch(nb::module_& module) {
       .def("__init__", make, "program"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "epoch"_a, "rank"_a,
            "spin_ns"_a, "silence_ns"_a, "lend"_a)
       .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
+      .def("next_invocation", [](EpochHandle& self) { self.epoch->next_invocation(); })
       .def("transfer", transfer)
       .def("bind", [](EpochHandle& self, int32_t token) { bind_token(token, self.epoch); })
       .def("fault",

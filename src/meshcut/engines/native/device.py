@@ -57,6 +57,7 @@ class Device:
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Waits for the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
         extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
+        self._transport.next_invocation()
         try:
             return self._runtime.execute(self._functions[name], [*blocks, *extras])
         except jax.errors.JaxRuntimeError as error:

@@ -152,6 +152,11 @@ class Transport:
             dialer.close()
         self.raise_if_failed()
 
+    def next_invocation(self) -> None:
+        """Before each call of a function, so that no collective of one can be taken for that of another."""
+        if epoch := self._epoch:
+            epoch.next_invocation()
+
     def abort(self, reason: str, suspect: int | None = None, epoch: int | None = None) -> None:
         """Ends every epoch up to `epoch`, even one that has yet to connect. The default is the current one.
 
