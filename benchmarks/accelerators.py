@@ -34,6 +34,9 @@ class Alone(Backend):
     def rank(self) -> jax.Array:
         return jnp.int32(0)
 
+    def compare_paths(self, token: object) -> list[jax.Array]:
+        return []
+
     def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
         wanted = math.prod(transfer.target_shape)
         if block.size > wanted and block.size % wanted == 0:

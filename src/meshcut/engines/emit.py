@@ -50,6 +50,9 @@ class Backend(Protocol):
 
     def finish(self, token: Any, pending: Any, after: list[Block]) -> tuple[Any, list[Block]]: ...
 
+    def compare_paths(self, token: Any) -> list[Block]:
+        """Further results, from which the engine's worker learns whether all devices issued the same collectives."""
+
     def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
 
 
@@ -58,10 +61,18 @@ def emit(program: Program, backend: Backend, observe: Observer | None = None) ->
 
     def function(*blocks: Block) -> list[Block]:
         typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
-        _, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
-        return [to_stored(result) for result in results]
+        token, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
+        return [*map(to_stored, results), *(backend.compare_paths(token) if _may_diverge(program) else [])]
 
     return function
+
+
+def _may_diverge(program: Program) -> bool:
+    """Whether values decide which collectives are issued."""
+    choices = (each for each in program.main.walk() if isinstance(each, Control) and each.op.name in ("while", "cond"))
+    inside = (each for choice in choices for body in choice.bodies for each in body.walk())
+    transfers = (transfer for each in inside if isinstance(each, Compute | Reshard) for transfer, _ in each.transfers)
+    return any(transfer.kind is not Kind.SLICE for transfer in transfers)
 
 
 class _Emitter:

@@ -1,9 +1,11 @@
 """What `engines.emit` asks of an engine, answered inside a `shard_map`."""
 
 import functools
+import itertools
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
+from typing import NamedTuple
 
 import jax
 import jax.numpy as jnp
@@ -15,14 +17,28 @@ from meshcut.layout import Kind, Mesh, Transfer
 
 SPARE_ELEMENTS = 1 << 12
 """Padding that any collective may carry. Below this, one call is cheaper than many exact messages."""
+PATH_MULTIPLIER = 0x01000193
+"""FNV's, for 32 bits."""
 
 
-@dataclass(frozen=True)
+class Token(NamedTuple):
+    ready: jax.Array
+    """Always true, but XLA cannot know that, so each bucket has to wait for the one before.
+
+    An optimization barrier would not do. On CPUs it is dropped before the program runs, a loop's collectives
+    then interleave with later ones in an order that differs between devices, and they deadlock.
+    """
+    path: jax.Array
+    """A hash of the buckets that this device has issued so far."""
+
+
 class Backend:
-    mesh: Mesh
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh = mesh
+        self._sites = itertools.count(1)
 
-    def start(self) -> jax.Array:
-        return jnp.ones((), bool)
+    def start(self) -> Token:
+        return Token(jnp.ones((), bool), jnp.ones((), jnp.uint32))
 
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
@@ -32,27 +48,28 @@ class Backend:
 
     def transfer(
         self,
-        token: jax.Array,
+        token: Token,
         moves: Sequence[tuple[Transfer, jax.Array]],
         after: Sequence[jax.Array] = (),
         when: jax.Array | bool = True,
-    ) -> tuple[jax.Array, list[jax.Array]]:
-        """The token is always true, but XLA cannot know that, so each bucket has to wait for the one before.
-
-        An optimization barrier would not do. On CPUs it is dropped before the program runs, a loop's collectives
-        then interleave with later ones in an order that differs between devices, and they deadlock.
-        """
-        token = functools.reduce(_once_made, after, token)
-        moved = [self._move(transfer, _once_true(token, block)) for transfer, block in moves]
-        return functools.reduce(_once_made, moved, token), moved
+    ) -> tuple[Token, list[jax.Array]]:
+        ready = functools.reduce(_once_made, after, token.ready)
+        moved = [self._move(transfer, _once_true(ready, block)) for transfer, block in moves]
+        path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
+        return Token(functools.reduce(_once_made, moved, ready), path), moved
 
     begin = transfer
     """Only later collectives wait for it, so XLA is free to run it beside arithmetic."""
 
     def finish(
-        self, token: jax.Array, pending: list[jax.Array], after: Sequence[jax.Array]
-    ) -> tuple[jax.Array, list[jax.Array]]:
+        self, token: Token, pending: list[jax.Array], after: Sequence[jax.Array]
+    ) -> tuple[Token, list[jax.Array]]:
         return token, pending
+
+    def compare_paths(self, token: Token) -> list[jax.Array]:
+        """Whether all paths are equal. JAX's collectives pair up by their order alone, and would mix up the steps."""
+        total = lax.psum(_once_true(token.ready, token.path), axes.all_names(self.mesh))
+        return [total == token.path * self.mesh.size]
 
     def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.target_shape:
@@ -74,18 +91,18 @@ class Backend:
         return exchange(transfer, block, self.mesh, self.rank())
 
 
-def _once_made(token: jax.Array, block: jax.Array) -> jax.Array:
+def _once_made(ready: jax.Array, block: jax.Array) -> jax.Array:
     if not block.size:
-        return token
-    return token & ((_corner(block).real.astype(jnp.uint8) | 1) > 0).reshape(())
+        return ready
+    return ready & ((_corner(block).real.astype(jnp.uint8) | 1) > 0).reshape(())
 
 
-def _once_true(token: jax.Array, block: jax.Array) -> jax.Array:
+def _once_true(ready: jax.Array, block: jax.Array) -> jax.Array:
     """Rewrites one element with itself. Selecting the whole block costs more, and has crashed XLA's simplifier."""
     if not block.size:
         return block
     corner = _corner(block)
-    return lax.dynamic_update_slice(block, lax.select(token, corner, lax.full_like(corner, 0)), [0] * block.ndim)
+    return lax.dynamic_update_slice(block, lax.select(ready, corner, lax.full_like(corner, 0)), [0] * block.ndim)
 
 
 def _corner(block: jax.Array) -> jax.Array:

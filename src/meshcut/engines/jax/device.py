@@ -7,7 +7,12 @@ import numpy as np
 
 from meshcut.engines.bundle import Bundle
 from meshcut.engines.native import kernels, memory  # noqa: F401  (registers FFI targets)
+from meshcut.errors import MeshcutError
 from meshcut.ir.jax_internals import GlooRuntime
+
+
+class Diverged(MeshcutError):
+    pass
 
 
 class Device:
@@ -19,10 +24,14 @@ class Device:
         if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
             self._runtime.load_lapack()
         self._functions = {name: self._runtime.load(each.code) for name, each in bundle.functions.items()}
+        self._output_counts = {name: len(each.outputs) for name, each in bundle.functions.items()}
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """It cannot be interrupted."""
-        return self._runtime.execute(self._functions[name], list(blocks))
+        results, count = self._runtime.execute(self._functions[name], list(blocks)), self._output_counts[name]
+        if not all(self.view(agreed) for agreed in results[count:]):  # See Backend.compare_paths.
+            raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
+        return results[:count]
 
     def put(self, array: np.ndarray) -> jax.Array:
         return self._runtime.put(array[None])

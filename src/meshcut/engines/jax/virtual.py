@@ -70,7 +70,7 @@ class VirtualMesh:
         results = jax.device_get(self.function(*placed))
         return [
             blocks.join(stack, stored_type(result.type).shape, stored_layout(result.layout, result.type))
-            for stack, result in zip(results, main.results, strict=True)
+            for stack, result in zip(results[: len(main.results)], main.results, strict=True)
         ]
 
 

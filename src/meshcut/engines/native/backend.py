@@ -42,5 +42,9 @@ class Backend(Collectives):
     ) -> tuple[jax.Array, list[jax.Array]]:
         return super().finish(token, pending, [placeholder()])
 
+    def compare_paths(self, token: jax.Array) -> list[jax.Array]:
+        """None are needed, since the transport checks every message against the collective that it arrives in."""
+        return []
+
     def kernel(self, primitive_name: str) -> Callable[..., jax.Array] | None:
         return KERNELS.get(primitive_name)
