@@ -78,13 +78,13 @@ def test_replicas_share_the_writing_evenly():
     assert sum(any("norm" in piece.name for piece in big.pieces_of(rank)) for rank in range(mesh.size)) == 2
 
 
-def test_the_digest_follows_the_values_but_not_padding_step_or_epoch(tmp_path):
+def test_checksums_follow_the_values_but_not_padding_step_or_epoch(tmp_path):
     shards, small = store.Shards(tmp_path), small_schema()
 
-    def digest(save, padding=0):
-        return store.Commit.of(save, write_step(shards, small, save, padding)).digest
+    def checksums(save, padding=0):
+        return write_step(shards, small, save, padding)
 
-    assert digest(store.Save(1, 5)) == digest(store.Save(2, 5), padding=7) != digest(store.Save(1, 6))
+    assert checksums(store.Save(1, 5)) == checksums(store.Save(2, 5), padding=7) != checksums(store.Save(1, 6))
 
 
 def test_the_safetensors_library_reads_a_shard(tmp_path):
@@ -102,6 +102,7 @@ def test_saving_and_restoring_padded_blocks_stay_within_the_scratch_bound(tmp_pa
     blocks = blocks_of(uneven, state_at(uneven, SAVE.step), 1)
     tracemalloc.start()
     shards.write(uneven, SAVE, 1, blocks)
+    store.digest.share(uneven, 1, blocks)
     shards.restore(checkpoint, uneven, 1, blocks)
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()

@@ -1,5 +1,6 @@
 """Saved state: shard files, and the one log that says which of them count. See docs/storage.md."""
 
+from meshcut.store import digest
 from meshcut.store.copies import CopyService
 from meshcut.store.disk import Disk
 from meshcut.store.etcd import Etcd
@@ -37,6 +38,7 @@ __all__ = [
     "Shards",
     "Unreachable",
     "check_weights",
+    "digest",
     "is_live",
     "lock_run",
     "open_log",

@@ -122,12 +122,12 @@ class CommitLog:
         if placement != self.placement:
             self._record(placement, "placement_at")
 
-    def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2) -> Commit:
+    def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "") -> Commit:
         """Call once every shard is durable. Retires all but the last `keep` commits; None retires nothing."""
         run = self.run
         if run is None or len(checksums) != run.schema.mesh.size:
             raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
-        commit = Commit.of(Save(self.epoch, step), checksums)
+        commit = Commit.of(Save(self.epoch, step), checksums, digest)
 
         def entry() -> tuple[Head, Body]:
             if self._head.latest and step < self._head.latest.step:

@@ -1,6 +1,5 @@
 """What the commit log says, as plain data that can be sent to agents and workers."""
 
-import hashlib
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -27,19 +26,16 @@ class Commit(msgspec.Struct, frozen=True, tag="commit"):
     step: int
     checksums: bytes
     """Eight bytes for each rank. The schema says what each shard holds."""
+    digest: str = ""
+    """Of the whole state: see digest.py."""
 
     @staticmethod
-    def of(save: Save, checksums: Sequence[int]) -> "Commit":
-        return Commit(save.epoch, save.step, b"".join(map(_CHECKSUM.pack, checksums)))
+    def of(save: Save, checksums: Sequence[int], digest: str = "") -> "Commit":
+        return Commit(save.epoch, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest)
 
     @property
     def save(self) -> Save:
         return Save(self.epoch, self.step)
-
-    @property
-    def digest(self) -> str:
-        """Of the whole state. Equal states that are laid out alike have equal digests, whatever their history."""
-        return hashlib.blake2b(self.checksums, digest_size=16).hexdigest()
 
     @property
     def shards(self) -> dict[int, int]:

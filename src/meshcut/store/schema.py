@@ -8,8 +8,8 @@ Readers repeat this arithmetic instead of consulting an index, which makes it pa
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from functools import cached_property
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cached_property, lru_cache
 from typing import NamedTuple, Protocol
 
 import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
@@ -107,6 +107,14 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         """In the order of the rank's file."""
         return [piece for leaf in self.leaves if (piece := self.piece(leaf, rank))]
 
+    def cut(self, rank: int, blocks: Sequence[np.ndarray]) -> Iterator[tuple[Piece, np.ndarray]]:
+        """The rank's pieces, as views of its padded blocks."""
+        for leaf, block, (held, piece) in zip(self.leaves, blocks, self._places(rank), strict=True):
+            if block.shape != leaf.block_shape or block.dtype != leaf.dtype:
+                raise ValueError(f"{leaf.name} is {leaf.type}, and {block.dtype}{list(block.shape)} is not its block.")
+            if piece:
+                yield piece, boxes.view(block, held, piece.box)
+
     def pieces_in(self, leaf: SavedLeaf, box: Box) -> Iterator[Piece]:
         """Those that overlap the box. The cost follows their number, not the size of the mesh."""
         if not boxes.volume(box):
@@ -119,6 +127,16 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
             piece = self.piece(leaf, sum(offsets))
             if piece and boxes.overlap(piece.box, box) is not None:
                 yield piece
+
+    @cached_property
+    def _places(self) -> Callable[[int], list[tuple[Box, Piece | None]]]:
+        """What a rank holds and saves of each leaf. Working that out was half the cost of saving a small state."""
+
+        @lru_cache(maxsize=1)
+        def places(rank: int) -> list[tuple[Box, Piece | None]]:
+            return [(leaf.layout.box(leaf.shape, rank), self.piece(leaf, rank)) for leaf in self.leaves]
+
+        return places
 
     @cached_property
     def _shares(self) -> dict[str, _Shares]:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.store import boxes, locks, shard_file
+from meshcut.store import locks, shard_file
 from meshcut.store.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.store.failures import BadCopy, SaveFailed
 from meshcut.store.peers import Peers
@@ -71,16 +71,9 @@ class Shards:
 
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
         """Saves the rank's share of its padded blocks, durably, and returns the checksum to commit."""
-        pieces, arrays = [], []
-        for leaf, block in zip(schema.leaves, blocks, strict=True):
-            if block.shape != leaf.block_shape or block.dtype != leaf.dtype:
-                raise ValueError(f"{leaf.name} is {leaf.type}, and {block.dtype}{list(block.shape)} is not its block.")
-            if piece := schema.piece(leaf, rank):
-                pieces.append(piece)
-                arrays.append(boxes.view(block, leaf.layout.box(leaf.shape, rank), piece.box))
-        if not pieces:
+        if not (pieces := list(schema.cut(rank, blocks))):
             return shard_file.NO_FILE
-        checksum, content = shard_file.encode(pieces, arrays)
+        checksum, content = shard_file.encode(*zip(*pieces, strict=True))
         self.put(save, rank, content)
         return checksum
 
