@@ -22,9 +22,10 @@ PORTS = "9000-9019"
 class Lab(contextlib.ExitStack):
     """Hosts with two workers each. Their run directories are one and the same, unless there is etcd."""
 
-    def __init__(self, root, hosts: int, seats: int, job_flags: tuple, engine: str = "native") -> None:
+    def __init__(self, root, hosts: int, seats: int, job_flags: tuple, engine: str = "native", **training) -> None:
         super().__init__()
         self.root, self.job_flags, self.engine = root, job_flags, engine
+        self.training = training
         self.hosts = self.enter_context(Hosts(hosts))
         self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(seats)]
         self.etcd_flags: tuple = ()
@@ -48,7 +49,7 @@ class Lab(contextlib.ExitStack):
         if index >= len(self.coordinators):
             return self.enter_context(Command("agent", *flags, run_dir=self.run_dir(index), prefix=prefix))
         flags += "--listen", self.coordinators[index], *self.etcd_flags, *self.job_flags
-        return self.enter_context(train(self.run_dir(index), *flags, prefix=prefix))
+        return self.enter_context(train(self.run_dir(index), *flags, prefix=prefix, **self.training))
 
 
 def working(run: Command) -> dict[int, str]:

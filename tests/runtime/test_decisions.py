@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from meshcut.runtime.protocol import Agent, Timing
+from meshcut.runtime.protocol import Agent, Coordinator, Mission, Timing
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.pacing import Cadence, Pacer
@@ -60,3 +60,11 @@ def test_an_agent_without_a_lease_starts_no_worker_for_the_ranks_that_it_had():
     assert not any(isinstance(effect, s.Record) for effect in effects)
     renewed = agent.handle(60.0, s.CoordinatorSaid(0, replace(orders, serial=2, lease_until=65.0)))
     assert [effect.event for effect in renewed if isinstance(effect, s.Record)] == ["worker_started"]
+
+
+def test_a_standby_does_not_depose_a_leader_of_whom_only_one_agent_has_told_it_yet():
+    standby = Coordinator(0.0, Mission("program", (0, 1), last_step=10, seat=1, seats=2))
+    statuses = [m.Status(name, name, slots=1) for name in ("first", "second", "spare")]
+    effects = [effect for status in statuses for effect in standby.handle(0.0, status)]
+    effects += standby.handle(0.9, replace(statuses[0], epoch=2, led=True, ranks=(0,)))
+    assert not any(isinstance(effect, s.BeginEpoch) for effect in effects)

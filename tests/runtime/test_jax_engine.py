@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+import sys
 import time
 
 import numpy as np
@@ -12,6 +13,8 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import Workers
+from meshcut.runtime.processes import threads
+from meshcut.runtime.protocol import Timing
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.hosts import needs_namespaces
 from tests.runtime.test_cluster import Lab, ranks_on
@@ -88,6 +91,28 @@ def test_a_worker_whose_busiest_thread_freezes_while_its_heartbeats_go_on(tmp_pa
         assert run.result()["state_digest"] == on_jax["state_digest"]
 
 
+def test_a_thread_that_blocks_for_ever_inside_xla(tmp_path, slowly, hurry, on_jax):
+    """It is neither paused nor in a collective: the handler of a signal puts it to sleep."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import ctypes, signal\nlibc = ctypes.CDLL(None)\nlibc.signal(signal.SIGUSR1, libc.pause)\n"
+    )
+    with_handler = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with train(tmp_path / "run", *JAX, *slowly, prefix=with_handler) as run:
+        run.await_event("commit")
+        pid, struck_at = run.pid("worker_started", rank=1), time.time()
+        in_xla = [thread.id for thread in threads(pid) if thread.name.startswith("tf_XLA")]
+        assert in_xla and not any(ctypes.CDLL(None).tgkill(pid, thread, signal.SIGUSR1) for thread in in_xla)
+        run.await_aborts(RANKS, struck_at)
+        run.await_recovery(struck_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+def test_a_long_kernel_is_no_deadlock(tmp_path):
+    with train(tmp_path, *JAX, "--set", "busy_at=2", "--step-deadline", 20, mesh="data=2,model=1") as run:
+        assert "took over 20 s" in run.await_event("abort")["reason"]
+
+
 def test_it_listens_only_on_loopback(tmp_path, slowly):
     with train(tmp_path / "run", *JAX, *slowly) as run:
         run.await_event("commit")
@@ -115,6 +140,21 @@ def test_cut_links_and_an_unplugged_machine(tmp_path, slowly, hurry, on_jax):
         run.await_recovery(cut_at)
         hurry.touch()
         assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+@needs_namespaces
+def test_timeouts_do_not_add_up_when_machines_are_unplugged_just_before_a_cut_link_is_found(tmp_path, slowly):
+    """The cut is between the other two hosts, so the first must have heard of the silence as it grew."""
+    with Lab(tmp_path, hosts=3, seats=1, job_flags=slowly, engine="jax", mesh="data=3,model=2") as lab:
+        run, *_ = map(lab.start, range(3))
+        run.await_event("commit")
+        lab.hosts[1].drop(f"ip saddr {lab.hosts[2].address}")
+        cut_at = time.time()
+        time.sleep(4.6)
+        lab.hosts.unplug(1)
+        lab.hosts.unplug(2)
+        aborted_at = max(abort["time"] for abort in run.await_aborts(set(range(6)), cut_at))
+        assert aborted_at - cut_at < Timing().abort_by_s + 0.2
 
 
 def test_plain_functions_on_one_mesh_after_another():

@@ -154,3 +154,11 @@ def test_the_system_limits_each_workers_memory(tmp_path, slowly):
         worker = psutil.Process(run.pid("worker_started", rank=0))
         limit_bytes, _ = worker.rlimit(psutil.RLIMIT_DATA)
         assert 0 < limit_bytes - worker.memory_info().data < 300 << 20
+
+
+def test_equal_states_have_one_digest_however_they_are_laid_out(tmp_path):
+    digests = set()
+    for mesh in ("data=2,model=2", "data=1,model=3"):
+        with train(tmp_path / mesh, mesh=mesh, steps=0) as run:
+            digests.add(run.result()["state_digest"])
+    assert len(digests) == 1

@@ -22,13 +22,14 @@ BATCH = 50
 class Tally:
     counts: Counter = field(default_factory=Counter)
     struck: Counter = field(default_factory=Counter)
-    slowest_abort_s: float = 0.0
+    slowest_abort: tuple[float, int] = (0.0, 0)
+    """Its seconds and its seed."""
     failures: dict[int, str] = field(default_factory=dict)
 
     def add(self, other: "Tally") -> None:
         self.counts.update(other.counts)
         self.struck.update(other.struck)
-        self.slowest_abort_s = max(self.slowest_abort_s, other.slowest_abort_s)
+        self.slowest_abort = max(self.slowest_abort, other.slowest_abort)
         self.failures |= other.failures
 
 
@@ -42,7 +43,7 @@ def play_batch(seeds: range) -> Tally:
             continue
         counts = Counter(event["event"] for event in report.history if event["event"] in ("commit", "abort", "resume"))
         counts.update(seconds=round(report.seconds), writes=report.writes)
-        tally.add(Tally(counts, report.struck, report.slowest_abort_s))
+        tally.add(Tally(counts, report.struck, (report.slowest_abort_s, seed)))
     return tally
 
 
@@ -56,7 +57,8 @@ def search(seeds: range, jobs: int) -> int:
             if total.counts["schedules"] % 5000 == 0:
                 print(f"{total.counts['schedules']} schedules, {time.monotonic() - began_at:.0f} s", file=sys.stderr)
     print(f"in all: {dict(total.counts)}\nfaults: {total.struck.total()} {dict(total.struck.most_common())}")
-    print(f"slowest abort: {total.slowest_abort_s:.2f} s\nfailed schedules: {len(total.failures)}")
+    slowest_s, slowest_seed = total.slowest_abort
+    print(f"slowest abort: {slowest_s:.2f} s, with seed {slowest_seed}\nfailed schedules: {len(total.failures)}")
     alike = defaultdict(list)
     for seed, failure in total.failures.items():
         alike[re.sub(r"[0-9.]+", "N", failure.splitlines()[0])].append(seed)

@@ -39,18 +39,31 @@ def undisturbed(ranks: int, step: int) -> list[int]:
 
 
 @functools.cache
-def digest(ranks: int, step: int) -> str:
-    checksums = [
-        shard_file.encode(schema(ranks).pieces_of(rank), [np.array([value], np.uint32)])[0]
+def shards(ranks: int, step: int) -> dict[int, int]:
+    """The checksum of each."""
+    return {
+        rank: shard_file.encode(schema(ranks).pieces_of(rank), [np.array([value], np.uint32)])[0]
         for rank, value in enumerate(undisturbed(ranks, step))
-    ]
-    return store.Commit.of(store.Save(0, step), checksums).digest
+    }
+
+
+@functools.cache
+def digest(ranks: int, step: int) -> str:
+    """As one device that held the whole state would report it."""
+    mesh = Mesh.of({"data": 1})
+    whole = store.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
+    return store.digest.spell(store.digest.share(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)]))
 
 
 @dataclass
 class Collective:
     total: int = 0
     workers: list = field(default_factory=list)
+    diverged: object = None
+    """A worker that leaves out its message. It gets the others', and they wait for ever."""
+
+    def reaches(self, worker) -> bool:
+        return self.diverged in (None, worker)
 
 
 class DataPlane:
@@ -79,6 +92,8 @@ class DataPlane:
         collective = self._collectives.setdefault((epoch, step), Collective())
         collective.total += value
         collective.workers.append(worker)
+        if worker.diverges and step > 0:
+            collective.diverged, worker.diverges = worker, False
         self._announce(collective)
         return collective
 

@@ -34,6 +34,7 @@ class ChildProcess(Process):
         self.number, self.pid = number, next(self.world.pids)
         self.hangs = 0
         """While set, the working thread is stuck and the heartbeats go on."""
+        self.hung_until = 0.0
         self.pulse = 0
         self._computing = False
         self.later(0, self.tick)
@@ -71,6 +72,8 @@ class WorkerProcess(ChildProcess):
         super().__init__(agent, number)
         self.lease = WorkerLease()
         self.rank: int | None = None
+        self.diverges = False
+        """At its next step."""
         self._joined_at = 0.0
         self._waits_since: float | None = None
         self._requests: list[m.Load | m.Join] = []
@@ -198,9 +201,11 @@ class WorkerProcess(ChildProcess):
         collective = self.world.data_plane.contribute(self, epoch, step, value)
         self._waits_since = self.kernel.now
         try:
-            self._wait(lambda: self.world.data_plane.is_complete(collective), epoch)
+            self._wait(lambda: self.world.data_plane.is_complete(collective) and collective.reaches(self), epoch)
         finally:
             self._waits_since = None
+        if collective.diverged and len(collective.workers) > 1:
+            self.world.oracle.expect_deadlock_found(epoch)
         return collective.total
 
     def _restore(self, epoch: int, rank: int, checkpoint: store.Checkpoint) -> int:
@@ -221,6 +226,7 @@ class WorkerProcess(ChildProcess):
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
         except store.SaveFailed as failure:
             error = str(failure)
+        share = store.digest.share(self.world.schema, rank, [self._snapshot])
         self._saving = False
-        self.tell(m.Saved(save.epoch, m.SaveReport(save.step, checksums, error, cost_s=0.002)))
+        self.tell(m.Saved(save.epoch, m.SaveReport(save.step, checksums, error, cost_s=0.002, digest_share=share)))
         self.thread.unpark()

@@ -33,6 +33,7 @@ class Oracle:
         self._reported_before: dict[int, int] = {}
         """The latest step that had been reported when each epoch began."""
         self._members: dict[int, dict[int, WorkerProcess]] = {}
+        self._joined_at: dict[tuple[int, int], float] = {}
         self._aborted_at: dict[int, dict[int, float]] = {}
         self._entries_checked = 0
         self._writer: tuple[int, str] = (0, "")
@@ -58,11 +59,15 @@ class Oracle:
                 self._writer = entry.head.epoch, entry.writer
             elif (entry.head.epoch, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of epoch {self._writer[0]}")
+            body, ranks = entry.body, self.world.setup.ranks
+            if isinstance(body, store.Commit) and body.shards != arithmetic.shards(ranks, body.step):
+                raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
 
     def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
         epoch = join.permit.epoch
         if self._members.setdefault(epoch, {}).setdefault(join.rank, worker) is not worker or worker.epoch:
             raise Violation("fencing", f"rank {join.rank} of epoch {epoch} was given twice, or to a busy worker")
+        self._joined_at[epoch, join.rank] = self.world.kernel.now
         resumed = join.start.step if join.start.checkpoint else -1
         if resumed < self._reported_before[epoch]:
             raise Violation("durability", f"epoch {epoch} goes on from {resumed}, before a reported commit")
@@ -109,6 +114,11 @@ class Oracle:
         began_at = self.world.kernel.now
         self.world.operator.later(ABORT_WITHIN_S, lambda: lasts() and self._check(epoch, cause, began_at, measured))
 
+    def expect_deadlock_found(self, epoch: int) -> None:
+        """From now, unless a thread that waits in it stops for a while. That looks like one that is slow to read."""
+        began_at, workers = self.world.kernel.now, self._members[epoch].values()
+        self.expect_abort(epoch, "a divergence", lasts=lambda: all(one.hung_until < began_at for one in workers))
+
     def _check(self, epoch: int, cause: str, began_at: float, measured: bool) -> None:
         now, frozen = self.world.kernel.now, False
         for rank, worker in self._members.get(epoch, {}).items():
@@ -117,7 +127,9 @@ class Oracle:
                     raise Violation("abort", f"rank {rank} of epoch {epoch} runs {now - began_at:.2f} s after {cause}")
                 frozen = True
             elif measured and worker.woke_at <= began_at:
-                took_s = self._aborted_at.get(epoch, {}).get(rank, began_at) - began_at
+                # One whose agent was paused joins late, and may hear only then that the epoch is over.
+                running_from = max(began_at, self._joined_at[epoch, rank])
+                took_s = self._aborted_at.get(epoch, {}).get(rank, began_at) - running_from
                 self.slowest_abort_s = max(self.slowest_abort_s, took_s)
         if frozen:
             self.world.operator.later(1.0, self._check, epoch, cause, began_at, False)

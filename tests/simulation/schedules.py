@@ -18,6 +18,8 @@ RECOVER_WITHIN_S = 30.0
 """Once the last fault is undone, the run has this long beyond what all its steps take."""
 TRIGGER_PATIENCE_S = 7.0
 HARMLESS_PAUSE_S = 4.0
+SLACK_S = 0.05
+"""For the latency of the messages that carry a lease."""
 
 ANY = (WorkerProcess, AgentProcess, CoordinatorProcess)
 HOST_OR_SEAT = (AgentProcess, CoordinatorProcess)
@@ -25,6 +27,7 @@ MENU: list[tuple[int, Callable[[Strike], None], tuple[type, ...]]] = [
     (8, faults.kill, (*ANY, FeederProcess)),
     (10, faults.pause, (*ANY, FeederProcess)),
     (2, faults.hang, (WorkerProcess,)),
+    (2, faults.diverge, (WorkerProcess,)),
     (2, faults.stop, HOST_OR_SEAT),
     (4, faults.pause_machine, HOST_OR_SEAT),
     (4, faults.power_loss, HOST_OR_SEAT),
@@ -179,6 +182,8 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
             world.run(1.0)
             if nemesis.is_done and world.kernel.now > nemesis.whole_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
+    if (took_s := world.oracle.slowest_abort_s) > world.timing.abort_by_s * (1 + 2 * setup.drift) + SLACK_S:
+        raise Violation("slack", f"an abort took {took_s:.2f} s, which is longer than any lease should last")
     if _is_harmless(schedule) and world.events("abort"):
         raise Violation("no false alarm", "a short pause, or nothing at all, caused an abort")
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)

@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
+from meshcut.runtime.protocol.crew import Child
 from meshcut.runtime.protocol.roster import Roster
 from meshcut.store import CommitLog, Retained, Shards
 from meshcut.store.file_log import FileLog
@@ -47,7 +48,11 @@ BUGS = {
         "abort",
     ),
     "timeouts add up": (
-        (Coordinator, "_order", "if self.phase is Phase.RUNNING:", "if False:"),
+        (Coordinator, "_order", "if self._attempt and self.phase is Phase.RUNNING:", "if False:"),
+        "abort",
+    ),
+    "a worker that has finished the step hides a deadlock": (
+        (Child, "stall", "if self.finished >= step:", "if False:"),
         "abort",
     ),
     "a worker is given up too soon": (

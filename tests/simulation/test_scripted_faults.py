@@ -92,6 +92,21 @@ def test_a_short_pause_only_delays(victim):
     assert_goes_on(world)
 
 
+@pytest.mark.parametrize("step_s", [0.3, 6.0])
+@pytest.mark.parametrize("victim", ["worker", "agent", "coordinator"])
+def test_a_pause_of_four_seconds_only_delays_whenever_it_begins(victim, step_s):
+    for tenths in range(20):
+        with Scripted(step_s=step_s, commit_every=2) as world:
+            world.run(6.5 + tenths / 10)
+            worker = world.worker(3)
+            process = {"worker": worker, "agent": worker.agent, "coordinator": world.seats[0].coordinator}[victim]
+            process.pause()
+            world.run(4.0)
+            process.wake()
+            world.run(6)
+            assert not world.events("abort"), tenths
+
+
 @pytest.mark.parametrize("symptom", ["pauses", "hangs"])
 def test_a_silent_or_hung_worker_is_named_and_replaced(symptom):
     world = running()

@@ -44,8 +44,8 @@ def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int |
             if placement:
                 log.record_placement(placement)
             return s.Placed(log.checkpoint())
-        case s.WriteCommit(step, checksums):
-            log.commit(step, checksums, keep)
+        case s.WriteCommit(step, checksums, digest):
+            log.commit(step, checksums, keep, digest)
             return s.Committed(_state_of(log))
 
 

@@ -9,13 +9,16 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 HELPER_PREFIX = "mc-"
 """Threads with such a name do none of a worker's work, so their activity does not show that it is getting on."""
 
+_PAUSED = "Tt"
+"""A thread's state after a signal has stopped it, or a debugger."""
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 
@@ -63,29 +66,49 @@ def describe_exit(code: int) -> str:
     return f"was killed by {signal.Signals(-code).name}" if code < 0 else f"exited with code {code}"
 
 
-def activity(pid: int) -> tuple[bool, float]:
-    """Whether any working thread is running or waiting for a core, and the processor seconds that they have used."""
-    ticks = 0
-    with contextlib.suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
+class ThreadState(NamedTuple):
+    id: int
+    name: str
+    runnable: bool
+    """It is running, or waiting for a core."""
+    paused: bool
+    cpu_s: float
+
+
+def threads(pid: int) -> Iterator[ThreadState]:
+    """Leaves out those that end meanwhile."""
+    try:
+        ids = os.listdir(f"/proc/{pid}/task")
+    except OSError:
+        return
+    for thread in ids:
+        with contextlib.suppress(OSError):
             name, fields = _stat(f"/proc/{pid}/task/{thread}/stat")
-            if not name.startswith(HELPER_PREFIX):
-                if fields[0] == "R":
-                    return True, 0.0
-                ticks += int(fields[11]) + int(fields[12])
-    return False, ticks / os.sysconf("SC_CLK_TCK")
+            cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+            yield ThreadState(int(thread), name, fields[0] == "R", fields[0] in _PAUSED, cpu_s)
+
+
+def activity(pid: int) -> tuple[bool, float]:
+    """Whether any working thread is runnable, and if not, the processor seconds that they have used."""
+    cpu_s = 0.0
+    for thread in threads(pid):
+        if not thread.name.startswith(HELPER_PREFIX):
+            if thread.runnable:
+                return True, 0.0
+            cpu_s += thread.cpu_s
+    return False, cpu_s
 
 
 def is_paused(pid: int) -> bool:
     try:
-        return _stat(f"/proc/{pid}/stat")[1][0] in "Tt"
+        return _stat(f"/proc/{pid}/stat")[1][0] in _PAUSED
     except OSError:
         return False
 
 
-def has_paused_thread() -> bool:
-    """Of this process. A thread's id serves as a process id here."""
-    return any(is_paused(int(thread)) for thread in os.listdir("/proc/self/task"))
+def times_slept(thread: int) -> int:
+    """Of a thread of this process. Waiting for a core does not count."""
+    return _status(f"/proc/self/task/{thread}/status", "voluntary_ctxt_switches")
 
 
 def process_age_s() -> float:
@@ -95,8 +118,7 @@ def process_age_s() -> float:
 
 def memory_bytes(field: str) -> int:
     """A figure from the kernel's status of this process, such as VmHWM."""
-    lines = Path("/proc/self/status").read_text().splitlines()
-    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith(f"{field}:"))
+    return _status("/proc/self/status", field) * 1024
 
 
 def limit_memory_growth(growth_bytes: int) -> None:
@@ -127,6 +149,10 @@ class MemoryFile:
 
     def close(self) -> None:
         os.close(self.fd)
+
+
+def _status(path: str, field: str) -> int:
+    return next(int(line.split()[1]) for line in Path(path).read_text().splitlines() if line.startswith(f"{field}:"))
 
 
 def _stat(path: str) -> tuple[str, list[str]]:

@@ -59,8 +59,7 @@ class Agent:
             case s.ChildSaid(child, message) if child in children:
                 return self._hear_child(children[child], message)
             case s.Probed(child) if child in children:
-                children[child].probed(self._now, event)
-                return False
+                return self._probed(children[child], event)
             case s.ChildStarted(child, pid) if child in children:
                 self._crew.started(self._now, children[child], pid)
             case s.ChildExited(child, how) if child in children:
@@ -82,9 +81,8 @@ class Agent:
                 self._abort(Fault(Cause.COORDINATOR, "the coordinator has another program"))
                 self._program = event
                 self._crew.load(self._now, program)
-                if (
-                    self._orders and self._orders.retained
-                ):  # Only the program says that this disk is the agent's to tend.
+                # Only the program says that this disk is the agent's to tend.
+                if self._orders and self._orders.retained:
                     self._effects.append(s.Collect(self._orders.retained))
             case s.Replicated(save, error, took_s) if self._shift and save.epoch == self._shift.epoch:
                 report = self._shift.copying.pop(save.step)
@@ -136,6 +134,7 @@ class Agent:
         self._permit = shift.permit(self._lease_until)
         for rank, child in self._crew.by_rank.items():
             child.enter(self._now, State.RUNNING)
+            child.finish(self._now, shift.start.step)
             self._effects.append(s.ToChild(child.id, m.Join(rank, shift.start, self._permit, shift.ranks)))
         if shift.start.checkpoint and shift.start.placement:
             self._effects.append(s.Heal(shift.start.checkpoint))
@@ -158,8 +157,8 @@ class Agent:
         match message:
             case m.Beat():
                 child.beat(self._now, message)
-            case m.StepDone(epoch) if shift and epoch == shift.epoch:
-                child.alive_at = self._now
+            case m.StepDone(epoch, step) if shift and epoch == shift.epoch:
+                child.finish(self._now, step)
                 return shift.step_done(self._now, message)
             case m.Saved(epoch, own) if shift and epoch == shift.epoch:
                 return self._saved(shift, shift.written(own))
@@ -200,6 +199,13 @@ class Agent:
             report = next(iter(shift.copying.values()))
             self._effects.append(s.Replicate(shift.start.placement, Save(shift.epoch, report.step), report.checksums))
 
+    def _probed(self, child: Child, probe: s.Probed) -> bool:
+        child.probed(self._now, probe)
+        if fault := self._crew.judge(self._now, child):
+            self._lost(child, fault)
+            self._crew.dismiss(self._now, child)
+        return fault is not None
+
     def _bury(self, child: Child, how: str) -> None:
         reason = f"{child} on {self._status.machine} {how}"
         self._crew.remove(child)
@@ -224,9 +230,7 @@ class Agent:
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
             self._lose_leader(f"the lease ran out: {self._status.machine} has had no word from the coordinator")
-        for child, fault in self._crew.inspect(self._now):
-            self._lost(child, fault)
-            self._crew.dismiss(self._now, child)
+        self._crew.inspect(self._now)
         if shift := self._running:
             self._watch_progress(shift)
 
@@ -282,9 +286,17 @@ class Agent:
             return
         if self._orders:
             whole_at = self._orders.sent_at - self._crew.unproven_s(self._ordered_at)
-            status = msgspec.structs.replace(status, whole_at=whole_at)
+            status = msgspec.structs.replace(status, whole_at=whole_at, stall=self._stall(self._orders))
         self._status = msgspec.structs.replace(status, serial=status.serial + 1, sent_at=self._now)
         self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
+
+    def _stall(self, orders: m.Orders) -> m.Stall | None:
+        """Of the earliest step that is open anywhere. No worker needs anything for it from one that is past it."""
+        if (shift := self._running) is None:
+            return None
+        step = shift.pace.finished + 1
+        lasted_s, since = self._crew.stall(self._now, step)
+        return m.Stall(step, lasted_s, orders.sent_at + since - self._ordered_at)
 
     def _describe(self) -> m.Status:
         status = msgspec.structs.replace(
@@ -304,7 +316,6 @@ class Agent:
             status,
             joined=shift.epoch,
             finished=shift.finished,
-            stuck=self._crew.is_stuck,
             metrics=tuple(metrics for metrics in shift.metrics if metrics.step <= shift.finished),
             saves=tuple(shift.saves.values()),
             fault=shift.fault,

@@ -1,6 +1,6 @@
 """The coordinator's view of one epoch: which steps and saves every machine has finished."""
 
-from meshcut.runtime.protocol.messages import Fault, SaveReport, Start, Status, StepMetrics
+from meshcut.runtime.protocol.messages import Fault, SaveReport, Stall, Start, Status, StepMetrics
 from meshcut.runtime.protocol.pacing import Pacer
 from meshcut.runtime.protocol.shift import merge_reports
 
@@ -12,12 +12,13 @@ class Attempt:
         self.pacer = pacer
         self.fault: Fault | None = None
         self._finished = dict.fromkeys(agents, start.step)
+        self._stalls: dict[str, Stall | None] = dict.fromkeys(agents)
         self._metrics: dict[int, StepMetrics] = {}
         self._reports: dict[int, dict[str, SaveReport]] = {}
 
     def hear(self, now: float, status: Status) -> list[StepMetrics]:
         """The steps that every worker has finished as of this status, and had not before."""
-        self._finished[status.agent] = status.finished
+        self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
         self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
         for report in status.saves:
             if report.step > self.pacer.settled:
@@ -26,6 +27,14 @@ class Attempt:
         if steps:
             self.pacer.finish(now, steps[-1])
         return [self._metrics.pop(step) for step in steps]
+
+    def stall(self) -> Stall | None:
+        """Of the whole mesh, once every machine has reported on the earliest open step."""
+        step = self.pacer.finished + 1
+        stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
+        if len(stalls) < len(self._stalls):
+            return None
+        return Stall(step, min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls))
 
     def complete_save(self) -> SaveReport | None:
         """The oldest unsettled save, once every machine has reported on it."""

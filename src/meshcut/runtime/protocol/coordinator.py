@@ -19,10 +19,10 @@ from meshcut.runtime.protocol.pacing import Cadence, Pacer
 from meshcut.runtime.protocol.roster import Member, Roster
 from meshcut.runtime.protocol.scribe import Scribe
 from meshcut.runtime.protocol.strikes import Strikes
+from meshcut.runtime.protocol.succession import Succession
 from meshcut.runtime.protocol.waiting import Waiting
-from meshcut.store import Checkpoint, Machine, Placement, Save
+from meshcut.store import Checkpoint, Machine, Placement, Save, digest
 
-TAKEOVER_STAGGER_S = 0.5
 LOG_PATIENCE_S = 60.0
 
 
@@ -59,12 +59,13 @@ class Coordinator:
         self._scribe = Scribe(self._effects)
         self._waiting = Waiting(self._effects)
         self._roster = Roster(mission.rank_order)
+        self._succession = Succession(now, mission.seat, mission.timing)
         self._strikes = Strikes()
         self._cadence = Cadence(now)
         self._log: s.LogState | None = None
         self._machines: tuple[Machine, ...] = ()
         self._is_first_epoch = False
-        self._judged_epoch = self._rival_epoch = 0
+        self._judged_epoch = 0
         self._attempt: Attempt | None = None
         """The epoch that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
@@ -72,12 +73,10 @@ class Coordinator:
         self._save_before: int | None = None
         self._stopping = False
         self._serial = 0
-        self._now = self._ticked_at = self._quiet_since = self._not_before = now
+        self._now = self._ticked_at = self._not_before = now
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
-        if self._mission.seats > 1 and now - self._now > 2 * self._timing.heartbeat_s:
-            # It was paused. What it knows and what it reads next are old, and no reason to take over.
-            self._quiet_since = max(self._quiet_since, now + self._timing.heartbeat_s)
+        self._succession.awake(now)
         self._now = now
         if self.phase is not Phase.DONE:
             self._apply(event)
@@ -112,9 +111,8 @@ class Coordinator:
                 self._scribe.answered()
                 self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
             case s.Fenced(epoch):
-                self._rival_epoch = max(self._rival_epoch, epoch)
                 self._scribe.answered()
-                self._step_down("another coordinator has begun a later epoch")
+                self._step_down("another coordinator has begun a later epoch", epoch)
             case s.EpochBegun() | s.Placed() | s.Committed():
                 self._scribe.answered()
                 self._log_answered(event)
@@ -124,6 +122,7 @@ class Coordinator:
     def _hear(self, status: m.Status) -> None:
         if (member := self._roster.hear(self._now, status)) is None:
             return
+        self._succession.hear(self._now, status)
         if self.epoch and status.epoch > self.epoch:
             self._step_down("the agents follow a later epoch")
         if status.epoch == self.epoch:
@@ -133,14 +132,12 @@ class Coordinator:
                 self._follow(attempt, member)
             if status.fault:
                 self._fail(status.fault)
-            elif status.stuck and self.phase is Phase.RUNNING and self._roster.is_deadlocked(attempt.epoch):
-                self._fail(Fault(Cause.HANG, "all workers wait for each other, so one of them has diverged"))
         if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
             member.leaves_after = attempt.pacer.save_soon()
             self._order_all()
         if self.phase is Phase.GATHERING:
             self._assign()
-        if self._now - member.answered_at >= self._timing.heartbeat_s / 2:
+        if status.sent_at - member.answered_up_to >= self._timing.heartbeat_s / 2:
             self._order([member])
 
     def _follow(self, attempt: Attempt, member: Member) -> None:
@@ -159,13 +156,15 @@ class Coordinator:
             self._fail(Fault(Cause.MACHINE, f"the agent on {member.status.machine} {symptom}", min(member.ranks)))
 
     def _order(self, members: list[Member]) -> None:
-        # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
-        whole_at = min((member.whole_at for member in self._roster.working), default=self._now)
         lease_s = self._timing.silence_s
-        if self.phase is Phase.RUNNING:
+        if self._attempt and self.phase is Phase.RUNNING:
+            # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
+            whole_at = min(member.whole_at for member in self._roster.working)
+            if stall := self._attempt.stall():
+                whole_at = min(whole_at, stall.since)
             lease_s = min(lease_s, whole_at + self._timing.abort_by_s - self._now)
         for member in members:
-            member.answered_at = self._now
+            member.answered_up_to = member.status.sent_at
             answer = self._orders_for(member, lease_s) if self.epoch else m.StandingBy()
             self._effects.append(s.ToAgent(member.status.agent, answer))
 
@@ -220,7 +219,7 @@ class Coordinator:
         elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
             self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
 
-    def _step_down(self, reason: str) -> None:
+    def _step_down(self, reason: str, rival_epoch: int = 0) -> None:
         if self._mission.seats == 1:
             self._finish(f"Another `meshcut train` has taken over this run: {reason}. Only one may run at a time.")
             return
@@ -228,7 +227,7 @@ class Coordinator:
             self._record("stepped_down", epoch=self.epoch, reason=reason)
         self._scribe.give_up()
         self.phase, self.epoch, self._attempt = Phase.STANDBY, 0, None
-        self._quiet_since = self._now + self._timing.silence_s  # Whoever leads now needs time to reach the agents.
+        self._succession.give_way(self._now, rival_epoch)
         for member in self._roster.members.values():
             member.ranks = ()
 
@@ -246,15 +245,16 @@ class Coordinator:
 
     def _consider_takeover(self) -> None:
         """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
-        has_rivals = self._mission.seats > 1
-        if has_rivals and self._stopping:
+        if self._mission.seats == 1:
+            self._claim(known_epoch=None)
+        elif self._stopping:
             self._conclude(m.Outcome())
-        elif has_rivals and not self._roster.is_mostly_leaderless:
-            self._quiet_since = max(self._quiet_since, self._now)
-        elif self._scribe.idle and self._now >= self._quiet_since + self._mission.seat * TAKEOVER_STAGGER_S:
-            self.phase = Phase.CLAIMING
-            known_epoch = max(self._roster.epoch, self._rival_epoch) if has_rivals else None
-            self._scribe.ask(s.BeginEpoch("a coordinator took the lead", True, self._roster.log_length, known_epoch))
+        elif self._succession.is_due(self._now, self._roster.is_mostly_leaderless) and self._scribe.idle:
+            self._claim(self._succession.known_epoch)
+
+    def _claim(self, known_epoch: int | None) -> None:
+        self.phase = Phase.CLAIMING
+        self._scribe.ask(s.BeginEpoch("a coordinator took the lead", True, self._roster.log_length, known_epoch))
 
     def _gather(self) -> None:
         if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):
@@ -332,7 +332,7 @@ class Coordinator:
         if not report.error:
             self._last_save, self._cadence.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
-            self._scribe.ask(s.WriteCommit(report.step, checksums))
+            self._scribe.ask(s.WriteCommit(report.step, checksums, digest.spell(report.digest_share)))
             return
         self._record("save_failed", step=report.step, reason=report.error)
         self._abandoned = Save(attempt.epoch, report.step)
@@ -379,6 +379,9 @@ class Coordinator:
         for member in list(self._roster.members.values()):
             if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
+        stall = self._attempt.stall() if self._attempt and self.phase is Phase.RUNNING else None
+        if stall and stall.lasted_s >= self._timing.deadlock_s:
+            self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
         if self._roster.missing_slots and (self.epoch or not self._roster.has_leader):
             self._waiting.because(self._now, self._roster.describe_shortage())
         elif self._scribe.idle:

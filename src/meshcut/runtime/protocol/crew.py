@@ -11,7 +11,8 @@ from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Beat, Cause, Endp
 from meshcut.runtime.protocol.signals import Effect, HangUp, Kill, Probe, Probed, Record, Role, Spawn, ToChild
 
 STANDBY_WORKERS = 1
-PROBE_AFTER_S = 1.0
+PROBE_AFTER_S = 0.6
+"""Just over a heartbeat. A pause may be taken to be longer than it is by this much."""
 
 
 class State(enum.Enum):
@@ -43,6 +44,10 @@ class Child:
     held_in: int = 0
     """The latest epoch in which it had its rank."""
     stuck_s: float = 0.0
+    finished: int = 0
+    """The latest step, in the epoch that it runs."""
+    finished_between: tuple[float, float] = (0.0, 0.0)
+    """The heartbeat before it, and when the agent heard of it. The agent may have been paused."""
     pulse: int = -1
     heard_at: float = 0.0
     probed_at: float = float("-inf")
@@ -56,6 +61,17 @@ class Child:
         if beat.pulse != self.pulse:
             self.pulse, self.alive_at, self.proven_at = beat.pulse, now, max(self.proven_at, self.beat_at)
         self.heard_at, self.beat_at, self.linked_at = now, beat.sent_at, beat.sent_at - beat.link_silence_s
+
+    def finish(self, now: float, step: int) -> None:
+        self.finished, self.finished_between = step, (self.beat_at, now)
+        self.alive_at, self.stuck_s = now, 0.0
+
+    def stall(self, now: float, step: int) -> tuple[float, float]:
+        """For how long at least it has done nothing for this step, and since when at the earliest."""
+        if self.finished >= step:
+            earliest, latest = self.finished_between
+            return now - latest, earliest
+        return self.stuck_s, self.beat_at - self.stuck_s
 
     def probed(self, now: float, probe: Probed) -> None:
         """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung."""
@@ -89,9 +105,10 @@ class Crew:
         ready = {rank: child.endpoint for rank, child in workers if child.state is State.IDLE and child.endpoint}
         return ready if len(ready) == len(self.ranks) else {}
 
-    @property
-    def is_stuck(self) -> bool:
-        return all(child.stuck_s >= self._timing.deadlock_s for child in self.by_rank.values())
+    def stall(self, now: float, step: int) -> tuple[float, float]:
+        """That of the worker which moved last."""
+        lengths_s, beginnings = zip(*(child.stall(now, step) for child in self.by_rank.values()), strict=True)
+        return min(lengths_s), max(beginnings)
 
     def unproven_s(self, moment: float) -> float:
         """How long before that moment all running workers and their links were last surely alive."""
@@ -157,17 +174,18 @@ class Crew:
         for child in self.children.values():
             child.alive_at = min(child.alive_at + seconds, now)
 
-    def inspect(self, now: float) -> list[tuple[Child, Fault]]:
-        """The children that have to go, and why."""
+    def inspect(self, now: float) -> None:
+        """Asks the kernel about the children that may have to go."""
         for zombie in [zombie for zombie, deadline in self._zombies.items() if now >= deadline]:
             del self._zombies[zombie]
             self._effects.append(Kill(zombie))
-        judged = [(child, self._judge(now, child)) for child in self.children.values()]
-        return [(child, fault) for child, fault in judged if fault]
+        for child in self.children.values():
+            is_quiet = now - max(child.alive_at, child.probed_at) >= PROBE_AFTER_S
+            if child.state is not State.FORKING and (is_quiet or self.judge(now, child)):
+                self._effects.append(Probe(child.id))
 
-    def _judge(self, now: float, child: Child) -> Fault | None:
-        if child.state is State.FORKING:
-            return None
+    def judge(self, now: float, child: Child) -> Fault | None:
+        """Why it has to go. Only just after a probe is that certain: it may have woken inside a long kernel."""
         if now - child.alive_at >= self._timing.silence_s:
             hung = now - child.heard_at < 2 * self._timing.heartbeat_s
             symptom = "is hung: it has used no processor time" if hung else "has been silent"
@@ -176,8 +194,6 @@ class Crew:
             )
         if child.state in (State.LOADING, State.ABORTING) and now >= child.due_at:
             return Fault(Cause.DEADLINE, f"{child} on {self._machine} is busy, and past its deadline", child.rank)
-        if now - max(child.alive_at, child.probed_at) >= PROBE_AFTER_S:
-            self._effects.append(Probe(child.id))
         return None
 
     def _announce(self, child: Child) -> None:

@@ -21,9 +21,14 @@ class Timing(msgspec.Struct, frozen=True):
     """No lease reaches further than this past the last sign of life of any worker in the mesh, so timeouts
     cannot add up when a second fault hides the news of the first."""
     deadlock_s: float = 6.5
-    """If every worker has waited this long for another, none will go on. A cut link is found sooner, and named."""
+    """If nobody has done anything for a step for this long, nobody will. A cut link is found sooner, and named."""
     zombie_s: float = 60.0
     """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
+
+    @property
+    def pulse_s(self) -> float:
+        """How often a thread that waits wakes, so that every heartbeat finds a new pulse."""
+        return self.heartbeat_s / 2
 
 
 STEP_DEADLINE_S = 3600.0
@@ -82,6 +87,7 @@ class SaveReport(msgspec.Struct, frozen=True):
     busiest: tuple[float, int] = (0.0, 0)
     """The most seconds of a step that a worker spent not waiting for others, and its rank."""
     least_busy_s: float = 0.0
+    digest_share: int = 0
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -93,6 +99,16 @@ class Outcome(msgspec.Struct, frozen=True):
 
 
 # Between an agent and the coordinators.
+
+
+class Stall(msgspec.Struct, frozen=True):
+    """Each worker of a machine has finished this step, or waits in it with nothing moving. Most stalls last 0 s."""
+
+    step: int
+    lasted_s: float
+    """For judging it, so it is never too long."""
+    since: float
+    """For leases, so it is never too late. On the coordinator's clock."""
 
 
 class Status(Message, frozen=True):
@@ -119,8 +135,7 @@ class Status(Message, frozen=True):
     joined: int = 0
     """The latest epoch that it was started in. The remaining fields are about that epoch."""
     finished: int = 0
-    stuck: bool = False
-    """All its workers have long been waiting in collectives."""
+    stall: Stall | None = None
     metrics: tuple[StepMetrics, ...] = ()
     saves: tuple[SaveReport, ...] = ()
     fault: Fault | None = None
@@ -224,7 +239,7 @@ class Beat(Message, frozen=True):
     link_silence_s: float = 0.0
     """Of its quietest link to another worker, which may turn out to have been cut all that time."""
     stuck_s: float = 0.0
-    """How long it has waited in a collective with no byte moving."""
+    """How long it has waited within a step, with no work done and no byte moving."""
 
 
 class Ready(Message, frozen=True):

@@ -15,7 +15,8 @@ class Member:
     arrived_at: float
     whole_at: float = float("-inf")
     """The latest that it has reported. How long a status took to arrive is unknown, so `heard_at` will not do."""
-    answered_at: float = float("-inf")
+    answered_up_to: float = float("-inf")
+    """On the agent's clock. Statuses that were held up arrive together, and only the last earns a full lease."""
     ranks: tuple[int, ...] = ()
     shunned: bool = False
     """It is given ranks only if no other machine can take them."""
@@ -50,10 +51,6 @@ class Roster:
         return max(len(self._rank_order) - slots, 0)
 
     @property
-    def epoch(self) -> int:
-        return max((member.status.epoch for member in self.members.values()), default=0)
-
-    @property
     def log_length(self) -> int:
         return max((member.status.log_length for member in self.members.values()), default=0)
 
@@ -68,9 +65,6 @@ class Roster:
         led_ranks = sum(len(status.ranks) for status in statuses if status.led)
         slots = sum(status.slots for status in statuses if not status.led)
         return led_ranks < len(self._rank_order) < 2 * slots
-
-    def is_deadlocked(self, epoch: int) -> bool:
-        return all(member.status.stuck and member.status.joined == epoch for member in self.working)
 
     def hear(self, now: float, status: Status) -> Member | None:
         """None for a status that has been overtaken."""

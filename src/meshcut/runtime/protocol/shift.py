@@ -3,6 +3,7 @@
 from collections import Counter
 
 from meshcut.runtime.protocol.messages import Fault, Fed, Feed, Pace, Permit, SaveReport, Start, StepDone, StepMetrics
+from meshcut.store import digest
 
 SETTLING_S = 0.5
 
@@ -17,6 +18,7 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
         process_bytes=max(report.process_bytes for report in reports),
         busiest=max(report.busiest for report in reports),
         least_busy_s=min(report.least_busy_s for report in reports),
+        digest_share=digest.add(report.digest_share for report in reports),
     )
 
 

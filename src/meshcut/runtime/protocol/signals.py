@@ -109,6 +109,7 @@ class RecordPlacement(Effect, frozen=True):
 class WriteCommit(Effect, frozen=True):
     step: int
     checksums: tuple[int, ...]
+    digest: str
 
 
 class Conclude(Effect, frozen=True):

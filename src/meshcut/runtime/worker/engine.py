@@ -3,7 +3,7 @@
 import importlib
 from collections.abc import Sequence
 from types import ModuleType
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
@@ -21,6 +21,13 @@ ADAPTERS = {"native": "meshcut.runtime.worker.native_engine", "jax": "meshcut.ru
 
 CollectiveTime = tuple[int, bool, float, float, float, int | None]
 """Its index, whether it ran in the background, its start and end, how long it waited, and for which rank most."""
+
+
+class Waits(NamedTuple):
+    """As in a Beat."""
+
+    link_silence_s: float = 0.0
+    stuck_s: float = 0.0
 
 
 class Engine(Protocol):
@@ -63,11 +70,8 @@ class Engine(Protocol):
     def fault(self, epoch: int) -> Fault | None:
         """What the engine itself has found wrong in this epoch."""
 
-    def link_silence_s(self, epoch: int) -> float:
-        """For how long some link has shown no sign of life, or 0 if it cannot tell."""
-
-    def stuck_s(self) -> float:
-        """For how long it has waited in a collective with no byte moving, or 0 if it cannot tell."""
+    def look(self, epoch: int) -> Waits:
+        """Called with every heartbeat of an epoch."""
 
     def pulse(self) -> int:
         """Keeps changing while the working thread waits for others."""

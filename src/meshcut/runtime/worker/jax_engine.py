@@ -17,15 +17,15 @@ from typing import TypeVar
 import numpy as np
 
 from meshcut.engines.bundle import Bundle
-from meshcut.engines.jax.device import Device
+from meshcut.engines.jax.device import Device, Diverged
 from meshcut.engines.native import numerics
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
-from meshcut.runtime import processes
 from meshcut.runtime.program import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 from meshcut.runtime.worker import jax_sockets
-from meshcut.runtime.worker.engine import Block, CollectiveTime
+from meshcut.runtime.worker.engine import Block, CollectiveTime, Waits
+from meshcut.runtime.worker.jax_watch import Watch
 from meshcut.wire import Address
 
 T = TypeVar("T")
@@ -47,8 +47,8 @@ class JaxEngine:
         self._halted: str | None = None
         self._fault: Fault | None = None
         self._pulse = 0
-        self._rank: int | None = None
-        self._thread_paused_at: float | None = None
+        self._watch: Watch | None = None
+        self._is_calling = False
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
@@ -57,8 +57,9 @@ class JaxEngine:
         self._bundle = bundle
 
     def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
-        service = Address.parse(endpoints[0].decode())
-        self._rank = rank
+        addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
+        service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
+        self._watch = Watch(time.monotonic(), self._timing, rank, [each.host for each in addresses], calling_thread)
         self._reserved.close()
         if rank == 0:
             self._service = start_coordination_service(str(Address(self._network.bind, service.port)), len(endpoints))
@@ -66,7 +67,11 @@ class JaxEngine:
         self._device = self._run(lambda: Device(self._bundle, rank, relay, self._network.advertise), CONNECT_TIMEOUT_S)
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
-        return self._run(lambda: self._device.call(function, blocks), float("inf"))
+        try:
+            return self._run(lambda: self._device.call(function, blocks), float("inf"))
+        except Diverged as error:
+            self._fault = Fault(Cause.DIVERGENCE, str(error))
+            raise
 
     def put(self, array: np.ndarray) -> Block:
         return self._device.put(array)
@@ -75,7 +80,8 @@ class JaxEngine:
         return self._device.view(block)
 
     def sent_bytes(self) -> int:
-        return jax_sockets.delivered_bytes()
+        """With Gloo's headers."""
+        return sum(link.acked_bytes for link in jax_sockets.links())
 
     def stalled_s(self) -> float:
         return 0.0
@@ -95,23 +101,10 @@ class JaxEngine:
             self._changed.notify_all()
 
     def fault(self, epoch: int) -> Fault | None:
-        # This is called with every heartbeat, and Gloo opens connections whenever a group first meets.
-        jax_sockets.limit_silence(self._timing.silence_s)
-        return self._fault or self._paused_thread()
+        return self._fault or (self._watch.fault if self._watch else None)
 
-    def _paused_thread(self) -> Fault | None:
-        """Gloo and XLA work on threads of their own, whose stopping would not stop the pulse."""
-        now = time.monotonic()
-        self._thread_paused_at = (self._thread_paused_at or now) if processes.has_paused_thread() else None
-        if self._thread_paused_at is None or now - self._thread_paused_at < self._timing.silence_s:
-            return None
-        return Fault(Cause.HANG, f"a thread of worker {self._rank} is paused", self._rank)
-
-    def link_silence_s(self, epoch: int) -> float:
-        return 0.0
-
-    def stuck_s(self) -> float:
-        return 0.0
+    def look(self, epoch: int) -> Waits:
+        return self._watch.look(time.monotonic(), self._is_calling) if self._watch else Waits()
 
     def pulse(self) -> int:
         return self._pulse
@@ -121,9 +114,11 @@ class JaxEngine:
         future = self._thread.submit(work)
         future.add_done_callback(self._wake)
         with self._changed:
+            self._is_calling = True
             while not future.done() and self._halted is None and time.monotonic() < deadline:
                 self._pulse += 1
-                self._changed.wait(self._timing.heartbeat_s)
+                self._changed.wait(self._timing.pulse_s)
+            self._is_calling = False
             if self._halted is None:
                 error = future.exception() if future.done() else TimeoutError("Gloo's group did not gather in time")
                 if error is None:

@@ -7,13 +7,20 @@ import socket
 import struct
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from meshcut.runtime import processes
 from meshcut.wire import LOOPBACK, Address
 
 RETRY_S = 0.02
-_BYTES_ACKED = struct.Struct("120xQ")
-"""In Linux's `struct tcp_info`."""
+
+# From Linux's headers, for what Python's `socket` lacks.
+_TCP_INFO = struct.Struct("B119xQQ4xI")  # The state, bytes_acked, bytes_received and segs_in.
+_SOCKADDR_IN = struct.Struct("4x4s")
+_SOCKADDR_IN6 = struct.Struct("8x16s")
+_ESTABLISHED, _SYN_SENT = 1, 2
+_SO_PEERNAME = 28
+_TCP_RTO_MAX_MS = 44
 
 
 def start_relay(service: Address) -> Address:
@@ -55,21 +62,44 @@ def _forward(one: socket.socket, other: socket.socket) -> None:
             target.sendall(data)
 
 
-def limit_silence(silence_s: float) -> None:
-    """Has the kernel break any connection whose peer stops answering. Gloo alone would wait for half an hour."""
+class Link(NamedTuple):
+    """A connection that is open or being opened, as its kernel sees it."""
+
+    inode: int
+    peer_ip: str
+    acked_bytes: int
+    received_bytes: int
+    received_segments: int
+
+
+def links() -> Iterator[Link]:
+    """Has each one greet its peer's kernel every second from now on, so that only a link which is cut falls silent."""
     for connection in _tcp_sockets():
         with contextlib.suppress(OSError):
-            if not connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT):
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(silence_s * 1000))
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            state, *counts = _TCP_INFO.unpack(info)
+            if state in (_ESTABLISHED, _SYN_SENT):
+                _keep_alive(connection)
+                yield Link(os.fstat(connection.fileno()).st_ino, _peer_ip(connection), *counts)
 
 
-def delivered_bytes() -> int:
-    """What this process's peers have acknowledged, with Gloo's headers."""
-    infos = [each.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size) for each in _tcp_sockets()]
-    return sum(_BYTES_ACKED.unpack(info)[0] for info in infos)
+def _keep_alive(connection: socket.socket) -> None:
+    if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == 1:
+        return
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    with contextlib.suppress(OSError):  # Where the kernel has it, a short outage does not look twice as long.
+        connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
+
+
+def _peer_ip(connection: socket.socket) -> str:
+    """`getpeername` refuses until the peer has answered."""
+    if connection.family == socket.AF_INET:
+        (packed,) = _SOCKADDR_IN.unpack(connection.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_IN.size))
+    else:
+        (packed,) = _SOCKADDR_IN6.unpack(connection.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_IN6.size))
+    return socket.inet_ntop(connection.family, packed).removeprefix("::ffff:")
 
 
 def _tcp_sockets() -> Iterator[socket.socket]:

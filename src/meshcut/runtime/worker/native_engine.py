@@ -11,7 +11,7 @@ from meshcut.engines.native.transport import Address, Transport
 from meshcut.errors import BadInput
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
-from meshcut.runtime.worker.engine import Block, CollectiveTime
+from meshcut.runtime.worker.engine import Block, CollectiveTime, Waits
 
 CONNECT_TIMEOUT_S = 8.0
 """So that a link which is cut during a recovery also aborts in time. Failures double it, so a slow mesh gets there."""
@@ -96,14 +96,13 @@ class NativeEngine:
             return None
         return Fault(Cause.DIVERGENCE if found.kind == "diverged" else Cause.LINK, found.reason, found.suspect)
 
-    def link_silence_s(self, epoch: int) -> float:
-        return self.transport.link_silence_s() if epoch == self._connected_epoch else 0.0
-
-    def stuck_s(self) -> float:
-        """A thread that has not looked since it was last asked may only be starved of a core."""
+    def look(self, epoch: int) -> Waits:
+        if epoch != self._connected_epoch:
+            return Waits()
+        # A thread that has not woken since the last look may only be starved of a core.
         progress = self.transport.progress()
-        has_looked, self._beats = progress.beats != self._beats, progress.beats
-        return progress.waited_s if has_looked else 0.0
+        has_woken, self._beats = progress.beats != self._beats, progress.beats
+        return Waits(self.transport.link_silence_s(), progress.waited_s if has_woken else 0.0)
 
     def pulse(self) -> int:
         progress = self.transport.progress()

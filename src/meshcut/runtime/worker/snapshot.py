@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from meshcut.runtime import processes
 from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.timeline import Recorder
-from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards
+from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards, digest
 from meshcut.wire import Secret
 
 
@@ -52,15 +52,17 @@ class Snapshot:
 
     def _write_forever(self) -> None:
         while True:
-            rank, save, so_far = self._jobs.get()
+            rank, save, report = self._jobs.get()
             cpu_began_s = time.thread_time()
-            checksums, error = {}, None
             try:
                 with self._recorder.span("write", save.step):
-                    checksums[rank] = self._shards.write(self._schema, save, rank, self.blocks)
+                    checksum = self._shards.write(self._schema, save, rank, self.blocks)
+                    share = digest.share(self._schema, rank, self.blocks)
+                report = replace(report, checksums={rank: checksum}, digest_share=share)
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
-            cost_s, process_bytes = so_far.cost_s + time.thread_time() - cpu_began_s, processes.memory_bytes("VmHWM")
-            report = replace(so_far, checksums=checksums, error=error, cost_s=cost_s, process_bytes=process_bytes)
+                report = replace(report, error=error)
+            cost_s = report.cost_s + time.thread_time() - cpu_began_s
+            report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
             self.in_use = False
             self._on_saved(Saved(save.epoch, report))

@@ -16,7 +16,7 @@ from meshcut.runtime.protocol.lease import LeaseEvent, WorkerLease
 from meshcut.runtime.protocol.messages import Beat, Failed, FromChild, Join, Load, ToWorker
 from meshcut.runtime.protocol.signals import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.timeline import Traced
-from meshcut.runtime.worker.engine import Engine
+from meshcut.runtime.worker.engine import Engine, Waits
 from meshcut.wire import BlockingChannel, ChannelClosed, frames
 
 T = TypeVar("T")
@@ -54,7 +54,7 @@ class Tether:
                     raise EpochOver
                 if (result := ready()) is not None:
                     return result
-                self._changed.wait(self._setup.timing.heartbeat_s)
+                self._changed.wait(self._setup.timing.pulse_s)
 
     @contextlib.contextmanager
     def patience(self) -> Iterator[None]:
@@ -131,10 +131,11 @@ class Tether:
 
     def _beat(self) -> None:
         self.apply(Tick())
-        permit = self.lease.permit
-        if permit and self.engine and (fault := self.engine.fault(permit.epoch)):
-            self.apply(Failed(permit.epoch, fault))
+        permit, waits, looked_at = self.lease.permit, Waits(), time.monotonic()
+        if permit and self.engine:
+            waits = self.engine.look(permit.epoch)
+            if fault := self.engine.fault(permit.epoch):
+                self.apply(Failed(permit.epoch, fault))
         if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._pulse += 1
-        waits_s = (self.engine.link_silence_s(permit.epoch), self.engine.stuck_s()) if permit and self.engine else ()
-        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), time.monotonic(), *waits_s))
+        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), looked_at, *waits))

@@ -1,0 +1,45 @@
+"""Workers on two hosts issue different collectives, on both engines. Waiting for a late one is no such fault."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.runtime.commands import RANKS, train
+from tests.runtime.hosts import needs_namespaces
+from tests.runtime.test_cluster import Lab
+
+pytestmark = [pytest.mark.processes, needs_namespaces, pytest.mark.parametrize("engine", ["native", "jax"])]
+
+STEPS = 6
+TRAINING = {"job": Path(__file__).with_name("diverging_job.py"), "steps": STEPS}
+
+
+@pytest.fixture(scope="module")
+def digest(tmp_path_factory) -> str:
+    with train(tmp_path_factory.mktemp("calm"), **TRAINING) as run:
+        return run.result()["state_digest"]
+
+
+@pytest.mark.parametrize("step", [3, STEPS])
+def test_a_machine_that_leaves_out_a_collective(tmp_path, digest, engine, step):
+    """In the last step it then has nothing more to do. In another, its next collective could pass for that one."""
+    flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"diverges_at={step}", "--commit-every", 1
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+        run, _ = lab.start(0), lab.start(1)
+        run.await_event("step")
+        began_at = run.events("step")[0]["time"]
+        run.await_aborts(RANKS, began_at - 1)
+        assert run.result()["state_digest"] == digest
+        resumed_at = run.events("resume")[0]["time"]
+        assert all(event["step"] < step for event in run.events("step") if event["time"] < resumed_at)
+
+
+@pytest.mark.parametrize("step", [1, 3])
+def test_waiting_long_in_a_collective_for_a_late_batch_aborts_nothing(tmp_path, digest, engine, step):
+    flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"late_at={step}", "--set", "late_s=40"
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+        began_at = time.monotonic()
+        run, _ = lab.start(0), lab.start(1)
+        assert run.result()["state_digest"] == digest
+        assert time.monotonic() - began_at > 40 and not run.events("abort")
