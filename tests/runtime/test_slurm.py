@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from meshcut.runtime import read_events
-from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually
+from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.store.support import meshcut, meshcut_json
 from tests.support.slurm import TrialSlurm, needs_slurm
 
@@ -150,3 +150,13 @@ def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_pat
     assert cancelled.status()["committed_step"] == cancelled.events("step")[-1]["step"]
     failing.await_end("FAILED")
     assert "no such shard" in failing.output
+
+
+def test_the_trial_cluster_leaves_no_process_behind(tmp_path):
+    noted = tmp_path / "pid"
+    with TrialSlurm(nodes=1, cpus=1) as slurm:
+        slurm.run("sbatch", "-o/dev/null", f"--wrap=echo $$ > {noted}; sleep 600")
+        script = psutil.Process(int(eventually(lambda: noted.exists() and noted.read_text())))
+        family = [script, script.parent()]
+        assert family[1].name() == "slurmstepd"
+    eventually(lambda: all(map(is_gone, family)), patience_s=5)

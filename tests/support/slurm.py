@@ -74,9 +74,15 @@ class TrialSlurm(contextlib.AbstractContextManager):
         return self.run("squeue", "--noheader", "--states=all", f"--jobs={job}", f"--Format={name}:")
 
     def processes(self):
-        """Job steps detach from slurmd, so they are recognised by this cluster's own configuration file."""
-        found = psutil.process_iter(["environ"])
-        return [one for one in found if (one.info["environ"] or {}).get("SLURM_CONF") == self.environment["SLURM_CONF"]]
+        """Job steps detach from slurmd, so they are recognised by this cluster's own files."""
+        return [one for one in psutil.process_iter() if self._owns(one)]
+
+    def _owns(self, process):
+        with contextlib.suppress(psutil.Error):
+            if process.name() == "slurmstepd":  # It overwrites its environment with its title.
+                return any(Path(file.path).is_relative_to(self.root.resolve()) for file in process.open_files())
+            return process.environ().get("SLURM_CONF") == self.environment["SLURM_CONF"]
+        return False
 
     def _configure(self, cpus):
         port, host = free_ports(1 + len(self.nodes)), socket.gethostname().partition(".")[0]
@@ -101,13 +107,19 @@ class TrialSlurm(contextlib.AbstractContextManager):
         quiet = subprocess.DEVNULL
         self._daemons.append(subprocess.Popen(command, env=self.environment, stdout=quiet, stderr=quiet))
 
-    def __exit__(self, *_):
-        for process in self.processes():
+    def _kill_the_rest(self):
+        """Returns those that it found. One of them may have started another meanwhile."""
+        found = self.processes()
+        for process in found:
             with contextlib.suppress(psutil.Error):
                 process.kill()
+        return found
+
+    def __exit__(self, *_):
         for daemon in self._daemons:
             daemon.kill()
             daemon.wait()
+        eventually(lambda: not self._kill_the_rest())
         for log in sorted(self.root.glob("slurm*.log")):
             print(log.name, *[line for line in log.read_text().splitlines() if "mpi" not in line][-25:], sep="\n")
         shutil.rmtree(self.root, ignore_errors=True)
