@@ -63,10 +63,8 @@ def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callab
         init_from, note = store.check_weights(training.init_from, bundle.state)
         say(note)
     seed_key = np.asarray(jax.random.key_data(jax.random.key(training.seed))).tobytes()
-    described = identity, source.settings, training.steps, training.eval_every, cluster.etcd and cluster.etcd.name
-    name = hashlib.blake2b(msgspec.msgpack.encode(described, order="sorted"), digest_size=8).hexdigest()
     program = Program(
-        id=name,
+        id=_program_id(identity, training, cluster),
         bundle=bundle,
         job=source,
         last_step=training.steps,
@@ -102,6 +100,15 @@ def admit(training: Training, cluster: Cluster, candidate: Candidate) -> store.C
 def verify(run_dir: str | Path, checkpoint: store.Checkpoint) -> None:
     with store.Shards(run_dir).reader(checkpoint) as reader:
         reader.verify()
+
+
+def _program_id(identity: tuple, training: Training, cluster: Cluster) -> str:
+    """Agents outlive a command that is killed, and keep its program unless the next one's id differs."""
+    job = training.job_file, dict(training.settings)
+    start = training.init_from, training.from_step
+    course = training.steps, training.eval_every, training.step_deadline_s
+    described = identity, job, start, course, cluster.etcd and cluster.etcd.name
+    return hashlib.blake2b(msgspec.msgpack.encode(described, order="sorted"), digest_size=8).hexdigest()
 
 
 def _first_commit(training: Training, log: store.CommitLog) -> int:
