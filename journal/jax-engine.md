@@ -33,7 +33,8 @@ the fork server, which is why recovery costs under a second and not a JAX import
   service through a relay in its own process, which falls silent instead of closing, and JAX's timeouts are a month
   long. Our leases alone judge who is alive.
 - **Gloo does not notice a cut link.** It gives no access to its sockets, so each heartbeat finds them in `/proc/self/fd`
-  and sets `TCP_USER_TIMEOUT`. The same sockets' counters give the measured traffic.
+  and has their kernels greet each other. It first set `TCP_USER_TIMEOUT`; [deadlocks.md](deadlocks.md) says why it now
+  times the silence itself. The same sockets' counters give the measured traffic.
 - **gRPC's thread stacks** counted against the worker's memory backstop, and rank 0 could not start. The backstop is now
   set after connecting.
 

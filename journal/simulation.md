@@ -24,7 +24,7 @@ while another reads it, and an exception runs `finally` blocks that SIGKILL does
 the disk may switch away before any change. Bug 4 needs exactly that.
 
 A seed draws a cluster (2 to 4 ranks, up to 2 spares, 1 to 3 coordinators, shared or local disks, clocks up to 2% off)
-and 1 to 8 faults of 22 kinds. A fault strikes at a time, at the Nth write, or just after an event of the recovery. Two
+and 1 to 8 faults of 23 kinds. A fault strikes at a time, at the Nth write, or just after an event of the recovery. Two
 schedules in three draw from only 2 or 4 kinds, so that those meet each other often. Small clusters keep a schedule to
 about 30 ms of processor time.
 
@@ -66,18 +66,29 @@ at that size. It says nothing of processor time there.
    its quietest link has been silent, and leases count from then: 9.97 s became 9.00 s in a scripted sweep. The `jax`
    engine cannot tell, so there the two can still add up.
 
+Adding divergence to the menu gave every seed a new schedule, and two of those aborted on a short pause. Neither had anything
+to do with divergence. A sweep of one pause over 30 starting times then found a third, and the longest harmless pause of any
+process is now 4.4 s:
+
+10. **A coordinator's pause of 3.8 s could abort.** It answered at most one status from an agent in a quarter of a second, so on
+    waking it answered the oldest of those that had piled up, with a lease that was nearly over. The limit now goes by when they were sent.
+11. **So could a worker's pause of 3.35 s, inside a long kernel.** Such a worker has no pulse, and the kernel was asked about it
+    once a second, so the pause could seem a second longer at each end. It is now asked every 0.6 s, and once more before any verdict.
+12. **A standby's pause of 0.9 s deposed a new leader.** It had read one agent's news of that leader and not yet the others'. The
+    first such news now restarts its wait.
+
 The black-box checker found one more in the store. An etcd member lost power while rejoining, forgot that it had left, and
 then ended quietly on being told so. Its marker is now synced, and a member that is removed rejoins.
 It found three more in the protocol, which were then reproduced here as scripted tests. No random schedule had a worker that
 drops a message, and the oracle judged neither needless takeovers nor events.
 
 - **Workers that all waited for each other hung for ever**, with live heartbeats, after one left out a whole message.
-  Heartbeats now say how long a collective has seen no byte move, and the coordinator aborts when all say 6.5 s.
+  Heartbeats now say how long a collective has seen no byte move. [deadlocks.md](deadlocks.md) goes on from there.
 - **A claim that a partition had held up deposed the leader chosen meanwhile.** A claim now names the latest epoch that it
   knew of, and is dropped if the log has a later one.
 - **A rank that went back to its old worker had no `worker_started`.** It has one whenever an epoch was missed.
 
-Of 12 bugs planted in the real code, the simulator catches all: 11 within the first 700 seeds, and one by a fault at every
+Of 13 bugs planted in the real code, the simulator catches all: 12 within the 2,000 seeds that CI plays, and one by a fault at every
 write. One escaped at first. A worker that ignored its lease was always saved by its paused agent being replaced, so now
 the supervisor is sometimes paused too.
 
@@ -94,8 +105,12 @@ the supervisor is sometimes paused too.
 | 7, after that fix, in two parts | 100,000 | 0 | the slowest abort of the last 25,000 was 8.95 s |
 | 8, the final code (9b2eab7) | 100,000 | 0 | 288,263 faults; the slowest abort was 9.40 s |
 
-Run 8's slowest abort keeps the promise, but is more than the design's 9 s and 2% of clock drift explain. The run does not
-print that schedule's seed, and the cause was not looked for.
+Run 8's slowest abort was more than the design's 9 s and 2% of clock drift explain. It was seed 35785, and the only one
+over 9.00 s. An agent was paused just before an epoch began, and the coordinator was killed 2.4 s later. When the agent
+woke it started its worker and aborted it in the same millisecond, and the oracle timed that from the kill, though the worker had been
+idle all along. So the measure was wrong, and now counts from when a worker joined; the check at 10 s is as it was. A schedule now also
+*fails* if any abort takes longer than a lease can last, which is 9 s and the drift. We kept the 9 s. The proof that the
+mesh is whole is about 2 s old when a lease rests on it, so a pause of 4 s on a slow link needs the rest.
 
 Seeds name schedules only for one version of the simulator, so each bug has a scripted test or is one of those planted.
 

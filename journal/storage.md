@@ -19,9 +19,8 @@ The shares follow from the shapes and layouts alone, so a commit needs no index:
 ## One checksum for a file is not enough
 
 Resuming on another mesh reads a corner of many shards, and a whole-file checksum would force it to read them whole. So
-the header has a checksum for each 256 kB, and the commit has the header's. Step and epoch are left out of the file, which
-makes `state_digest` free: it is a hash of the commit's checksums. The price is that it depends on the layout. Exports do
-not, and are compared byte for byte in the tests.
+the header has a checksum for each 256 kB, and the commit has the header's. Step and epoch are left out of the file, so
+equal pieces give equal files.
 
 safetensors puts the header first, so we hash and then write, in two passes. We expected that to hurt. Hashing 400 MB took
 0.05 CPU-s beside 0.30 for writing it.
@@ -42,6 +41,27 @@ We also tried, in a throwaway script, 16 x 25 MB, twice alternating:
 Direct writes save 0.24 CPU-s a commit, which is 1.5% of 16 cores at a commit a second, and less at the intervals that
 Meshcut chooses. But a replaced worker and the copy service would then read from the disk instead of the page cache, and
 not every file system takes `O_DIRECT`. `fallocate` is emulated by writing where it is not supported. Neither was worth it.
+
+## A digest that does not depend on the layout
+
+`state_digest` was at first a hash of the commit's checksums, which is free. But the interface says that it compares runs on
+one mesh, and two such runs can have different layouts. A hash that survives any cutting has to be a sum over elements. Ours
+weights each element's bits by a product of one pseudo-random number for each index, so a piece costs one `einsum`: 0.57 ns an
+element, against 1.5 with `@` or `vecdot`, and 0.15 for xxh3. Powers of one number would need no table, but modulo 2⁶⁴ they lose
+a bit for each doubling of the distance between two elements. Hashing at the end of a run would have left `status`, and a run
+that ends in an error, without a digest.
+
+| one worker's save, at a load of about 18 | writing before, CPU | writing now | the digest |
+|---|---|---|---|
+| "deep" on 64x8: 38 leaves, 1.1 MB | 3.0 ms | 1.7 ms | 2.1 ms |
+| 1,500 leaves of 8 kB | 95 ms | 35 ms | 55 ms |
+| 40 leaves of 0.6 MB | 15 ms | 15 ms | 8.5 ms |
+| 40 leaves of 10 MB | 970 ms | 725 ms | 104 ms |
+| one flat leaf of 25 MB | 12 ms | 12 ms | 32 ms |
+
+Half of a small save turned out to be working out the pieces again each time, and remembering them pays for most of the digest:
+at 512 workers a save costs 0.8 ms more, on the saving thread, beside a step of 2 s. The fourth row's difference in writing is noise. A
+flat leaf needs a weight for every element, and is the worst case. No run on 64 machines was repeated for this.
 
 ## A log that is never replayed
 
