@@ -63,6 +63,11 @@ Half of a small save turned out to be working out the pieces again each time, an
 at 512 workers a save costs 0.8 ms more, on the saving thread, beside a step of 2 s. The fourth row's difference in writing is noise. A
 flat leaf needs a weight for every element, and is the worst case. No run on 64 machines was repeated for this.
 
+We changed our minds about `O_DIRECT` once the step was down to 0.6 s. What counts is the slowest worker, and a save lengthened
+the next step by 88, 70 and 87 ms (medians of 14 saves; three alternating runs beside other work). With direct writes it is 68, 40
+and 60 ms. Runs with local disks still write through the cache, since they read each shard again at once, and so does any file
+system that refuses. Of what is left, 25 ms is the saving thread, and half of that is the digest; most of the rest is the snapshot's copy.
+
 ## A log that is never replayed
 
 Entries cannot be deleted, because a paused coordinator could create one again, and we may commit every step. So each

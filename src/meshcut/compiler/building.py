@@ -14,7 +14,8 @@ from meshcut.job.tracing import Function
 from meshcut.partition.traffic import traffic
 
 BATCHES_AHEAD = 2
-SAVE_BUFFER_BYTES = 1 << 20
+SAVE_BUFFER_BYTES = 3 << 19
+"""The store's scratch, and its buffer for writing."""
 
 
 class Built(NamedTuple):

@@ -2,7 +2,7 @@
 
 from meshcut.store import digest
 from meshcut.store.copies import CopyService
-from meshcut.store.disk import Disk
+from meshcut.store.disk import Disk, UncachedDisk
 from meshcut.store.etcd import Etcd
 from meshcut.store.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
 from meshcut.store.locks import is_live, lock_run, refuse_if_live
@@ -36,6 +36,7 @@ __all__ = [
     "SavedLeaf",
     "Schema",
     "Shards",
+    "UncachedDisk",
     "Unreachable",
     "check_weights",
     "digest",

@@ -1,6 +1,9 @@
 """Every file operation that durability depends on, so that a simulator can crash the real code at each one."""
 
 import contextlib
+import errno
+import fcntl
+import mmap
 import os
 import secrets
 from collections.abc import Iterable
@@ -67,6 +70,46 @@ class Disk:
             os.fsync(file)
         finally:
             os.close(file)
+
+
+class UncachedDisk(Disk):
+    """Writes past the page cache, which takes a third of the processor time. For one file at a time."""
+
+    BUFFER_BYTES = 1 << 19
+
+    def __init__(self) -> None:
+        self._buffer = memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))  # Aligned, as O_DIRECT needs.
+        self._filled = 0
+
+    def create(self, path: Path) -> int:
+        file, self._filled = super().create(path), 0
+        with contextlib.suppress(OSError):  # Not every file system can.
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        return file
+
+    def append(self, file: int, data: Bytes) -> None:
+        rest = memoryview(data)
+        while rest:
+            count = min(len(rest), self.BUFFER_BYTES - self._filled)
+            self._buffer[self._filled : self._filled + count] = rest[:count]
+            rest, self._filled = rest[count:], self._filled + count
+            if self._filled == self.BUFFER_BYTES:
+                self._drain(file)
+
+    def sync(self, file: int) -> None:
+        self._drain(file)
+        super().sync(file)
+
+    def _drain(self, file: int) -> None:
+        rest, self._filled = self._buffer[: self._filled], 0
+        try:
+            rest = rest[os.write(file, rest) :]
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        if rest:  # It is not whole blocks, like the end of most files.
+            fcntl.fcntl(file, fcntl.F_SETFL, 0)
+            super().append(file, rest)
 
 
 def read_whole(disk: Disk, path: Path) -> bytes:

@@ -48,7 +48,9 @@ class Worker:
         self._is_limited = False
         self._recorder = Recorder(program.traced_steps, tether.tell)
         schema = store.Schema.of(bundle.mesh, bundle.state)
-        self._snapshot = Snapshot(schema, store.Shards(setup.run_dir), self._recorder, self._saved)
+        # With local disks, a shard is read again at once, to be copied.
+        shards = store.Shards(setup.run_dir, store.Disk() if program.etcd else store.UncachedDisk())
+        self._snapshot = Snapshot(schema, shards, self._recorder, self._saved)
 
     def serve(self) -> None:
         while True:
