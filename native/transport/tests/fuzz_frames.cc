@@ -20,7 +20,7 @@ using Stream = std::vector<std::byte>;
 Stream conversation() {
   Stream stream(2 * kMessageBytes);
   for (uint32_t round : {0, 1}) {
-    Header header{Header::kMagic, 1, kIdentity, 1, kCall.key, kCall.site, round, kPayloadBytes};
+    Header header{Header::kMagic, 1, kIdentity, 1, 0, kCall.key, kCall.site, round, kPayloadBytes};
     std::memcpy(&stream[round * kMessageBytes], &header, sizeof header);
   }
   return stream;
