@@ -1,5 +1,7 @@
 """What `meshcut.plan` tells a researcher, in text and in a real browser."""
 
+import functools
+import inspect
 import re
 import shutil
 import subprocess
@@ -97,3 +99,13 @@ def test_the_page_stays_small_for_48_unrolled_layers(tmp_path):
     page = (tmp_path / "out.html").read_text()
     elements = int(in_browser(page, tmp_path, "return document.querySelectorAll('*').length;"))
     assert len(page) < 500_000 and 500 < elements < 10_000
+
+
+def test_a_large_array_that_is_closed_over_is_named_with_a_remedy():
+    frozen, x = np.eye(1024, 2048, dtype=np.float32), jax.ShapeDtypeStruct((8, 1024), np.float32)
+    line = inspect.currentframe().f_lineno + 1
+    function = functools.partial(meshcut.jit, lambda x: (x @ frozen) * (-x @ frozen), MESH)
+    message = rf"closes over 8.4 MB of arrays, such as f32\[1024, 2048\] at test_plan_report.py:{line}.* as arguments"
+    assert re.search(message, function().plan(x).warnings[0])
+    with pytest.raises(meshcut.DoesNotFit, match=message):
+        function(memory="10MB").plan(x)

@@ -3,14 +3,17 @@
 from collections.abc import Iterator
 
 from meshcut.compiler.building import Built
+from meshcut.compiler.captured import captured_warnings
 from meshcut.engines.bundle import Bundle
 from meshcut.errors import DoesNotFit
 from meshcut.layout import describe_parts, ways
-from meshcut.layout.units import describe_bytes
+from meshcut.layout.units import describe_at_least, describe_bytes
 from meshcut.planner.advice import alternatives, suspects
 from meshcut.planner.explanation import Explanation, Held
 
 ARRAYS_LISTED = 5
+CAP_MARGIN = 1.05
+"""Under another cap the search takes another path, and may not find quite the same plan."""
 
 
 def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
@@ -20,13 +23,14 @@ def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
     held = explanation.held_at()
     subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
     lines = [
-        f"{subject} does not fit: the smallest plan found needs {describe_bytes(bundle.peak_bytes)} a device, "
+        f"{subject} does not fit: the smallest plan found needs {describe_at_least(bundle.peak_bytes)} a device, "
         f"and the cap is {describe_bytes(cap_bytes)}.",
         "Largest at the peak:",
         *(f"  {describe_bytes(each.bytes):>9}  {each}" for each in held[:ARRAYS_LISTED]),
     ]
     if held and (copies := explanation.replicated_over(held[0].layout)):
         lines.append(f'The first is copied {ways(copies)} times over "{describe_parts(copies)}".')
+    lines += captured_warnings(lowered)
     lines += _suggestions(explanation, held, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
@@ -43,10 +47,10 @@ def _suggestions(explanation: Explanation, held: list[Held], bundle: Bundle, cap
             f"{describe_bytes(saved_bytes)} is saved for the backward pass. jax.checkpoint around the code at "
             f"{saved[0].source} would recompute it instead."
         )
-    raise_the_cap = f"raise the cap to {describe_bytes(bundle.peak_bytes * 1.01)} with --memory."
+    raise_the_cap = f"raise the cap to {describe_at_least(int(CAP_MARGIN * bundle.peak_bytes))} with --memory."
     buffer_bytes = bundle.peak_bytes - explanation.estimated_peak_bytes
     if buffer_bytes > max(cap_bytes, explanation.estimated_peak_bytes):
-        yield f"Scratch and message buffers alone take {describe_bytes(buffer_bytes)}, so {raise_the_cap}"
+        yield f"Scratch, constants and message buffers alone take {describe_bytes(buffer_bytes)}, so {raise_the_cap}"
         return
     devices = bundle.mesh.size
     while devices * cap_bytes < bundle.mesh.size * bundle.peak_bytes and devices < 1 << 20:

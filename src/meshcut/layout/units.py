@@ -23,6 +23,14 @@ def describe_bytes(count: float) -> str:
     return f"{count:.0f} B"
 
 
+def describe_at_least(count: int) -> str:
+    """Rounded up, so that it will do as a cap."""
+    number, unit = describe_bytes(count).split()
+    if parse_bytes(number.replace(",", "") + unit) >= count:
+        return f"{number} {unit}"
+    return describe_bytes((float(number.replace(",", "")) + (0.1 if "." in number else 1)) * _UNITS[unit.lower()])
+
+
 def parse_cap(memory: int | str | None) -> int | Literal["job"] | None:
     """A memory cap as users give it. "job" takes the job's own, and None or "none" is no cap."""
     if not isinstance(memory, str):

@@ -87,7 +87,7 @@ def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
     if (rest := compiled.peak_bytes - totals.total()) < 0:
         # XLA fused more than the planner expected, and only temporaries can be fused away.
         totals["temporary"] = max(totals["temporary"] + rest, 0)
-    return [*(+totals).most_common(), *([("scratch and message buffers", rest)] if rest > 0 else [])]
+    return [*(+totals).most_common(), *([("scratch, constants and message buffers", rest)] if rest > 0 else [])]
 
 
 def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Layout, Source, str]]:

@@ -5,6 +5,7 @@ from functools import cached_property
 from pathlib import Path
 
 from meshcut.compiler import Compiled
+from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import BadInput
 from meshcut.layout import describe_parts
 from meshcut.layout.units import describe_bytes, parse_bytes
@@ -28,7 +29,7 @@ class Plan:
 
     @cached_property
     def warnings(self) -> list[str]:
-        return advice.warnings(self.compiled.explanation)
+        return [*captured_warnings(self.compiled.functions), *advice.warnings(self.compiled.explanation)]
 
     @cached_property
     def transfers(self) -> list[facts.Collective]:

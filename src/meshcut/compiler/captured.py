@@ -1,0 +1,41 @@
+"""Arrays that a function closes over. They become part of its code, so every device holds all of each."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from meshcut.compiler.lowered import Lowered
+from meshcut.ir import Region, Source, Value
+from meshcut.layout.units import describe_bytes
+from meshcut.planner.advice import LARGE_BYTES
+
+_REMEDIES = {
+    "init": "Make them inside init from its key, or load them with --init-from.",
+    "call": "Pass them as arguments, or compute them with jax.numpy inside the function.",
+}
+_REMEDY = "Put them in the state or the batch, or compute them with jax.numpy inside the function."
+
+
+def captured_warnings(functions: Mapping[str, Lowered]) -> Iterator[str]:
+    for name, lowered in functions.items():
+        constants = _constants(lowered.function.graph)
+        if (total_bytes := sum(value.type.bytes for value, _ in constants)) >= LARGE_BYTES:
+            largest, source = max(constants, key=lambda each: each[0].type.bytes)
+            place = f" at {source}" if source.file else ""
+            yield (
+                f"`{name}` closes over {describe_bytes(total_bytes)} of arrays, such as {largest.type}{place}. They "
+                f"cannot be split, and each device holds several copies. {_REMEDIES.get(name, _REMEDY)}"
+            )
+
+
+def _constants(graph: Region) -> list[tuple[Value, Source]]:
+    uses = [(value, op.source) for op in graph.walk() for value in op.operands]
+    uses += [(value, Source()) for value in graph.results]
+    distinct = {id(value.constant): (value, source) for value, source in reversed(uses)}
+    return [(value, source) for value, source in distinct.values() if _is_stored(value.constant)]
+
+
+def _is_stored(constant: Any) -> bool:
+    """Of an array whose elements are all alike, XLA keeps just one."""
+    return isinstance(constant, np.ndarray) and constant.size > 1 and bool((constant != constant.flat[0]).any())
