@@ -33,6 +33,8 @@ MISTAKES = {
     "rules_list": {"state_rules": [P("data")]},
     "step_not_function": {"step": 3},
     "memory_text": {"memory_per_device": "plenty"},
+    "rtol_text": {"rtol": "tight"},
+    "numpy_init": {"init": lambda key: {"w": np.random.default_rng(key).normal()}},  # numpy_init
     "function_in_state": {"init": lambda key: {"w": jnp.ones(3), "activation": jax.nn.relu}},
     "no_metrics": {"step": lambda state, batch: state},
     "swapped_results": {"step": lambda state, batch: ({"loss": 0.0}, state)},
@@ -47,6 +49,7 @@ MISTAKES = {
     "constraint_rank": with_step(lambda w: meshcut.constrain(w.sum(), P("data")) + w),  # constraint_rank
     "own_collective": with_step(lambda w: jax.lax.psum(w, "data")),  # own_collective
     "text_batch": {"batch": lambda step: {"x": "hello"}},
+    "text_array": {"batch": lambda step: {"x": np.array(["hello"])}},
     "failing_batch": {"batch": failing_batch},
     "evaluate_alone": {"evaluate": lambda state, batch: {}},
 }

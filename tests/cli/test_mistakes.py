@@ -26,6 +26,8 @@ IN_THE_JOB = {
     "rules_list": ("state_rules", "Write it like"),
     "step_not_function": ("`step`", "Make it a function"),
     "memory_text": ("memory_per_device", "bytes"),
+    "rtol_text": ("`rtol`", "Give a number"),
+    "numpy_init": (line_of("numpy_init"), "under jax.jit"),
     "returns_nothing": ("build()", "Return a meshcut.Job"),
     "function_in_state": ('"activation"', "Return only arrays"),
     "no_metrics": ("step returned", "Return a pair"),
@@ -41,6 +43,7 @@ IN_THE_JOB = {
     "constraint_rank": (line_of("constraint_rank"), "at most one entry"),
     "own_collective": (line_of("own_collective"), "on one device"),
     "text_batch": ('"x"', "only arrays and numbers"),
+    "text_array": ('"x"', "only arrays and numbers"),
     "failing_batch": (line_of("failing_batch"), "Correct"),
     "evaluate_alone": ("eval_batch", "Give it a function"),
 }
@@ -95,6 +98,7 @@ def test_a_mistake_gets_its_place_and_its_remedy(command, tmp_path):
     assert result.returncode == 2, result.stderr
     assert place in result.stderr and remedy in result.stderr, result.stderr
     assert "Traceback" not in result.stderr and len(result.stderr.splitlines()) <= 12, result.stderr
+    assert "tracing.py" not in result.stderr, result.stderr
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted(FILES)
 
 

@@ -49,7 +49,7 @@ class ArrayType(NamedTuple):
 
     @property
     def is_packed(self) -> bool:
-        """Whether XLA keeps several elements in one byte."""
+        """Whether an element is narrower than a byte, so that XLA may pack several into one."""
         return not self.is_key and self.dtype != np.bool_ and jax.dtypes.itemsize_bits(self.dtype) < 8
 
     @property

@@ -41,10 +41,9 @@ class Job:
         for name in ("state_rules", "batch_rules"):
             if not isinstance(getattr(self, name), Mapping):
                 raise BadInput(f'The job\'s `{name}` is not a dict. Write it like {{"^params/embed$": P("model")}}.')
-        if not isinstance(self.memory_per_device, Real | None):
-            raise BadInput(
-                f"The job's `memory_per_device` is {self.memory_per_device!r}. Give a number of bytes, or None."
-            )
+        for name, wanted in (("memory_per_device", "a number of bytes"), ("rtol", "a number such as 1e-4")):
+            if (value := getattr(self, name)) is not None and not (isinstance(value, Real) and float(value) >= 0):
+                raise BadInput(f"The job's `{name}` is {value!r}. Give {wanted}, or None.")
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
 

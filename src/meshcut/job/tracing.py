@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import wraps
 from typing import Any, NamedTuple
 
 import jax
@@ -61,7 +62,8 @@ class Function:
 def trace_job(job: Job) -> dict[str, Function]:
     """The functions that engines/bundle.py describes."""
     key = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
-    init, state = _trace(lambda data: job.init(jax.random.wrap_key_data(data)), [key], job.mesh, "init")
+    from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
+    init, state = _trace(from_key_data, [key], job.mesh, "init")
     leaves = _by_rules(state, job.state_rules, "state_rules")
     functions = {"init": _function(init, _replicated({"key": key}), leaves, state)}
 
@@ -104,6 +106,7 @@ def _function(
 def _trace(
     function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
 ) -> tuple[Any, Any]:
+    @wraps(function)  # So that JAX's errors name the user's function and arguments, and not these.
     def checked(*traced: Any) -> Any:
         result = function(*traced)
         _check_all_are_arrays(result, name)
@@ -143,9 +146,11 @@ def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
     with user_code(f"calling {name}(0)"):
         batch = make_batch(0)
     for path, leaf in named_leaves(batch).items():
-        if not hasattr(leaf, "dtype") and np.asarray(leaf).dtype.kind not in "biufc":
+        dtype = leaf.dtype if hasattr(leaf, "dtype") else np.asarray(leaf).dtype
+        if isinstance(dtype, np.dtype) and (dtype.kind in "OSUMm" or not dtype.isnative):
+            found = f"an array of {dtype}" if hasattr(leaf, "dtype") else f"a {type(leaf).__name__}"
             raise BadInput(
-                f'{name}(0) has a {type(leaf).__name__} at "{path}". A batch may hold only arrays and numbers.'
+                f'{name}(0) has {found} at "{path}". A batch may hold only arrays and numbers in JAX\'s types.'
             )
     return jax.tree.map(_shape_of, batch)
 
@@ -167,7 +172,7 @@ def _by_rules(tree: Any, rules: Mapping[str, Any], table: str, all_must_match: b
             raise BadInput(
                 f"The key {pattern!r} of {table} is not a regular expression: {error}. Correct it."
             ) from None
-        if all_must_match and not is_used:
+        if all_must_match and leaves and not is_used:
             names = ", ".join(list(leaves)[:12]) + (", ..." if len(leaves) > 12 else "")
             raise BadInput(
                 f'The rule "{pattern}" of {table} matches no leaf. The leaves are: {names}\nCorrect or remove it.'

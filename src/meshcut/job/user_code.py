@@ -19,6 +19,7 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
         raise
     except (Exception, SystemExit) as error:
         frames = [frame for frame in traceback.extract_tb(error.__traceback__) if is_user_file(frame.filename)]
+        frames = [frame for frame in frames if not frame.filename.endswith(".pyx")]  # Cython gives no full paths.
         places = [f"  {frame.filename}:{frame.lineno}, in {frame.name}:  {frame.line}" for frame in frames[-3:]]
         if isinstance(error, SyntaxError):
             places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
