@@ -1,2 +1,3 @@
 meshcut_module(_transport
-  combine.cc epoch.cc exchange.cc ffi.cc frame.cc lane.cc module.cc regions.cc schedule.cc shared_channel.cc tcp_channel.cc)
+  combine.cc epoch.cc exchange.cc ffi.cc flight.cc frame.cc lane.cc module.cc regions.cc schedule.cc shared_channel.cc
+  stream.cc tcp_channel.cc)

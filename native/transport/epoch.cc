@@ -3,15 +3,13 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace meshcut {
 namespace {
 
 constexpr int kWatchTickMs = 200;
-
-bool same_memory(Bytes one, Bytes other) {
-  return one.size() == other.size() && (one.empty() || one.data() == other.data());
-}
+constexpr int kMostInFlight = 16;  // Each is looked at whenever a channel is ready.
 
 }  // namespace
 
@@ -55,16 +53,16 @@ bool Epoch::begin(Call call, Buffers buffers, bool wanted) {
   job.schedule = schedule;
   job.call = call;
   job.buffers.assign(buffers.begin(), buffers.end());
-  job.done = !wanted;
+  job.launched = job.done = !wanted;
   jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
   changed_.notify_all();
+  eventfd_write(new_job_.fd(), 1);
   return true;
 }
 
 bool Epoch::finish(Buffers buffers) {
   std::unique_lock lock(mutex_);
-  auto job = std::ranges::find_if(
-      jobs_, [&](const Job& job) { return std::ranges::equal(job.buffers, buffers, same_memory); });
+  auto job = std::ranges::find_if(jobs_, [&](const Job& job) { return same_memory(job.buffers, buffers); });
   if (job == jobs_.end()) {
     alarm_.raise({"diverged", "a background collective was finished with other buffers than it began with", {}});
   } else {
@@ -114,15 +112,22 @@ void Epoch::run_background() {
   pthread_setname_np(pthread_self(), "mc-net-lane");
   std::unique_lock lock(mutex_);
   while (!alarm_.raised()) {
-    auto job = std::ranges::find(jobs_, false, &Job::done);
-    if (job == jobs_.end()) {
+    eventfd_t ignored;
+    eventfd_read(new_job_.fd(), &ignored);
+    auto unfinished = jobs_ | std::views::filter([](const Job& job) { return !job.done; });
+    if (unfinished.empty()) {
       changed_.wait(lock);
       continue;
     }
+    Job& oldest = unfinished.front();
+    for (Job& job : unfinished | std::views::take(kMostInFlight)) {
+      if (!std::exchange(job.launched, true)) background_.launch(*job.schedule, job.call, job.buffers);
+    }
     lock.unlock();
-    background_.run(*job->schedule, job->call, job->buffers);
+    Lane::Outcome outcome = background_.fly(new_job_.fd());
     lock.lock();
-    job->done = true;
+    if (outcome == Lane::Outcome::kInterrupted) continue;
+    oldest.done = true;
     changed_.notify_all();
   }
 }

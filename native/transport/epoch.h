@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "lane.h"
+#include "stream.h"
 
 namespace meshcut {
 
@@ -35,6 +36,7 @@ class Epoch {
   bool transfer(Call call, Buffers buffers);
   bool begin(Call call, Buffers buffers, bool wanted = true);  // One that is not wanted is done at once.
   bool finish(Buffers buffers);
+  Stream& stream(uint32_t first_site) { return streams_[first_site]; }
 
   // From any thread. Nothing is sent once this has returned.
   void abort(Fault fault);
@@ -46,7 +48,7 @@ class Epoch {
     const Schedule* schedule;
     Call call;
     std::vector<Bytes> buffers;
-    bool done;
+    bool launched, done;
   };
 
   const Schedule* find(Call call, Buffers buffers);
@@ -59,10 +61,12 @@ class Epoch {
   const std::shared_ptr<Status> status_;
   Alarm alarm_;
   Lane foreground_, background_;
+  std::map<uint32_t, Stream> streams_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::list<Job> jobs_, spare_jobs_;  // Finished jobs are used again, so a step allocates nothing.
+  File new_job_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};  // Wakes the background lane while it waits for peers.
+  std::list<Job> jobs_, spare_jobs_;                      // Finished jobs are used again, so a step allocates nothing.
   std::atomic<bool> finishing_ = false;
 
   std::thread runner_, watcher_;

@@ -7,6 +7,14 @@ namespace {
 
 constexpr size_t kLocalSliceBytes = 256 * 1024;  // Copied between looks at the channels.
 constexpr size_t kShortRunBytes = 256;           // Runs shorter than this are combined by way of a tile.
+constexpr size_t kTileBytes = 8 * 1024;
+
+// The unfinished message of a peer, if there is one.
+template <typename Messages>
+auto* unfinished(Messages& messages, int peer) {
+  auto found = std::ranges::lower_bound(messages, peer, {}, [](auto& message) { return message.channel->peer(); });
+  return found != messages.end() && found->channel->peer() == peer && !found->finished ? &*found : nullptr;
+}
 
 }  // namespace
 
@@ -48,16 +56,29 @@ void Exchange::open(Message& message, const Channels& channels, int peer, size_t
   message.zeros = {};
   message.head = Cursor(std::as_writable_bytes(std::span(&message.header, 1)));
   message.tail = Cursor(Bytes(message.zeros).first(padding_bytes(payload_bytes)));
-  message.finished = false;
+  message.has_turn = message.finished = false;
 }
 
-bool Exchange::advance() {
+bool Exchange::advance(const IsFree& is_free) {
+  auto may_move = [&](Message& message, Need need) {
+    message.has_turn = message.has_turn || is_free(message.channel->peer(), need);
+    return message.has_turn && !message.finished;
+  };
   blockers_.clear();
   bool moved = false;
-  for (Outgoing& message : outgoing_) moved |= !message.finished && push(message);
-  for (Incoming& message : incoming_) moved |= !message.finished && pull(message);
+  for (Outgoing& message : outgoing_) moved |= may_move(message, Need::kRoom) && push(message);
+  for (Incoming& message : incoming_) moved |= may_move(message, Need::kData) && pull(message);
   // Nobody waits for a local copy, so it fills time in which we would be waiting ourselves.
   return moved || copy_local();
+}
+
+bool Exchange::needs(int peer, Need need) const {
+  return need == Need::kData ? unfinished(incoming_, peer) != nullptr : unfinished(outgoing_, peer) != nullptr;
+}
+
+bool Exchange::is_reading(int peer) const {
+  const Incoming* message = unfinished(incoming_, peer);
+  return message && message->has_turn;
 }
 
 bool Exchange::push(Outgoing& message) {
@@ -122,17 +143,18 @@ bool Exchange::combine(size_t index) {
     available = std::min(available, arrived.size() / receive.itemsize * receive.itemsize);
   }
 
+  alignas(64) std::array<std::byte, kTileBytes> local_tile, target_tile;
   for (size_t left = available; left > 0;) {
     bool tile_target = target.run().size() < kShortRunBytes;
     bool tile_local = local_term && local.run().size() < kShortRunBytes;
     size_t bytes = std::min(left, tile_target ? kTileBytes : target.run().size());
     if (local_term) {
       bytes = std::min(bytes, tile_local ? kTileBytes : local.run().size());
-      *local_term = tile_local ? local_tile_.data() : local.run().data();
-      tile_local ? void(local.gather({local_tile_.data(), bytes})) : local.advance(bytes);
+      *local_term = tile_local ? local_tile.data() : local.run().data();
+      tile_local ? void(local.gather({local_tile.data(), bytes})) : local.advance(bytes);
     }
-    receive.combine(tile_target ? target_tile_.data() : target.run().data(), terms_, bytes);
-    tile_target ? void(target.scatter({target_tile_.data(), bytes})) : target.advance(bytes);
+    receive.combine(tile_target ? target_tile.data() : target.run().data(), terms_, bytes);
+    tile_target ? void(target.scatter({target_tile.data(), bytes})) : target.advance(bytes);
     for (const std::byte*& term : terms_) term += bytes;
     left -= bytes;
   }
@@ -158,10 +180,7 @@ bool Exchange::copy_local() {
   return true;
 }
 
-Exchange::Incoming& Exchange::from(int peer) {
-  return *std::ranges::lower_bound(incoming_, peer, {},
-                                   [](const Incoming& message) { return message.channel->peer(); });
-}
+Exchange::Incoming& Exchange::from(int peer) { return *unfinished(incoming_, peer); }
 
 bool Exchange::blocked(Channel* channel, Need need) {
   blockers_.push_back({channel, need});

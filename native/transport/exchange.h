@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 
 #include "channel.h"
@@ -19,16 +20,21 @@ struct Blocker {
   Need need;
 };
 
+// Whether a channel is free to receive (kData) or to send (kRoom) our next message.
+using IsFree = std::function<bool(int peer, Need need)>;
+
 class Exchange {
  public:
   // `stamp` is the header of our messages, but for the size.
   void start(const Round& round, Buffers buffers, const Header& stamp, const Channels& channels);
   // Does a bounded amount of work, and returns whether anything moved.
-  bool advance();
+  bool advance(const IsFree& is_free);
   bool done() const { return unfinished_ == 0; }
   // What stopped the last advance().
   std::span<const Blocker> blockers() const { return blockers_; }
-  bool expects(int peer) const { return round_->incoming.contains(peer); }
+  // Whether its message from (kData) or to (kRoom) the peer is unfinished.
+  bool needs(int peer, Need need) const;
+  bool is_reading(int peer) const;
 
  private:
   struct Message {
@@ -36,7 +42,7 @@ class Exchange {
     Header header;
     std::array<std::byte, kAlignmentBytes> zeros;
     Cursor head, tail;
-    bool finished;
+    bool has_turn, finished;
   };
   struct Outgoing : Message {
     Cursor payload;
@@ -59,19 +65,16 @@ class Exchange {
   bool blocked(Channel* channel, Need need);
   void finish(Message& message);
 
-  static constexpr size_t kTileBytes = 8 * 1024;
-
   const Round* round_ = nullptr;
   Header stamp_{};
   // These keep their capacity from round to round, so a step allocates nothing.
-  std::vector<Outgoing> outgoing_;
-  std::vector<Incoming> incoming_;  // Sorted by peer.
+  std::vector<Outgoing> outgoing_;  // Both are sorted by peer.
+  std::vector<Incoming> incoming_;
   std::vector<Filling> fillings_;
   std::vector<size_t> local_copies_;
   std::vector<Blocker> blockers_;
   std::vector<const std::byte*> terms_;
   size_t unfinished_ = 0;
-  alignas(64) std::array<std::byte, kTileBytes> local_tile_, target_tile_;
 };
 
 }  // namespace meshcut

@@ -68,11 +68,51 @@ ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, 
   return on_epoch(token, [&](Epoch& epoch) { return epoch.finish(buffers(operands, 0, results)); });
 }
 
+// The results are the sources, the targets, then scratch. `table` has the five fields of each slab.
+ffi::Error open_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
+                       uint32_t site, ffi::Span<const int64_t> table, bool leaves) {
+  thread_local std::vector<Slab> slabs;
+  slabs.clear();
+  auto at = [&](size_t i) { return static_cast<uint64_t>(table[i]); };
+  for (size_t i = 0; i < table.size(); i += 5) slabs.push_back({at(i), at(i + 1), at(i + 2), at(i + 3), at(i + 4)});
+  return on_epoch(token, [&](Epoch& epoch) {
+    epoch.stream(site).open(site, slabs, buffers(operands, 0, results));
+    return leaves || epoch.stream(site).send_all(epoch);
+  });
+}
+
+// The operand before the last.
+int32_t row_number(ffi::RemainingArgs operands) {
+  return *operands.get<ffi::Buffer<ffi::S32>>(operands.size() - 2)->typed_data();
+}
+
+ffi::Error take(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
+                uint32_t site) {
+  Buffers rows = buffers(operands, 0, results);
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).take(epoch, row_number(operands), rows); });
+}
+
+ffi::Error give(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
+                uint32_t site) {
+  Buffers rows = buffers(operands, operands.size() - 2, results);
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).give(epoch, row_number(operands), rows); });
+}
+
+ffi::Error close_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
+                        uint32_t site) {
+  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).close(epoch, buffers(operands, 0, results)); });
+}
+
 auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
 
 XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
+XLA_FFI_DEFINE_HANDLER(kOpenStream, open_stream,
+                       signature().Attr<uint32_t>("site").Attr<ffi::Span<const int64_t>>("table").Attr<bool>("leaves"));
+XLA_FFI_DEFINE_HANDLER(kTake, take, signature().Attr<uint32_t>("site"));
+XLA_FFI_DEFINE_HANDLER(kGive, give, signature().Attr<uint32_t>("site"));
+XLA_FFI_DEFINE_HANDLER(kCloseStream, close_stream, signature().Attr<uint32_t>("site"));
 
 }  // namespace
 
@@ -88,7 +128,11 @@ void bind_token(int32_t token, std::shared_ptr<Epoch> epoch) {
 std::map<std::string, void*> ffi_targets() {
   return {{"meshcut_transfer", reinterpret_cast<void*>(kTransfer)},
           {"meshcut_begin", reinterpret_cast<void*>(kBegin)},
-          {"meshcut_finish", reinterpret_cast<void*>(kFinish)}};
+          {"meshcut_finish", reinterpret_cast<void*>(kFinish)},
+          {"meshcut_open_stream", reinterpret_cast<void*>(kOpenStream)},
+          {"meshcut_take", reinterpret_cast<void*>(kTake)},
+          {"meshcut_give", reinterpret_cast<void*>(kGive)},
+          {"meshcut_close_stream", reinterpret_cast<void*>(kCloseStream)}};
 }
 
 }  // namespace meshcut

@@ -39,32 +39,38 @@ Lane::Lane(LaneOptions options, Channels channels, Alarm& alarm, Status& status)
   stamp_.identity = options.identity;
 }
 
-bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
+void Lane::launch(const Schedule& schedule, Call call, Buffers buffers) {
   std::lock_guard lock(running_);
-  if (alarm_.raised()) return false;
-  [[maybe_unused]] FlushSubnormals flush;
   ++sequence_;
   ++stamp_.sequence;
   stamp_.key = call.key;
-  stamp_.site = site_ = call.site;
-  span_ = {call.site, options_.background, now_ns(), 0, 0, std::nullopt};
-  longest_wait_ns_ = 0;
+  stamp_.site = call.site;
+  if (spare_flights_.empty()) spare_flights_.emplace_back();
+  spare_flights_.front().prepare(schedule, buffers, stamp_, channels_);
+  flights_.splice(flights_.end(), spare_flights_, spare_flights_.begin());
+  if (flights_.size() == 1) lead();
+}
+
+Lane::Outcome Lane::fly(int interrupt_fd) {
+  std::lock_guard lock(running_);
+  if (alarm_.raised()) return Outcome::kFailed;
+  [[maybe_unused]] FlushSubnormals flush;
   try {
-    run_rounds(schedule, buffers);
-    settle(schedule);
+    while (!flights_.front().has_landed()) {
+      if (!advance() && !wait(interrupt_fd)) return Outcome::kInterrupted;
+    }
   } catch (Fault& fault) {
     alarm_.raise(std::move(fault));
-    for (const auto& [peer, channel] : channels_) channel->withdraw();
-    waiting_for_ = kNobody;
-    return false;
+    give_up();
+    return Outcome::kFailed;
   }
-  span_.end_ns = now_ns();
-  if (!options_.background) {
-    status_.stalled_ns += span_.waited_ns;
-    if (status_.cores) status_.cores->hold(span_.end_ns);
-  }
-  status_.spans.add(span_);
-  return true;
+  land();
+  return Outcome::kLanded;
+}
+
+bool Lane::run(const Schedule& schedule, Call call, Buffers buffers) {
+  launch(schedule, call, buffers);
+  return fly() == Outcome::kLanded;
 }
 
 void Lane::next_invocation() {
@@ -73,54 +79,67 @@ void Lane::next_invocation() {
   stamp_.sequence = 0;
 }
 
-void Lane::run_rounds(const Schedule& schedule, Buffers buffers) {
-  schedule.fill_padding(buffers);
-  stamp_.round = 0;
-  for (const Round& round : schedule.rounds()) {
-    exchange_.start(round, buffers, stamp_, channels_);
-    auto attempt = [&] {
-      check_may_send();
-      return exchange_.advance();
+void Lane::join() {
+  std::lock_guard lock(running_);
+  if (!flights_.empty()) give_up();
+}
+
+void Lane::lead() {
+  site_ = flights_.front().stamp().site;
+  span_ = {site_, options_.background, now_ns(), 0, 0, std::nullopt};
+  longest_wait_ns_ = 0;
+}
+
+void Lane::land() {
+  span_.end_ns = now_ns();
+  if (!options_.background) {
+    status_.stalled_ns += span_.waited_ns;
+    if (status_.cores) status_.cores->hold(span_.end_ns);
+  }
+  status_.spans.add(span_);
+  spare_flights_.splice(spare_flights_.begin(), flights_, flights_.begin());
+  if (!flights_.empty()) lead();
+}
+
+void Lane::give_up() {
+  for (const auto& [peer, channel] : channels_) channel->withdraw();
+  waiting_for_ = kNobody;
+}
+
+// Returns whether anything moved. If not, `blockers_` says why.
+bool Lane::advance() {
+  bool moved = false;
+  blockers_.clear();
+  for (auto flight = flights_.begin(); flight != flights_.end(); ++flight) {
+    auto is_free = [this, flight](int peer, Need need) {
+      auto needs_it = [&](const Flight& earlier) { return earlier.needs(peer, need); };
+      return std::none_of(std::reverse_iterator(flight), flights_.rend(), needs_it);
     };
-    while (!exchange_.done()) {
-      if (!attempt()) wait(attempt, [&] { return exchange_.blockers(); });
-    }
-    for (const auto& [peer, regions] : round.outgoing) status_.sent_bytes += regions.bytes();
-    ++stamp_.round;
+    check_may_send();
+    moved |= flight->advance(is_free);
+    if (size_t bytes = flight->take_sent_bytes()) status_.sent_bytes += bytes;
+    std::ranges::copy(flight->blockers(), std::back_inserter(blockers_));
   }
+  return moved;
 }
 
-// No round overwrites what an earlier one sent, so peers may go on reading our memory until the collective ends.
-void Lane::settle(const Schedule& schedule) {
-  for (const Round& round : schedule.rounds()) {
-    for (const auto& [peer, regions] : round.outgoing) {
-      Blocker blocker{channels_.at(peer).get(), Need::kRoom};
-      auto attempt = [&] {
-        check_may_send();
-        return blocker.channel->settled();
-      };
-      if (!blocker.channel->settled()) wait(attempt, [&] { return std::span<const Blocker>(&blocker, 1); });
-    }
-  }
-}
-
-// Returns once `attempt` succeeds. Yielding makes the spin harmless where workers outnumber cores.
-template <typename Attempt, typename Blockers>
-void Lane::wait(Attempt attempt, Blockers blockers) {
+// Returns true once something has moved. Yielding makes the spin harmless where workers outnumber cores.
+bool Lane::wait(int interrupt_fd) {
   int64_t start_ns = waiting_since_ns_ = now_ns();
-  bool spin = std::ranges::all_of(blockers(), [](Blocker blocker) { return blocker.channel->worth_spinning(); });
+  bool spin = std::ranges::all_of(blockers_, [](Blocker blocker) { return blocker.channel->worth_spinning(); });
   Cores* cores = options_.background ? nullptr : status_.cores;
   std::optional<Cores::Offer> offer;
   int peer = kNobody;
-  for (bool moved = false; !moved;) {
-    waiting_for_ = peer = blockers().front().channel->peer();
+  bool moved = false;
+  for (bool interrupted = false; !moved && !interrupted;) {
+    waiting_for_ = peer = blockers_.front().channel->peer();
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
     if (spin && so_far_ns < options_.spin_ns) {
       sched_yield();
-      moved = attempt();
+      moved = advance();
     } else {
-      moved = sleep(attempt, blockers()) || attempt();
+      moved = sleep(interrupt_fd, interrupted) || advance();
     }
   }
   waiting_for_ = kNobody;
@@ -130,18 +149,20 @@ void Lane::wait(Attempt attempt, Blockers blockers) {
     longest_wait_ns_ = waited_ns;
     span_.waited_for = peer;
   }
+  return moved;
 }
 
 // Returns true if it did not have to sleep after all.
-template <typename Attempt>
-bool Lane::sleep(Attempt attempt, std::span<const Blocker> blockers) {
-  sleeping_on_.assign(blockers.begin(), blockers.end());
+bool Lane::sleep(int interrupt_fd, bool& interrupted) {
+  sleeping_on_ = blockers_;
   polled_.clear();
   for (Blocker blocker : sleeping_on_) polled_.push_back(blocker.channel->prepare_wait(blocker.need));
   polled_.push_back({alarm_.fd(), POLLIN, 0});
-  bool moved = attempt();
+  polled_.push_back({interrupt_fd, POLLIN, 0});
+  bool moved = advance();
   bool timed_out = !moved && poll(polled_.data(), polled_.size(), kBeatMs) == 0;
   for (size_t i = 0; i < sleeping_on_.size(); ++i) sleeping_on_[i].channel->end_wait(polled_[i].revents);
+  interrupted = polled_.back().revents != 0;
   ++status_.beats;
   if (timed_out) check_unexpected_messages();
   return moved;
@@ -155,8 +176,9 @@ void Lane::check_may_send() const {
 // Workers that have diverged may each wait for a peer that is not sending to them. Then someone has mail
 // from a collective that it is not in and will never reach.
 void Lane::check_unexpected_messages() {
+  const Header& oldest = flights_.front().stamp();
   for (const auto& [peer, channel] : channels_) {
-    if (exchange_.expects(peer)) continue;
+    if (std::ranges::any_of(flights_, [&](const Flight& flight) { return flight.is_reading(peer); })) continue;
     ConstBytes mail;
     try {
       mail = channel->peek(sizeof(Header));
@@ -164,11 +186,11 @@ void Lane::check_unexpected_messages() {
       continue;  // A peer that has gone is a fault only once we need it.
     }
     if (mail.empty()) continue;
-    Header found, expected = stamp_;
+    Header found, expected = oldest;
     std::memcpy(&found, mail.data(), sizeof found);
     expected.sender = peer;
-    bool same_call = found.key == stamp_.key && found.site == stamp_.site;
-    auto order = std::pair(found.invocation, found.sequence) <=> std::pair(stamp_.invocation, stamp_.sequence);
+    bool same_call = found.key == oldest.key && found.site == oldest.site;
+    auto order = std::pair(found.invocation, found.sequence) <=> std::pair(oldest.invocation, oldest.sequence);
     if (order < 0 || (order == 0 && !same_call)) {
       throw Fault{"diverged", describe_difference(expected, found, options_.rank), peer};
     }

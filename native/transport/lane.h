@@ -1,7 +1,12 @@
-// Runs collectives one after the other over channels of its own. Every worker's lane sees the same sequence.
+// Runs collectives over channels of its own. Every worker's lane sees the same sequence.
+//
+// Several may be in flight. Each channel carries their messages in that sequence, but no channel waits for another, so
+// a link that stalls holds up only what depends on its data. The oldest is never held up by a later one.
 #pragma once
 
-#include "exchange.h"
+#include <list>
+
+#include "flight.h"
 #include "status.h"
 
 namespace meshcut {
@@ -24,11 +29,18 @@ class Lane {
  public:
   Lane(LaneOptions options, Channels channels, Alarm& alarm, Status& status);
 
-  // Returns false if the alarm is raised, by this call or by anyone else. Afterwards nobody uses the buffers.
+  enum class Outcome { kLanded, kInterrupted, kFailed };
+
+  // Adds a collective to those in flight. The list of buffers must last as long as they do.
+  void launch(const Schedule& schedule, Call call, Buffers buffers);
+  // Works on all of them until the oldest has landed, or `interrupt_fd` is readable while there is nothing to do.
+  // It fails if the alarm is raised, by this call or by anyone else. Afterwards nobody uses the buffers.
+  Outcome fly(int interrupt_fd = -1);
+  // Both at once, for a lane that has nothing else in flight.
   bool run(const Schedule& schedule, Call call, Buffers buffers);
   void next_invocation();
   // Once the alarm is raised, this returns when the lane has stopped for good.
-  void join() { std::lock_guard lock(running_); }
+  void join();
 
   Progress progress() const;
   const Channels& channels() const { return channels_; }
@@ -36,12 +48,12 @@ class Lane {
  private:
   static constexpr int kNobody = -1;
 
-  void run_rounds(const Schedule& schedule, Buffers buffers);
-  void settle(const Schedule& schedule);
-  template <typename Attempt, typename Blockers>
-  void wait(Attempt attempt, Blockers blockers);
-  template <typename Attempt>
-  bool sleep(Attempt attempt, std::span<const Blocker> blockers);
+  bool advance();
+  bool wait(int interrupt_fd);
+  bool sleep(int interrupt_fd, bool& interrupted);
+  void lead();
+  void land();
+  void give_up();
   void check_may_send() const;
   void check_unexpected_messages();
 
@@ -51,11 +63,11 @@ class Lane {
   Status& status_;
 
   std::mutex running_;
-  Exchange exchange_;
+  std::list<Flight> flights_, spare_flights_;  // Those that have landed are used again, so a step allocates nothing.
   Header stamp_;
-  Span span_{};
+  Span span_{};  // Of the oldest, from when it became that.
   int64_t longest_wait_ns_ = 0;
-  std::vector<Blocker> sleeping_on_;
+  std::vector<Blocker> blockers_, sleeping_on_;
   std::vector<pollfd> polled_;
 
   std::atomic<uint64_t> sequence_ = 0;

@@ -19,6 +19,11 @@ void prefetch_later_run(const Region& region, const std::byte* run, size_t runs_
 
 }  // namespace
 
+bool same_memory(Buffers one, Buffers other) {
+  auto same = [](Bytes a, Bytes b) { return a.size() == b.size() && (a.empty() || a.data() == b.data()); };
+  return std::ranges::equal(one, other, same);
+}
+
 void Regions::add(uint32_t buffer, size_t itemsize, size_t offset, size_t first, size_t count,
                   std::span<const Axis> box) {
   Region region{buffer, offset * itemsize, first * itemsize, count * itemsize, itemsize, {}};

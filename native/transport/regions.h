@@ -12,6 +12,8 @@ using Bytes = std::span<std::byte>;
 using ConstBytes = std::span<const std::byte>;
 using Buffers = std::span<const Bytes>;
 
+bool same_memory(Buffers one, Buffers other);
+
 struct Axis {
   size_t size;
   size_t stride_bytes;

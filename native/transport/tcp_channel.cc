@@ -45,24 +45,20 @@ class TcpChannel final : public Channel {
     avoid_bbr();
   }
 
+  // The buffer may be far smaller than a packet, so the kernel is told when there is more to come.
   size_t write(Cursor& from) override {
     if (from.run().size() >= out_.memory.size()) {
-      size_t bytes = flush() ? send_some(from.run()) : 0;
+      size_t bytes = drain(MSG_MORE) ? send_some(from.run(), 0) : 0;
       from.advance(bytes);
       return bytes;
     }
-    if (out_.room().empty()) flush();
+    if (out_.room().empty()) drain(MSG_MORE);
     size_t bytes = from.gather(out_.room());
     out_.end += bytes;
     return bytes;
   }
 
-  bool flush() override {
-    if (!out_.filled().empty()) out_.begin += send_some(out_.filled());
-    if (!out_.filled().empty()) return false;
-    out_.begin = out_.end = 0;
-    return true;
-  }
+  bool flush() override { return drain(0); }
 
   ConstBytes peek(size_t at_least) override {
     if (in_.filled().size() < at_least) {
@@ -113,8 +109,15 @@ class TcpChannel final : public Channel {
     }
   }
 
-  size_t send_some(ConstBytes bytes) {
-    return moved(send(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+  bool drain(int flags) {
+    if (!out_.filled().empty()) out_.begin += send_some(out_.filled(), flags);
+    if (!out_.filled().empty()) return false;
+    out_.begin = out_.end = 0;
+    return true;
+  }
+
+  size_t send_some(ConstBytes bytes, int flags) {
+    return moved(send(socket_.fd(), bytes.data(), bytes.size(), flags | MSG_DONTWAIT | MSG_NOSIGNAL));
   }
   size_t receive_some(Bytes bytes) { return moved(recv(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT)); }
 

@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.layout import Link, Links
-from meshcut.partition import Begin, Compute, Control, Finish, Program, overlap, partition
+from meshcut.partition import Begin, Compute, Control, Finish, Program, Stream, overlap, partition
+from meshcut.partition.overlap import streams
 from meshcut.partition.schedule import schedule
 from meshcut.partition.traffic import traffic
 from meshcut.partition.verifier import InvalidProgram, verify
@@ -28,6 +30,12 @@ LAYERS, WIDTH, BATCH = 5, 12, 60
 def layer(x, weights):
     up, down = (weight.astype(x.dtype) for weight in weights)
     return x + jnp.tanh(x @ up) @ down, x.sum(axis=1)
+
+
+def gathering(layer_function):
+    """Holds each layer's weights split until they are inside the loop."""
+    layouts = [P("data", "model"), P("model", "data")]
+    return lambda x, weights: layer_function(x, list(map(meshcut.constrain, weights, layouts)))
 
 
 def scanned(reverse: bool, wrap=lambda function: function):
@@ -63,6 +71,7 @@ STACK_LAYOUTS = [P(None, "data", "model"), P(None, "model", "data"), P("data")]
 CASES = {
     "scan": (scanned(False), STACKS, STACK_LAYOUTS),
     "reversed checkpointed scan": (scanned(True, jax.checkpoint), STACKS, STACK_LAYOUTS),
+    "scan that gathers": (scanned(False, lambda each: jax.checkpoint(gathering(each))), STACKS, STACK_LAYOUTS),
     "unrolled": (unrolled, [*(stack[n] for n in range(3) for stack in STACKS[:2]), STACKS[2]], [P("data")] * 7),
     "keys": (noisy, [jax.random.split(jax.random.key(0), LAYERS), draw(LAYERS, WIDTH, WIDTH), STACKS[2]], None),
 }
@@ -84,6 +93,10 @@ def programs(case: str, seed: int | None) -> tuple[Program, Program]:
     return plain, overlapped
 
 
+def loops(program: Program) -> list[Control]:
+    return [each for each in program.main.instructions if isinstance(each, Control) and each.bodies]
+
+
 @pytest.mark.parametrize("seed", [None, *range(5)])
 @pytest.mark.parametrize("case", CASES)
 def test_the_answer_is_the_same(case, seed):
@@ -93,22 +106,58 @@ def test_the_answer_is_the_same(case, seed):
 
 
 @pytest.mark.parametrize("case", ["scan", "reversed checkpointed scan"])
-def test_weights_come_ahead_and_gradients_go_behind(case):
+def test_stacks_of_weights_stream_in_and_their_gradients_stream_out(case):
     plain, overlapped = programs(case, None)
-    forward, backward = (each for each in overlapped.main.instructions if isinstance(each, Control) and each.bodies)
+    forward, backward = loops(overlapped)
+    arriving, leaving = (each for each in overlapped.main.instructions if isinstance(each, Stream))
+    assert set(arriving.results) <= set(forward.operands) and backward.outflow is leaving
+    assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
+
+
+def test_a_loops_own_reshards_come_ahead_and_go_behind():
+    plain, overlapped = programs("scan that gathers", None)
+    forward, backward = loops(overlapped)
     assert any(isinstance(each, Begin) for each in forward.bodies[0].instructions)
     assert any(isinstance(each, Begin) for each in backward.bodies[2].instructions)
     assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
 
 
 @pytest.mark.processes
-def test_real_workers_get_the_answer_and_send_nothing_for_trips_that_do_not_exist():
+@pytest.mark.parametrize("case", CASES)
+def test_real_workers_get_the_answer_and_send_exactly_what_was_planned(case, monkeypatch):
+    monkeypatch.setattr(streams, "MOST_SLABS", 3)  # Of five layers, so they are uneven.
+    function, arguments, _ = CASES[case]
     with Workers() as workers:
-        for case in ("scan", "reversed checkpointed scan", "unrolled"):
-            (function, arguments, _), (_, program) = CASES[case], programs(case, None)
+        for seed in (None, 0, 1):
+            program = programs(case, seed)[1]
             got = run_on_workers(program, arguments, LINKS, workers)
             assert_all_close(got, run_on_one_device(function, arguments), 1e-4, outline(program))
             assert workers.sent_bytes == traffic(program, LINKS).sent_bytes
+
+
+def reverse_slabs(stream: Stream, program: Program) -> None:
+    stream.slabs = stream.slabs[::-1]
+
+
+def drop_a_slab(stream: Stream, program: Program) -> None:
+    stream.slabs = stream.slabs[1:]
+
+
+def return_unsent(stream: Stream, program: Program) -> None:
+    program.main.results.append(stream.operands[0] if stream.leaves else stream.results[0])
+
+
+def disown(stream: Stream, program: Program) -> None:
+    stream.leaves = not stream.leaves
+
+
+@pytest.mark.parametrize("leaves", [False, True])
+@pytest.mark.parametrize("spoil", [reverse_slabs, drop_a_slab, return_unsent, disown])
+def test_the_verifier_rejects_a_stream_that_does_not_suit_its_loop(spoil, leaves):
+    program = programs("scan", None)[1]
+    spoil(next(each for each in program.main.walk() if isinstance(each, Stream) and each.leaves == leaves), program)
+    with pytest.raises(InvalidProgram, match=r"stream|before it is defined"):
+        verify(program, whole_routes=False)
 
 
 def test_products_run_while_an_unrolled_programs_transfers_travel():

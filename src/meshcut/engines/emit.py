@@ -2,13 +2,14 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
 from meshcut.engines.pipeline import emit_pipeline
+from meshcut.engines.streams import Flowing, Streams, emit_streaming_scan
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
@@ -24,6 +25,7 @@ from meshcut.partition import (
     Instruction,
     Program,
     Reshard,
+    Stream,
     Unreduce,
 )
 from meshcut.rules import Local
@@ -34,6 +36,10 @@ Observer = Callable[[Array, Block], Block]
 
 class Backend(Protocol):
     """What differs between engines. The token is threaded through every collective, which orders them."""
+
+    @property
+    def streams(self) -> Streams | None:
+        """Without them, the stacks of a Stream move whole, where it stands."""
 
     def start(self) -> Any: ...
 
@@ -75,6 +81,12 @@ def _may_diverge(program: Program) -> bool:
     return any(transfer.kind is not Kind.SLICE for transfer in transfers)
 
 
+class _Flying(NamedTuple):
+    """Takes the place of each block between its Begin and its Finish."""
+
+    pending: Any
+
+
 class _Emitter:
     def __init__(self, backend: Backend, observe: Observer | None, device: jax.Array, token: Any):
         self.backend = backend
@@ -92,13 +104,24 @@ class _Emitter:
 
     def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
         operands = [blocks[operand] for operand in instruction.operands]
+        if isinstance(instruction, Stream):
+            blocks.update(zip(instruction.results, self.stream(instruction, operands), strict=True))
+            return
         if isinstance(instruction, Begin):
             moves = _stored_moves([transfer for transfer, _ in instruction.transfers], operands)
             self.token, pending = self.backend.begin(self.token, moves, self.latest_product, when)
-            blocks.update(dict.fromkeys(instruction.results, pending))
+            blocks.update(dict.fromkeys(instruction.results, _Flying(pending)))
             return
         for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
-            blocks[array] = self.observe(array, block) if self.observe else block
+            blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Flowing) else block
+
+    def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
+        if not (streams := self.backend.streams):
+            return self.move([transfer for transfer, _ in stream.transfers], blocks)
+        if stream.leaves:
+            return blocks  # Its scan has opened it.
+        self.token, opened = streams.open_stream(self.token, stream, blocks)
+        return [Flowing(opened, position) for position in range(len(blocks))]
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         return _Emitter(self.backend, self.observe, self.device, token).run(body, operands)
@@ -112,8 +135,7 @@ class _Emitter:
             case Reshard():
                 return self.move([transfer for transfer, _ in instruction.transfers], blocks, when)
             case Finish():
-                self.token, moved = self.backend.finish(self.token, blocks[0], self.latest_product)
-                return [_received(block, array.type) for block, array in zip(moved, instruction.results, strict=True)]
+                return self.finish(instruction, blocks)
             case Unreduce():
                 old, new = instruction.operands[0].layout, instruction.results[0].layout
                 is_first = block_index([part for part in new.partial if part not in old.partial], self.device) == 0
@@ -121,6 +143,15 @@ class _Emitter:
             case Control():
                 self.latest_product = []
                 return getattr(self, f"control_{instruction.op.name}")(instruction, blocks)
+
+    def finish(self, finish: Finish, blocks: list[Any]) -> list[Block]:
+        match blocks[0]:
+            case _Flying(pending):
+                self.token, moved = self.backend.finish(self.token, pending, self.latest_product)
+                return [_received(block, array.type) for block, array in zip(moved, finish.results, strict=True)]
+            case Flowing(opened) if self.backend.streams:
+                self.token, blocks = self.backend.streams.close_stream(self.token, opened)
+        return blocks
 
     def compute(self, instruction: Compute, blocks: list[Block]) -> list[Block]:
         def transfer(transfer: Transfer, block: Block) -> Block:
@@ -176,6 +207,10 @@ class _Emitter:
         return lax.optimization_barrier(blocks)
 
     def control_scan(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        if (streams := self.backend.streams) and (loop.outflow or any(isinstance(each, Flowing) for each in blocks)):
+            trip = partial(self.nested, loop.bodies[0])
+            self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, trip)
+            return results
         params = loop.op.params
         consts, carries = params["num_consts"], params["num_carry"]
 

@@ -12,6 +12,7 @@ from meshcut.partition.program import (
     Instruction,
     Program,
     Reshard,
+    Stream,
     Unreduce,
 )
 
@@ -26,6 +27,7 @@ __all__ = [
     "Instruction",
     "Program",
     "Reshard",
+    "Stream",
     "Unreduce",
     "partition",
 ]

@@ -10,7 +10,18 @@ from collections.abc import Iterator
 from meshcut.ir.printer import describe_constant, describe_params
 from meshcut.layout import Links
 from meshcut.layout.units import describe_bytes
-from meshcut.partition.program import Array, Begin, Body, Compute, Constant, Control, Instruction, Program, Reshard
+from meshcut.partition.program import (
+    Array,
+    Begin,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Instruction,
+    Program,
+    Reshard,
+    Stream,
+)
 from meshcut.partition.traffic import Sending, sendings
 
 
@@ -61,6 +72,8 @@ class _Printer:
     def verb(self, instruction: Instruction) -> str:
         if isinstance(instruction, Reshard):
             kinds = "+".join(dict.fromkeys(transfer.kind.value for transfer, _ in instruction.transfers))
+            if isinstance(instruction, Stream):
+                return f"stream {kinds} in slabs of {','.join(str(len(slab)) for slab in instruction.slabs)}"
             return f"begin {kinds}" if isinstance(instruction, Begin) else kinds
         if not isinstance(instruction, Compute | Control):
             return type(instruction).__name__.lower()

@@ -1,7 +1,7 @@
 """The per-device program: one list of instructions that every device runs, on its own blocks."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from meshcut.ir import ArrayType, Op, Source, Value
@@ -50,6 +50,10 @@ class Compute:
     transfers: list[tuple[Transfer, Any]] = field(default_factory=list)
     """What the rule itself communicates, such as halos, in order and with dtypes."""
 
+    @property
+    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
+        return [[move] for move in self.transfers]
+
 
 @dataclass(eq=False, slots=True)
 class Reshard:
@@ -71,6 +75,11 @@ class Reshard:
         ]
 
     @property
+    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
+        """The collectives that it travels as."""
+        return [self.transfers]
+
+    @property
     def is_local(self) -> bool:
         return all(transfer.kind is Kind.SLICE for transfer, _ in self.transfers)
 
@@ -78,6 +87,26 @@ class Reshard:
 @dataclass(eq=False, slots=True)
 class Begin(Reshard):
     """A reshard that travels while later instructions run. Only a Finish may use its results."""
+
+
+@dataclass(eq=False, slots=True)
+class Stream(Begin):
+    """A Begin of stacks that travel in slabs of rows, while one scan works through them.
+
+    That scan may read an incoming stream's results before their Finish. A stream that leaves stands after its scan,
+    but is the only user of those results, so each slab can go once the scan has made it.
+    """
+
+    slabs: tuple[range, ...]
+    """In the order of the scan's trips."""
+    leaves: bool
+
+    @property
+    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
+        return [
+            [(replace(transfer, shape=(len(slab), *transfer.shape[1:])), dtype) for transfer, dtype in self.transfers]
+            for slab in self.slabs
+        ]
 
 
 @dataclass(eq=False, slots=True)
@@ -110,6 +139,8 @@ class Control:
     source: Source
     op: Op
     bodies: list["Body"]
+    outflow: Stream | None = None
+    """The stream that takes some of a scan's results away as they are made."""
 
 
 Instruction = Constant | Compute | Reshard | Finish | Unreduce | Control

@@ -47,10 +47,11 @@ def traffic(program: Program, links: Links) -> Traffic:
                 inner = [total(each) for each in instruction.bodies]
                 sums += np.max(inner, 0) if instruction.op.name == "cond" else trips_of(instruction) * sum(inner)
             elif isinstance(instruction, Compute | Reshard):
-                moves = [move for move in instruction.transfers if move[0].kind is not Kind.SLICE]
-                for transfer, dtype in moves:
-                    sums[:-1] += sent_elements(transfer, program.mesh, links) * dtype.itemsize
-                sums[-1] += len(moves) if isinstance(instruction, Compute) else bool(moves)
+                for bucket in instruction.buckets:
+                    moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
+                    for transfer, dtype in moves:
+                        sums[:-1] += sent_elements(transfer, program.mesh, links) * dtype.itemsize
+                    sums[-1] += bool(moves)
         return sums
 
     sums = total(program.main)

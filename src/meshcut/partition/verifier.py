@@ -22,6 +22,7 @@ from meshcut.partition.program import (
     Instruction,
     Program,
     Reshard,
+    Stream,
     Unreduce,
 )
 from meshcut.rules.factors import AnyOf, Dim, Factor, factors_of
@@ -53,6 +54,7 @@ class _Checker:
         self.defined: set[Array] = set()
         self.sound_layouts: set[Layout] = set()
         self.journeys: dict[Array, _Journey] = {}
+        self.streams_read: set[Stream] = set()
         self.source = Source()
 
     def require(self, holds: object, problem: str, *arrays: object) -> None:
@@ -72,13 +74,43 @@ class _Checker:
                 self.require(instruction.operands in flying, "a transfer is finished that is not on its way")
                 flying.remove(instruction.operands)
             else:
-                self.use(instruction.operands, visible, arrived=not isinstance(instruction, Reshard))
+                streamed = self.streams(instruction, body, flying) if isinstance(instruction, Control) else []
+                settled = [operand for operand in instruction.operands if operand not in streamed]
+                self.use(settled, visible, arrived=not isinstance(instruction, Reshard))
             if isinstance(instruction, Begin):
                 flying.append(instruction.results)
             self.define(instruction.results, set() if isinstance(instruction, Begin) else visible)
             self.instruction(instruction)
         self.require(not flying, "a transfer is never finished")
         self.use(body.results, visible, arrived=True)
+
+    def streams(self, loop: Control, body: Body, flying: list[list[Array]]) -> list[Array]:
+        """Checks the streams that a loop reads and fills. Returns the operands that it may read before their Finish."""
+        if loop.op.name != "scan":
+            self.require(not loop.outflow, "only a scan can fill a stream", loop.op.name)
+            return []
+        consts, carries = loop.op.params["num_consts"], loop.op.params["num_carry"]
+        if leaving := loop.outflow:
+            self.slabs(leaving, loop)
+            uses = [*(operand for each in body.instructions for operand in each.operands), *body.results]
+            is_own = all(array in loop.results[carries:] and uses.count(array) == 1 for array in leaving.operands)
+            self.require(
+                leaving.leaves and is_own and leaving in body.instructions, "a stream takes what is not its own"
+            )
+        inflows = (each for each in body.instructions if isinstance(each, Stream) and each.results in flying)
+        for stream in (each for each in inflows if not each.leaves and each.results[0] in loop.operands):
+            self.slabs(stream, loop)
+            self.require(stream not in self.streams_read, "two loops read one stream")
+            self.streams_read.add(stream)
+            return [array for array in stream.results if array not in loop.operands[: consts + carries]]
+        return []
+
+    def slabs(self, stream: Stream, loop: Control) -> None:
+        in_order = stream.slabs[::-1] if loop.op.params["reverse"] else stream.slabs
+        rows = [row for slab in in_order for row in slab]
+        self.require(rows == list(range(loop.op.params["length"])), "a stream's slabs do not follow its loop's trips")
+        for array in (*stream.operands, *stream.results):
+            self.require(not array.layout.dims[0], "a stream's rows are split", array)
 
     def define(self, arrays: Sequence[Array], visible: set[Array]) -> None:
         for array in arrays:

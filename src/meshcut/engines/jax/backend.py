@@ -33,6 +33,8 @@ class Token(NamedTuple):
 
 
 class Backend:
+    streams = None
+
     def __init__(self, mesh: Mesh) -> None:
         self.mesh = mesh
         self._sites = itertools.count(1)

@@ -7,6 +7,7 @@ import jax
 from meshcut.engines.native.collectives import Collectives, Moves, Pending
 from meshcut.engines.native.kernels import KERNELS
 from meshcut.engines.native.rewrite.order import placeholder
+from meshcut.engines.native.streams import NativeStreams
 from meshcut.layout import Links, Mesh
 
 
@@ -20,6 +21,7 @@ class Backend(Collectives):
         super().__init__(mesh, links)
         self._first_token = token
         self._rank = rank
+        self.streams = NativeStreams(self)
 
     def start(self) -> jax.Array:
         return self._first_token

@@ -4,8 +4,9 @@ XLA does not keep calls with side effects in order. So every call takes and retu
 which makes them one chain. The token is an argument of the executable, and its value names the worker's Transport.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import jax
 import jax.numpy as jnp
@@ -52,7 +53,9 @@ class Collectives:
     ) -> tuple[jax.Array, list[jax.Array]]:
         sources = [block for _, block in moves]
         made, attributes = self._record(moves, background=False)
-        token, *targets, _ = _call("meshcut_transfer", [token], [*sources, jnp.asarray(when), *after], made, attributes)
+        token, *targets, _ = token_call(
+            "meshcut_transfer", [token], [*sources, jnp.asarray(when), *after], made, attributes
+        )
         return token, targets
 
     def begin(
@@ -62,44 +65,54 @@ class Collectives:
         sources = [block for _, block in moves]
         made, attributes = self._record(moves, background=True)
         # The sources pass through the call, so that XLA neither frees nor overwrites them before `finish`.
-        token, *buffers = _call("meshcut_begin", [token, *sources], [jnp.asarray(when), *after], made, attributes)
+        token, *buffers = token_call("meshcut_begin", [token, *sources], [jnp.asarray(when), *after], made, attributes)
         return token, Pending(buffers)
 
     def finish(
         self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()
     ) -> tuple[jax.Array, list[jax.Array]]:
-        token, *buffers = _call("meshcut_finish", [token, *pending.buffers], after, [], {})
+        token, *buffers = token_call("meshcut_finish", [token, *pending.buffers], after, [], {})
         return token, buffers[len(buffers) // 2 : -1]
 
     def _record(self, moves: Moves, background: bool) -> tuple[list[jax.ShapeDtypeStruct], dict[str, np.generic]]:
         """Notes the bucket. Returns the buffers that its call makes, and the attributes that name it."""
         for transfer, block in moves:
-            _check_move(transfer, block)
+            if block.shape != transfer.source_shape:
+                raise ValueError(
+                    f"A block of {transfer.source.describe(transfer.shape)} cannot have shape {block.shape}"
+                )
         bucket = Bucket(tuple(Move(transfer, block.dtype.name) for transfer, block in moves), background)
-        key, site = np.uint64(bucket_key(bucket)), np.uint32(len(self._buckets))
-        self._buckets.append(bucket)
+        site = self.add(bucket)
         targets = [jax.ShapeDtypeStruct(transfer.target_shape, block.dtype) for transfer, block in moves]
-        scratch = jax.ShapeDtypeStruct((scratch_bytes(bucket, self._mesh, self._links),), np.uint8)
-        return [*targets, scratch], {"key": key, "site": site}
+        scratch = jax.ShapeDtypeStruct((self.scratch_bytes(bucket),), np.uint8)
+        return [*targets, scratch], {"key": np.uint64(bucket_key(bucket)), "site": site}
+
+    def add(self, bucket: Bucket) -> np.uint32:
+        """Returns its site, which is its place among `buckets`."""
+        for move in bucket.moves:
+            _check_dtype(move.transfer, np.dtype(move.dtype))
+        self._buckets.append(bucket)
+        return np.uint32(len(self._buckets) - 1)
+
+    def scratch_bytes(self, bucket: Bucket) -> int:
+        return scratch_bytes(bucket, self._mesh, self._links)
 
 
-def _check_move(transfer: Transfer, block: jax.Array) -> None:
-    if block.shape != transfer.source_shape:
-        raise ValueError(f"A block of {transfer.source.describe(transfer.shape)} cannot have shape {block.shape}")
-    packed = jax.dtypes.itemsize_bits(block.dtype) < 8 and block.dtype != bool
-    if packed or (transfer.reduced and not _transport.can_combine(block.dtype.name, transfer.source.combiner.value)):
+def _check_dtype(transfer: Transfer, dtype: np.dtype) -> None:
+    packed = jax.dtypes.itemsize_bits(dtype) < 8 and dtype != np.bool_
+    if packed or (transfer.reduced and not _transport.can_combine(dtype.name, transfer.source.combiner.value)):
         raise BadInput(
-            f"The native engine cannot {'move' if packed else 'reduce'} {block.dtype.name}"
+            f"The native engine cannot {'move' if packed else 'reduce'} {dtype.name}"
             f"{transfer.source.describe(transfer.shape)} between devices. Convert it to a wider type first."
         )
 
 
-def _call(
+def token_call(
     target: str,
     through: Sequence[jax.Array],
     operands: Sequence[jax.Array],
     made: Sequence[jax.ShapeDtypeStruct],
-    attributes: dict[str, np.generic],
+    attributes: Mapping[str, Any],
 ) -> Sequence[jax.Array]:
     """Returns the arrays of `through`, in the same memory, followed by those that the call makes."""
     results = [*(jax.ShapeDtypeStruct(array.shape, array.dtype) for array in through), *made]

@@ -20,6 +20,7 @@ import xxhash
 from meshcut import _transport
 from meshcut.engines.bundle import Bucket, Bundle
 from meshcut.engines.native.dialing import Address, Connection, Dialer, Identity, Line, Listener
+from meshcut.engines.native.queues import limit_bytes_in_flight
 from meshcut.engines.native.schedule import bucket_key, channel_bytes, schedule, scratch_bytes
 from meshcut.errors import MeshcutError
 from meshcut.layout import Links, Mesh
@@ -260,6 +261,9 @@ class Transport:
         return await dialing
 
     def _start_epoch(self, plan: _Plan, identity: Identity, connections: list[Connection]) -> _transport.Epoch:
+        for connection in connections:
+            if connection.memory is None:
+                limit_bytes_in_flight(connection.socket, plan.links.between)
         epoch = _transport.Epoch(
             plan.program,
             self._status,

@@ -1,15 +1,17 @@
 """Lets transfers between machines travel while devices compute. It changes when data moves, never what moves.
 
     pipeline.py   across the trips of a scan: the next layer's weights arrive while the last one's gradients leave
+    streams.py    beside a scan: the stacks that it reads and writes travel in slabs of layers, at their own pace
     prefetch.py   within straight-line code: a reshard begins once it can, and is finished when it is needed
 
-Both hold arrays for longer, so each may add only a share of the memory that the program needs anyway.
+Pipelines and prefetches hold arrays for longer, so each may add only a share of the memory that is needed anyway.
 """
 
 from meshcut.layout import Links
 from meshcut.partition.overlap.estimates import Estimates
-from meshcut.partition.overlap.pipeline import pipeline_scans
+from meshcut.partition.overlap.pipeline import pipeline, suits_pipeline
 from meshcut.partition.overlap.prefetch import prefetch, skip_barriers
+from meshcut.partition.overlap.streams import start_early, stream_stacks
 from meshcut.partition.program import Body, Control, Program
 from meshcut.partition.schedule import live_bytes
 from meshcut.partition.traffic import trips_of
@@ -24,9 +26,13 @@ def overlap(program: Program, links: Links) -> float:
 
 def _overlap(body: Body, estimates: Estimates) -> float:
     skip_barriers(body, estimates)
-    saved_s = pipeline_scans(body, estimates)
+    saved_s = 0.0
+    for scan in [each for each in body.instructions if isinstance(each, Control) and each.op.name == "scan"]:
+        saved_s += (pipeline if suits_pipeline(scan, estimates) else stream_stacks)(body, scan, estimates)
     for control in (each for each in body.instructions if isinstance(each, Control)):
         inner = control.bodies[1:2] if control.op.name == "pipeline" else control.bodies
         saved = [_overlap(each, estimates) for each in inner]
         saved_s += trips_of(control) * (max(saved) if control.op.name == "cond" else sum(saved))
-    return saved_s + prefetch(body, estimates)
+    saved_s += prefetch(body, estimates)
+    start_early(body)
+    return saved_s

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from meshcut.layout import Links, Mesh, flows
 from meshcut.partition.program import Compute, Control, Instruction, Reshard
+from meshcut.partition.schedule import block_bytes
 from meshcut.partition.traffic import trips_of
 from meshcut.planner.cost import transfer_seconds
 
@@ -28,6 +29,10 @@ class Estimates:
             return False
         inside = self.links.inside_parts(self.mesh)
         return any(part not in inside for transfer, _ in instruction.transfers for part in flows.active_parts(transfer))
+
+    def bulk_s(self, reshard: Reshard) -> float:
+        """The time that its bytes take, without its round trips."""
+        return max(block_bytes(reshard.operands), block_bytes(reshard.results)) / self.links.between.bytes_per_s
 
     def travel_s(self, instructions: Iterable[Instruction]) -> float:
         moves = (move for each in instructions if isinstance(each, Reshard) for move in each.transfers)

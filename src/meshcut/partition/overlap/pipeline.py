@@ -7,71 +7,33 @@
 A reshard of a whole stack, just before or after the scan, is first moved into it, one layer at a time.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from functools import partial
 
-from meshcut.ir import ArrayType, Value
 from meshcut.partition.overlap.estimates import Estimates
 from meshcut.partition.overlap.prefetch import in_background, skip_barriers
+from meshcut.partition.overlap.stacks import sink_inputs, sink_outputs
 from meshcut.partition.program import Array, Body, Constant, Control, Instruction, Reshard
 from meshcut.partition.schedule import block_bytes, is_light
 
 FEWEST_TRIPS = 3
 
 
-def pipeline_scans(body: Body, estimates: Estimates) -> float:
+def suits_pipeline(scan: Control, estimates: Estimates) -> bool:
+    """Whether it has slow reshards of its own, and its trips are long enough to hide them."""
+    (body,), trips = scan.bodies, scan.op.params["length"]
+    is_long = trips >= FEWEST_TRIPS and estimates.work_s(scan) / trips >= estimates.least_work_s
+    return is_long and any(map(estimates.is_slow, body.instructions))
+
+
+def pipeline(body: Body, scan: Control, estimates: Estimates) -> float:
     """Returns the seconds that it should save."""
-    saved_s = 0.0
-    for scan in [each for each in body.instructions if isinstance(each, Control) and each.op.name == "scan"]:
-        trips = scan.op.params["length"]
-        if trips >= FEWEST_TRIPS and (work_s := estimates.work_s(scan) / trips) >= estimates.least_work_s:
-            _sink_inputs(body, scan, estimates)
-            _sink_outputs(body, scan, estimates)
-            saved_s += (trips - 1) * min(work_s, _cut(scan, estimates))
-    return saved_s
-
-
-def _sink_inputs(body: Body, scan: Control, estimates: Estimates) -> None:
-    """If later code uses the resharded stack too, the scan now makes it."""
-    (inner,), first_stacked = scan.bodies, scan.op.params["num_consts"] + scan.op.params["num_carry"]
-    makers, users = {result: each for each in body.instructions for result in each.results}, _users(body)
-    later = {None, *body.instructions[body.instructions.index(scan) + 1 :]}
-    for position in range(first_stacked, len(scan.operands)):
-        chain: list[Reshard] = []
-        array = scan.operands[position]
-        while _acts_on_layers(hop := makers.get(array)) and sum(user not in later for user in users[array]) == 1:
-            assert isinstance(hop, Reshard)
-            chain.append(hop)
-            array = hop.operands[0]
-        layer, hops = inner.params[position], list[Instruction]()
-        for hop in _through_last_slow(chain, estimates):
-            if len(users[hop.results[0]]) > 1:
-                inner.results.append(layer)
-                scan.results.append(hop.results[0])
-            hops.insert(0, Reshard([layer_before := _layer_of(hop.operands[0])], [layer], hop.sources))
-            scan.operands[position], inner.params[position], layer = hop.operands[0], layer_before, layer_before
-            users[hop.operands[0]] = [scan if user is hop else user for user in users[hop.operands[0]]]
-            body.instructions.remove(hop)
-        inner.instructions[:0] = hops
-        makers = {array: maker for array, maker in makers.items() if array not in scan.results}
-
-
-def _sink_outputs(body: Body, scan: Control, estimates: Estimates) -> None:
-    (inner,), users = scan.bodies, _users(body)
-    for position in range(scan.op.params["num_carry"], len(scan.results)):
-        chain: list[Reshard] = []
-        array = scan.results[position]
-        while len(users[array]) == 1 and _acts_on_layers(hop := users[array][0]):
-            assert isinstance(hop, Reshard)
-            chain.append(hop)
-            array = hop.results[0]
-        for hop in _through_last_slow(chain, estimates):
-            inner.instructions.append(
-                Reshard([inner.results[position]], [layer := _layer_of(hop.results[0])], hop.sources)
-            )
-            scan.results[position], inner.results[position] = hop.results[0], layer
-            body.instructions.remove(hop)
+    trips, work_s = scan.op.params["length"], estimates.work_s(scan)
+    slow_ones = partial(_through_last_slow, estimates=estimates)
+    sink_inputs(body, scan, slow_ones)
+    sink_outputs(body, scan, slow_ones)
+    return (trips - 1) * min(work_s / trips, _cut(scan, estimates))
 
 
 def _cut(scan: Control, estimates: Estimates) -> float:
@@ -162,30 +124,8 @@ def _side_body(
     return Body(copied(params), ordered, copied(results))
 
 
-def _acts_on_layers(instruction: Instruction | None) -> bool:
-    if type(instruction) is not Reshard:
-        return False
-    return not any(array.layout.dims[0] for array in (*instruction.operands, *instruction.results))
-
-
 def _through_last_slow(chain: list[Reshard], estimates: Estimates) -> list[Reshard]:
     return chain[: max((index + 1 for index, hop in enumerate(chain) if estimates.is_slow(hop)), default=0)]
-
-
-def _layer_of(stack: Array) -> Array:
-    value = Value(ArrayType(stack.type.shape[1:], stack.type.dtype), stack.value.name)
-    return Array(value, replace(stack.layout, dims=stack.layout.dims[1:]))
-
-
-def _users(body: Body) -> dict[Array, list[Instruction | None]]:
-    """One entry for each use. None stands for the body's results."""
-    users: dict[Array, list[Instruction | None]] = defaultdict(list)
-    for instruction in body.instructions:
-        for operand in instruction.operands:
-            users[operand].append(instruction)
-    for result in body.results:
-        users[result].append(None)
-    return users
 
 
 def _operands(instructions: Iterable[Instruction]) -> list[Array]:

@@ -15,9 +15,9 @@ from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.engines.native.rewrite import hlo
 
-ORDERED = {
-    f"meshcut_{name}" for name in ("contract", "ragged_contract", "transpose", "fence", "transfer", "begin", "finish")
-}
+_KERNELS = ("contract", "ragged_contract", "transpose", "fence")
+_COLLECTIVES = ("transfer", "begin", "finish", "open_stream", "take", "give", "close_stream")
+ORDERED = {f"meshcut_{name}" for name in (*_KERNELS, *_COLLECTIVES)}
 _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 
 
