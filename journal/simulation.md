@@ -103,7 +103,9 @@ the supervisor is sometimes paused too.
 | 5, with up to 8 faults | over 95,000 | 3 | bugs 5 and 6; cut short by a time limit |
 | 6, after fixes | 100,000 | 0 | but its slowest abort showed bug 9 |
 | 7, after that fix, in two parts | 100,000 | 0 | the slowest abort of the last 25,000 was 8.95 s |
-| 8, the final code (9b2eab7) | 100,000 | 0 | 288,263 faults; the slowest abort was 9.40 s |
+| 8 (9b2eab7) | 100,000 | 0 | 288,263 faults; the slowest abort was 9.40 s |
+| 9, with divergence, in three parts while fixing | 60,000 | 3 | bugs 10 and 12, and one in [the new rule for deadlocks](deadlocks.md) |
+| 10, after fixes (6f4f52f) | 100,000 | 0 | 289,192 faults; the slowest abort was 9.11 s, on clocks up to 2% off |
 
 Run 8's slowest abort was more than the design's 9 s and 2% of clock drift explain. It was seed 35785, and the only one
 over 9.00 s. An agent was paused just before an epoch began, and the coordinator was killed 2.4 s later. When the agent

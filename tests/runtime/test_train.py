@@ -162,3 +162,9 @@ def test_equal_states_have_one_digest_however_they_are_laid_out(tmp_path):
         with train(tmp_path / mesh, mesh=mesh, steps=0) as run:
             digests.add(run.result()["state_digest"])
     assert len(digests) == 1
+
+
+def test_a_slow_batch_does_not_hold_back_the_quick_ones_before_it(tmp_path):
+    late = "--set", f"marker={tmp_path / 'marker'}", "--set", "late_at=5", "--set", "late_s=3600"
+    with train(tmp_path / "run", *late, job=JOB.with_name("diverging_job.py")) as run:
+        eventually(lambda: len(run.events("step")) == 4, patience_s=60)

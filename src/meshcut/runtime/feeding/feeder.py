@@ -6,6 +6,7 @@ import os
 import queue
 import signal
 import socket
+import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -40,6 +41,8 @@ class Feeder:
         self._file = os.open(setup.batches_path, os.O_RDWR)
         self._built: tuple[JobSource, Any] | None = None
         self._ring: tuple[tuple[int, ...], BatchRing] | None = None
+        self._unannounced: Fed | None = None
+        self._announcing = threading.Lock()
 
     def run(self) -> None:
         processes.start_helper("beat", self._beat)
@@ -63,6 +66,7 @@ class Feeder:
         with contextlib.suppress(ChannelClosed):
             for pulse in itertools.count():
                 self._channel.send(Beat(pulse, time.monotonic()))
+                self._announce()  # The next batch may take long, and must not hold back those before it.
                 time.sleep(self._setup.timing.heartbeat_s)
 
     def _listen(self) -> None:
@@ -94,11 +98,22 @@ class Feeder:
                     self._ring[1].write(step, self._make(program, step))
             except MeshcutError as error:
                 self._failed_epoch = feed.epoch
-                self._channel.send(Fed(feed.epoch, step - 1, f"cannot make the batch of step {step}: {error}"))
-                return
+                self._note(Fed(feed.epoch, step - 1, f"cannot make the batch of step {step}: {error}"))
+                return self._announce()
+            self._note(Fed(feed.epoch, step))
             if step == feed.last or time.monotonic() - announced_at >= ANNOUNCE_EVERY_S:
-                self._channel.send(Fed(feed.epoch, step))
+                self._announce()
                 announced_at = time.monotonic()
+
+    def _note(self, fed: Fed) -> None:
+        with self._announcing:
+            self._unannounced = fed
+
+    def _announce(self) -> None:
+        with self._announcing:
+            if self._unannounced:
+                self._channel.send(self._unannounced)
+                self._unannounced = None
 
     def _make(self, program: Program, step: int) -> dict[str, dict[str, Any]]:
         job = self._job(program.job)
