@@ -6,7 +6,7 @@ import math
 import numpy as np
 import pytest
 
-from meshcut.layout import Layout, Links, Mesh, Transfer, Window, flows, ways
+from meshcut.layout import Kind, Layout, Links, Mesh, Transfer, Window, flows, ways
 from tests.support.transfers import all_layouts
 
 MESH = Mesh.of({"data": 512, "model": 8})
@@ -86,3 +86,18 @@ def test_small_collectives_take_few_even_rounds(devices, rounds):
     mesh = Mesh.of({"x": devices})
     route = flows.route(Transfer((), Layout((), mesh.parts), Layout(())), mesh, Links())
     assert [ways(parts) for parts in (*route.combine, route.fetch_terms)] == rounds
+
+
+def test_the_parts_that_an_all_to_all_crosses_are_found_without_listing_its_pieces(monkeypatch):
+    mesh = Mesh.of({"x": 3, "y": 4})
+    layouts = itertools.product(all_layouts(mesh, 2), repeat=2)
+    transfers = [each for pair in layouts if (each := Transfer((12, 12), *pair)).kind is Kind.ALL_TO_ALL]
+
+    def crossed():
+        return [set(flows.crossed_parts(each, mesh, flows.route(each, mesh, Links()))) for each in transfers]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(flows, "pieces", None)
+        unlisted = crossed()
+    monkeypatch.setattr(flows, "_is_even_all_to_all", lambda transfer: False)
+    assert transfers and unlisted == crossed()

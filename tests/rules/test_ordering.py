@@ -50,9 +50,10 @@ def test_special_values(name, mesh):
     on_special_values(CALLS[name], MIXED, mesh=mesh)
 
 
-def test_a_large_k():
-    x = np.random.default_rng(1).choice(np.array([np.nan, np.inf, -np.inf, -2, -1, 0, 1], np.float32), 9001)
-    on_special_values(lambda x: lax.top_k(x, 5000), x, mesh={"x": 2, "y": 3})
+@pytest.mark.parametrize(("k", "length"), [(9000, 19_001), (33_000, 40_001)], ids=["merged", "sorted"])
+def test_a_large_k(k, length):
+    x = np.random.default_rng(1).choice(np.array([np.nan, np.inf, -np.inf, -2, -1, 0, 1], np.float32), length)
+    on_special_values(lambda x: lax.top_k(x, k), x, mesh={"x": 2, "y": 3})
 
 
 def test_top_k_of_a_long_line():

@@ -130,9 +130,8 @@ def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) ->
 @lru_cache(maxsize=2048)
 def sent_elements(transfer: Transfer, mesh: Mesh, links: Links = Links()) -> Ints:
     """How many elements each device sends to others. The native transport sends exactly this."""
-    shape, source, target = transfer.shape, transfer.source, transfer.target
-    if transfer.kind is Kind.ALL_TO_ALL and source.is_even(shape) and target.is_even(shape):
-        # The one common case with too many pieces to list. A device keeps where its two blocks meet.
+    if _is_even_all_to_all(transfer):
+        # A device keeps where its two blocks meet.
         kept = math.prod(map(min, transfer.source_shape, transfer.target_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
     way = route(transfer, mesh, links)
@@ -161,6 +160,20 @@ def staged_elements(transfer: Transfer, mesh: Mesh, links: Links) -> int:
         remaining = tuple(part for part in remaining if part not in parts)
         total += int(_totals(without(remaining, flow.holder), flow.count, mesh).max())
     return total
+
+
+def crossed_parts(transfer: Transfer, mesh: Mesh, way: Route) -> Parts:
+    """Those along which the holder of some piece differs from its owner."""
+    if _is_even_all_to_all(transfer):
+        return _moved(transfer)
+    flow = pieces(transfer, mesh, way)
+    return tuple(part for part in mesh.parts if np.any(part.coordinate(flow.owner) != part.coordinate(flow.holder)))
+
+
+def _is_even_all_to_all(transfer: Transfer) -> bool:
+    """The one common case with too many pieces to list."""
+    ends = (transfer.source, transfer.target)
+    return transfer.kind is Kind.ALL_TO_ALL and all(layout.is_even(transfer.shape) for layout in ends)
 
 
 def active_parts(transfer: Transfer) -> Parts:

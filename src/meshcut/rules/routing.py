@@ -44,7 +44,9 @@ class Routing:
         def moved(ways: int) -> float:
             points = math.prod(addressing.slices.shape[dim] for dim in (*addressing.free, *addressing.paired.values()))
             hop_bytes = addressing.slices.type.bytes + 4 * points * (1 + len(addressing.searched))
-            return ((1 + _HEADROOM * _PRICED_ROUNDS) * hop_bytes + _SETUP_BYTES * ways) / operand_bytes
+            # Every pair of devices has a message with some spare places, however few the points are.
+            spare_bytes = _SPARE_POINTS * ways**2 * hop_bytes / max(points, 1)
+            return ((1 + _HEADROOM * _PRICED_ROUNDS) * hop_bytes + spare_bytes + _SETUP_BYTES * ways) / operand_bytes
 
         rows = addressing.table.shape[self.dim] if addressing.searched else 1
         sizes = {dim: min(rows, addressing.slices.shape[dim]) for dim in addressing.free}

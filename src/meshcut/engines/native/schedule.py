@@ -125,8 +125,7 @@ def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:
 def _groups_met(transfer: Transfer, mesh: Mesh, links: Links) -> list[Parts]:
     """For each round, the parts along which a device can differ from its peers."""
     way = flows.route(transfer, mesh, links)
-    flow = flows.pieces(transfer, mesh, way)
-    crossed = [part for part in mesh.parts if np.any(part.coordinate(flow.owner) != part.coordinate(flow.holder))]
+    crossed = flows.crossed_parts(transfer, mesh, way)
     return [*way.combine, tuple(sorted({*crossed, *way.fetch_terms}, reverse=True)), *way.spread]
 
 

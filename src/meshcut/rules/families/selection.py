@@ -15,7 +15,7 @@ from meshcut.rules.groups import Group, blocks_sent_in_stages
 from meshcut.rules.local import Local, identity
 from meshcut.rules.registry import expansion, rule
 
-_MOST_CANDIDATES = 1 << 12
+_MOST_CANDIDATES = 1 << 15
 """Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
 _PIECE = 1 << 16
 _FLOPS_PER_CANDIDATE = 100
@@ -103,16 +103,16 @@ def top_k(op: Op) -> Rule:
 
 def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
     """At most k. XLA's scratch is many times the length of a line, so a long line goes in pieces."""
-    length = candidates.shape[axis]
-    if length <= 2 * _PIECE:
+    length, piece = candidates.shape[axis], max(_PIECE, 8 * k)
+    if length <= 2 * piece:
         return lax.top_k(candidates, min(k, length), axis=axis)
-    padding = [(0, -length % _PIECE if dim == axis else 0, 0) for dim in range(candidates.ndim)]
+    padding = [(0, -length % piece if dim == axis else 0, 0) for dim in range(candidates.ndim)]
     before, after = candidates.shape[:axis], candidates.shape[axis + 1 :]
     pieces = lax.pad(candidates, _lowest(candidates.dtype), padding).reshape(
-        *before, ceil_div(length, _PIECE), _PIECE, *after
+        *before, ceil_div(length, piece), piece, *after
     )
     values, positions = lax.top_k(pieces, k, axis=axis + 1)
-    positions += _PIECE * lax.broadcasted_iota(np.int32, positions.shape, axis)
+    positions += piece * lax.broadcasted_iota(np.int32, positions.shape, axis)
     values, winners = _best(lax.collapse(values, axis, axis + 2), k, axis)
     return values, jnp.take_along_axis(lax.collapse(positions, axis, axis + 2), winners, axis, mode="clip")
 

@@ -51,12 +51,13 @@ def _sort_across_devices(local: Local, blocks: tuple[jax.Array, ...]) -> list[ja
     keys = [*is_padding, *blocks[:user_keys], positions]
 
     columns = lax.sort([*keys, *blocks[user_keys:]], axis, is_stable=False, num_keys=len(keys))
+    member = group.member
     for partners in merge_exchange(group.size):
-        partner = jnp.asarray(partners, np.int32)[group.member]
+        partner = jnp.asarray(partners, np.int32)[member]
         # Against the partner's block in reverse, keeping the lesser of each pair keeps the lower half of both.
         theirs = [jnp.flip(group.receive(column, partners), axis) for column in columns]
         theirs_is_less = jax_internals.sorts_before(*chain(*zip(theirs, columns, strict=True)), num_keys=len(keys))
-        trade = (theirs_is_less == (group.member < partner)) & (partner != group.member)
+        trade = (theirs_is_less == (member < partner)) & (partner != member)
         kept = [lax.select(trade, other, own) for other, own in zip(theirs, columns, strict=True)]
         columns = lax.sort(kept, axis, is_stable=False, num_keys=len(keys))
     return [*columns[len(is_padding) : len(keys) - 1], *columns[len(keys) :]]
