@@ -13,7 +13,7 @@ from checker import report
 from checker.judge import Verdict, judge
 from checker.oracle import record_undisturbed
 from checker.record import Log, Record
-from checker.schedule import HEAVY, LIGHT, Scenario
+from checker.schedule import HEAVY, LAYOUTS, LIGHT, WORKLOADS, Scenario
 from checker.system import REPOSITORY, System, version
 
 SCENARIO_LIMIT_S = 1200
@@ -35,19 +35,18 @@ def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: in
     print(f"{len(scenarios)} runs, {lanes} at a time, of {system.source or version()}", flush=True)
     with ThreadPoolExecutor(lanes) as pool:
         list(pool.map(lambda scenario: _play(system, scenario, out / scenario.name), scenarios))
-        for name, workload in (("light", LIGHT), ("heavy", HEAVY)):
+        for name, workload in WORKLOADS.items():
             records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
             if records or workload is LIGHT:
                 record_undisturbed(system, workload, records, out / f"undisturbed-{name}", lanes)
     total = Verdict()
     for name in [path.name for path in out.glob("undisturbed-*")]:
         total.add(_judged(name, Record.read(out / name), None))
-    light = Record.read(out / "undisturbed-light")
+    undisturbed = {name: Record.read(out / f"undisturbed-{name}") for name in WORKLOADS}
     for scenario in scenarios:
         if scenario.workload is HEAVY:
-            _note_idle_worker(light, Log(out / scenario.name / "record.jsonl"))
-        undisturbed = Record.read(out / "undisturbed-heavy") if scenario.workload is HEAVY else light
-        total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed))
+            _note_idle_worker(undisturbed["light"], Log(out / scenario.name / "record.jsonl"))
+        total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed[LAYOUTS[scenario.layout].job]))
     return total
 
 

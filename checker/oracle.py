@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checker.record import Log, Record
 from checker.recorder import Command, Recorder, record_export
-from checker.system import JOB, REPOSITORY, System, Workload
+from checker.system import REPOSITORY, System, Workload
 
 LIMIT_S = 900
 LEAST_STEPS = 500
@@ -46,6 +46,7 @@ def export_step(system: System, run_dir: Path, step: int, log: Log, directory: P
 
 def _compare_with_one_device(system: System, workload: Workload, exports: list[Path], out: Path) -> None:
     settings = [f"--set={name}={value}" for name, value in {**workload.settings, "pace_s": "0"}.items()]
-    compare = [sys.executable, "-m", "checker", "compare", JOB, *exports, f"--mesh={workload.mesh}", f"--out={out}"]
+    compare = [sys.executable, "-m", "checker", "compare", workload.path, *exports]
+    settings += [f"--mesh={workload.mesh}", f"--out={out}"]
     if exports:
         subprocess.run([*compare, *settings], cwd=REPOSITORY, env=system.environment(), check=True)

@@ -11,6 +11,8 @@ from checker.system import Workload
 LIGHT = Workload(settings={"ballast": "10001", "rows": "301", "rounds": "20", "pace_s": "0.06"})
 HEAVY = Workload(commit_every=10, settings={**LIGHT.settings, "ballast": "3000001", "pace_s": "0"}, is_large=True)
 """Always busy, and large enough that its arrays, not the idle process, decide a worker's memory."""
+LAYERED = Workload(is_large=True, file="layered_job.py")
+WORKLOADS = {"light": LIGHT, "heavy": HEAVY, "layered": LAYERED}
 
 LAYOUTS = {
     "single": Layout(),
@@ -18,8 +20,11 @@ LAYOUTS = {
     "shared-spare": Layout(machines=3, spares=1),
     "local": Layout(machines=3, local_disks=True),
     "local-spare": Layout(machines=3, spares=1, local_disks=True),
-    "heavy": Layout(disk_bytes=2**30),
-    "heavy-local": Layout(machines=3, local_disks=True, disk_bytes=2**30),
+    "heavy": Layout(disk_bytes=2**30, job="heavy"),
+    "heavy-local": Layout(machines=3, local_disks=True, disk_bytes=2**30, job="heavy"),
+    "layered-single": Layout(job="layered"),
+    "layered-shared": Layout(machines=3, job="layered"),
+    "layered-spare": Layout(machines=3, spares=1, job="layered"),
 }
 HEAVY_MOVES = {
     "heavy": [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]],
@@ -31,6 +36,10 @@ SECOND_FAULTS = ["kill-worker", "pause-worker", "kill-agent", "kill-coordinator"
 FIRST_FAULTS = [*SECOND_FAULTS, "hang-worker", "pause-machine", "cut-data-link", "one-way-partition", "power-loss"]
 BACKGROUND_FAULTS = ["slow-disk", "slow-link", "clock-jump", "kill-etcd", "pause-etcd", "partition-etcd"]
 BEFORE_AN_OUTAGE = ["empty-disk", "old-disk", "corrupt-disk", "power-loss", "partition", "kill-coordinator"]
+LATER_FAULTS = ["outvote-etcd", "longest-brief-pause", "block-thread", "diverge-at-step-end"]
+"""They are drawn last, so that a seed still gives the runs that it gave before there were these."""
+LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-in-trips kill-worker pause-worker
+    cut-data-link slow-link longest-brief-pause full-disk failing-disk power-loss-everywhere"""
 
 Move = list[str]
 """One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
@@ -44,18 +53,15 @@ class Scenario:
 
     @property
     def workload(self) -> Workload:
-        return HEAVY if self.layout in HEAVY_MOVES else LIGHT
+        return WORKLOADS[LAYOUTS[self.layout].job]
 
 
 def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None) -> list[Scenario]:
     """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
     draws = random.Random(seed)
-    ordinary = [name for name in layouts or LAYOUTS if name not in HEAVY_MOVES]
-    moves: dict[str, list[Move]] = defaultdict(list)
-    for kind in INJECTORS:
-        places, first = _places([kind], ordinary), draws.randrange(60)
-        for turn in range(rounds if places and (not only or kind in only) else 0):
-            moves[places[(first + turn) % len(places)]].append([kind])
+    ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
+    kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS and _places([kind], ["single", "local-spare"])]
+    moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
         pair = [draws.choice(BACKGROUND_FAULTS if turn % 4 == 3 else FIRST_FAULTS), draws.choice(SECOND_FAULTS)]
         if places := _places(pair, ordinary):
@@ -63,9 +69,22 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
     scenarios = _in_runs(str(seed), moves, draws)
     if not only or "combined" in only:
         scenarios += _in_runs(f"{seed}-outage", _draw_outages(rounds, ordinary, draws), draws)
+    scenarios += _in_runs(f"{seed}-later", _draw_singles(LATER_FAULTS, rounds, only, ordinary, draws), draws)
+    scenarios += _in_runs(str(seed), _draw_singles(LAYERED_FAULTS.split(), rounds, only, layered, draws), draws)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
+
+
+def _draw_singles(
+    kinds: list[str], rounds: int, only: list[str] | None, layouts: list[str], draws: random.Random
+) -> dict[str, list[Move]]:
+    moves: dict[str, list[Move]] = defaultdict(list)
+    for kind in kinds:
+        places, first = _places([kind], layouts), draws.randrange(60)
+        for turn in range(rounds if places and (not only or kind in only) else 0):
+            moves[places[(first + turn) % len(places)]].append([kind])
+    return moves
 
 
 def _draw_outages(rounds: int, layouts: list[str], draws: random.Random) -> dict[str, list[Move]]:

@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[1]
-JOB = Path(__file__).with_name("job.py")
 
 
 @dataclass(frozen=True)
@@ -32,10 +31,15 @@ class Workload:
     settings: dict[str, str] = field(default_factory=dict)
     is_large: bool = False
     """Its state is too large to keep a copy for every step."""
+    file: str = "job.py"
+
+    @property
+    def path(self) -> Path:
+        return Path(__file__).with_name(self.file)
 
     def arguments(self, **overrides: str) -> list[str]:
         settings = [f"--set={name}={value}" for name, value in {**self.settings, **overrides}.items()]
-        return [str(JOB), f"--mesh={self.mesh}", f"--workers-per-machine={self.workers_per_machine}", *settings]
+        return [str(self.path), f"--mesh={self.mesh}", f"--workers-per-machine={self.workers_per_machine}", *settings]
 
 
 def version() -> str:

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine, several_machines
 from checker.lab.cluster import CONTROL_PORTS, DATA_PORTS, Cluster
@@ -48,8 +49,10 @@ def cut_control_link(cluster: Cluster):
 @fault("slow-link", several_machines)
 def slow_link(cluster: Cluster):
     machine, kbit_s = any_machine(cluster), cluster.random.choice([2_000, 5_000, 20_000])
-    strike = Strike([machine], survivable=True, details={"kbit_s": kbit_s})
+    is_light = cluster.layout.job == "light"  # The other's commits would be minutes apart, so it gets a fixed time.
+    strike = Strike([machine], survivable=is_light, details={"kbit_s": kbit_s})
     with throttled(machine, kbit_s):
+        time.sleep(0 if is_light else 7)
         yield strike
 
 

@@ -1,6 +1,7 @@
 """Processes that die, pause, hang, crawl or go their own way."""
 
 import time
+from collections.abc import Callable
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
 from checker.faults.injection import (
@@ -20,6 +21,7 @@ from checker.processes import is_running, send_signal
 
 DAY_S = 86_400
 LONGEST_BRIEF_PAUSE_S = 3.5
+JUST_BRIEF_S = 3.9
 
 
 @fault("kill-worker")
@@ -74,6 +76,15 @@ def slow_worker(cluster: Cluster):
 
 @fault("brief-pause")
 def brief_pause(cluster: Cluster):
+    yield _pause_anything(cluster, lambda: cluster.random.uniform(1, LONGEST_BRIEF_PAUSE_S))
+
+
+@fault("longest-brief-pause")
+def longest_brief_pause(cluster: Cluster):
+    yield _pause_anything(cluster, lambda: JUST_BRIEF_S)
+
+
+def _pause_anything(cluster: Cluster, seconds: Callable[[], float]) -> Strike:
     worker, leader = any_worker(cluster), cluster.leader()
     targets = {
         "worker": [worker.pid],
@@ -84,9 +95,9 @@ def brief_pause(cluster: Cluster):
     target = cluster.random.choice(list(targets))
     strike = Strike(lasts=False, details={"target": target})
     send_signal(targets[target], SIGSTOP)
-    time.sleep(cluster.random.uniform(1, LONGEST_BRIEF_PAUSE_S))
+    time.sleep(seconds())
     send_signal(targets[target], SIGCONT)
-    yield strike
+    return strike
 
 
 @fault("kill-agent")

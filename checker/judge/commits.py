@@ -59,6 +59,15 @@ def check_exports(record: Record, verdict: Verdict) -> None:
             verdict.require(line["code"] == 0, "readable", line["time"], f"an export failed: {line['output']}")
 
 
+def check_witness(record: Record, verdict: Verdict) -> None:
+    """What etcd confirmed, it keeps. A log that went back need not show in the run before the next commit hides it."""
+    for put in record.saw("etcd-put"):
+        for read in record.saw("etcd-get"):
+            if read["key"] == put["key"] and read["started"] > put["time"]:
+                detail = f"etcd at {read['endpoint']} has lost {put['key']}, which it had confirmed"
+                verdict.require(read["found"], "no-lost-commit", read["time"], detail)
+
+
 def check_failed_syncs(record: Record, verdict: Verdict) -> None:
     """While no machine can sync a shard, no step that ran meanwhile may be committed."""
     for fault in record.faults:

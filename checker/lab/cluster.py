@@ -32,6 +32,8 @@ class Layout:
     spares: int = 0
     local_disks: bool = False
     disk_bytes: int = 256 * 2**20
+    job: str = "light"
+    """Its name in schedule.py."""
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@ class Machine:
         self.address, self.link = f"10.213.{number}.2", f"link{number}"
         self.run_dir = disk.path / "run"
         self.command: Command | None = None
-        self._number, self._directory, self._starts = number, directory, 0
+        self._number, self.directory, self._starts = number, directory, 0
         self._namespace = directory / "net"
         directory.mkdir(exist_ok=True)
         self.controls = shim.Controls.create(directory / "controls")
@@ -34,7 +34,7 @@ class Machine:
         self._starts += 1
         # Real machines were booted at different times, so their monotonic clocks have nothing in common.
         booted = ["unshare", "--time", f"--monotonic={100_000 * self._number}"]
-        environment = {**environment, "CHECKER_CONTROLS": str(self._directory / "controls")}
+        environment = {**environment, "CHECKER_CONTROLS": str(self.directory / "controls")}
         output = outputs / f"{self.name}-{self._starts}.out"
         return Command(log, self.name, [*self.enter, *booted, *argv], output, env=environment, start_new_session=True)
 

@@ -23,12 +23,20 @@ enum { DROP = -1, REPEAT = -2 };  // Any other action is a signal.
 struct Controls {
   int64_t clock_offset_s, sync_delay_ms, failing_call, failing_only_shards;
   int64_t trap_pid, trap_call, trap_first_port, trap_last_port, trap_action, trap_countdown, trap_sprung_ns;
+  int64_t blocks;
 };
 
 static struct Controls idle;
 static volatile struct Controls* controls = &idle;
 
+static void block(int signal) {
+  int error = errno;
+  while (controls->blocks) sleep(1);
+  errno = error;
+}
+
 __attribute__((constructor)) static void map_controls(void) {
+  sigaction(SIGRTMAX, &(struct sigaction){.sa_handler = block, .sa_flags = SA_RESTART}, NULL);
   const char* path = getenv("CHECKER_CONTROLS");
   int fd = path ? open(path, O_RDWR) : -1;
   if (fd < 0) return;

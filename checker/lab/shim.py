@@ -1,15 +1,20 @@
 """The controls of shim.c, in memory that is shared with every process of one machine."""
 
+import contextlib
 import ctypes
 import mmap
+import signal
+import statistics
 import subprocess
 import time
+from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 SYNC, WRITE, SEND = 1, 2, 3
 DROP, REPEAT = -1, -2
 _FIELDS = """clock_offset_s sync_delay_ms failing_call failing_only_shards
-    trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns"""
+    trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns blocks"""
 
 
 def build(directory: Path) -> Path:
@@ -29,9 +34,37 @@ class Controls(ctypes.Structure):
 
     def trap(self, pid: int, call: int, action: int, countdown: int, ports: range = range(1)) -> float | None:
         """Let `countdown` such calls of a process pass, and act at the next. Returns when that was, if it came."""
+        self._arm(pid, call, action, countdown, ports)
+        return self._await_spring()
+
+    def trap_last_of_burst(self, pid: int, call: int, action: int, ports: range) -> float | None:
+        """A worker that waits for its batches sends in bursts of one step each. Learn their length first."""
+        self._arm(pid, call, action, 2**62, ports)
+        rests, deadline = [], time.monotonic() + 15
+        while len(rests) < 12 and time.monotonic() < deadline:
+            left = self.trap_countdown
+            time.sleep(0.015)
+            if left == self.trap_countdown and left not in rests:
+                rests.append(left)
+        if len(rests) == 12:
+            self.trap_countdown = statistics.mode(before - after for before, after in pairwise(rests)) - 1
+        return self._await_spring()
+
+    @contextlib.contextmanager
+    def blocking(self, pid: int, thread: int) -> Iterator[None]:
+        self.blocks = True
+        ctypes.CDLL(None).tgkill(pid, thread, signal.SIGRTMAX)
+        try:
+            yield
+        finally:
+            self.blocks = False
+
+    def _arm(self, pid: int, call: int, action: int, countdown: int, ports: range) -> None:
         self.trap_sprung_ns, self.trap_countdown, self.trap_action = 0, countdown, action
         self.trap_first_port, self.trap_last_port = ports[0], ports[-1]
         self.trap_call, self.trap_pid = call, pid
+
+    def _await_spring(self) -> float | None:
         deadline = time.monotonic() + 15
         while not self.trap_sprung_ns and time.monotonic() < deadline:
             time.sleep(0.002)

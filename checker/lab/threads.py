@@ -20,6 +20,17 @@ def busiest_thread(pid: int) -> int:
     return max(before.keys() & after.keys() - {pid}, key=lambda thread: after[thread] - before[thread])
 
 
+def once_running(pid: int, name: str) -> int | None:
+    """The thread of that name, as soon as it is seen to run, if that is within a few seconds."""
+    deadline = time.monotonic() + 10
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        while f"({name})" in (stat := (task / "stat").read_text()) and time.monotonic() < deadline:
+            if f"({name}) R" in stat:
+                return int(task.name)
+            time.sleep(0.0002)
+    return None
+
+
 def _running_time_ns(pid: int) -> dict[int, int]:
     tasks = Path(f"/proc/{pid}/task").iterdir()
     return {int(task.name): int((task / "schedstat").read_text().split()[0]) for task in tasks}

@@ -96,6 +96,10 @@ SPOILED = {
     "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, epoch=2)}),
     "silent fresh start": ("no-lost-commit", {"again": step(140, 1)}),
     "stale export": ("no-lost-commit", {"stale": export(125, 2)}),
+    "etcd forgets": (
+        "no-lost-commit",
+        {"put": saw(1, "etcd-put", key="k"), "get": saw(3, "etcd-get", started=2, endpoint="e", key="k", found=False)},
+    ),
     "mixed export": ("whole-steps", {"export2": export(106, 2, "state 1 and 2")}),
     "failed export": ("readable", {"export2": failed_export(106)}),
     "other metrics": ("same-bits", {"step3": step(119, 3, loss=0.3)}),
