@@ -41,10 +41,12 @@ def test_quantised_arrays_move_and_are_never_partial(dtype):
     def function(x):
         x = (x // 2).astype(dtype)  # Every sum below is then exact.
         combined = [lax.dot(x, x.T), lax.reduce_sum(x, [0]), x.max(1), lax.cumsum(x), x.at[ROWS].add(x)]
-        return [array.astype(np.float32) for array in (*combined, x[ROWS], jnp.roll(x, 2, 1))]
+        return [array.astype(np.float32) for array in (*combined, x[ROWS], x.argmax(0), jnp.roll(x, 2, 1))]
 
     assert_matches_one_device(function, X, rtol=0, **QUICK)
     for site in problem_of(function, [X], {"x": 2}).sites:
-        if site.op and site.op.name != "gather":
+        if site.op and site.op.name == "argmax":
+            assert site.op.operands[0].dtype != dtype  # Devices compare their best values.
+        elif site.op and site.op.name != "gather":
             ports = zip(site.rule.ports, site.values, strict=True)
             assert not any(port.partial and value.dtype == dtype for port, value in ports)

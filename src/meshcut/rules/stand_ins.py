@@ -13,7 +13,7 @@ from jax.extend.core import Jaxpr, jaxprs_in_params
 from meshcut.ir import ArrayType, Op
 from meshcut.ir.jax_internals import lowered_as
 
-_COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "scatter-", "select_and_scatter_add")
+_COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "arg", "scatter-", "select_and_scatter_add")
 """The starts of the names of operations whose results devices may have to combine."""
 _WITH_OWN_TYPES = ("reduce", "reduce_window", "reduce_precision")
 
@@ -44,7 +44,8 @@ def widened(op: Op) -> Callable[..., Any] | None:
     if not op.name.startswith(_COMBINING) or op.name in _WITH_OWN_TYPES:
         return None
     result = op.results[0].type
-    if not result.is_quantised and not any(operand.type.is_packed for operand in op.operands):
+    combined = op.operands[0].type if op.name.startswith("arg") else result
+    if not combined.is_quantised and not any(operand.type.is_packed for operand in op.operands):
         return None
 
     def in_wide_types(*operands: Any) -> Any:
