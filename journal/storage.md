@@ -141,3 +141,8 @@ does just that, and on the old code the stale pair formed a majority.
 etcd says where its log ends only once it has a majority, so we read its write-ahead files: 60 lines, held against etcd's own
 figure by a test. The cost is availability. Two members that are down must both return, where one used to be enough; an empty
 replacement counts. The test of that case had expected one to be enough, which was the unsafe behaviour, so it now starts both.
+
+An independent review then found two holes in the new code. A member gave up its disk as soon as the others answered a read, when
+one of them might still lack a commit; it now first has them commit a write without it. And a leader that wakes from a pause makes
+a member with an old disk panic, which ended `meshcut etcd` and left the log down. The member is now started again, up to five
+times in a row. The checker's `outvote-etcd` fault met that once in 19 tries.

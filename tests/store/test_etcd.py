@@ -127,6 +127,22 @@ def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls)
         assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1, 2]] * 3
 
 
+def test_a_member_keeps_its_disk_until_the_others_have_committed_without_it(cluster):
+    """They may lose their majority just after answering, and one of them may not have caught up."""
+
+    def lose_the_majority(message):
+        if "waits for the others" in message:
+            raise InterruptedError
+        if "rejoins" in message:
+            cluster.kill(1, 2)
+
+    cluster.kill(0)
+    cluster.wait_for(1, 2)
+    with pytest.raises(InterruptedError):
+        cluster.start(0, say=lose_the_majority)
+    assert not (cluster.data_dir(0) / "rejoining").exists()
+
+
 def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, tmp_path):
     start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS)
     cluster.kill(0, 1, 2)

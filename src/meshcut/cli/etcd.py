@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -14,6 +15,11 @@ from meshcut.store import Etcd
 from meshcut.store.etcd_members import Members, make_certificates
 from meshcut.wire import LOOPBACK, Address
 
+MOST_FAILURES_IN_A_ROW = 5
+STEADY_S = 30.0
+"""A member that fails after running for this long starts a new row."""
+
+_FAILED = "etcd has failed, for the reason above. If its ports are taken, choose other --members."
 _PANEL = "Machines with only local disks"
 _PR_SET_PDEATHSIG = 1
 
@@ -63,22 +69,33 @@ def etcd(
         typer.echo("Without --tls, anyone who can reach these ports can rewrite the commit log.", err=True)
     if me:
         _keep_member(cluster, Address.parse(me), data_dir, new)
-    else:
-        _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses])
+    elif not _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses]):
+        raise MeshcutError(_FAILED)
 
 
 def _keep_member(cluster: Members, me: Address, data_dir: Path, new: bool) -> None:
-    """etcd ends without an error only on finding that it is no longer a member."""
-    while True:
-        _run_all([cluster.prepare(me, data_dir, new, typer.echo)])
-        cluster.distrust(data_dir)
-        new = False
+    """etcd ends without an error only on finding that it is no longer a member.
+
+    It fails if its disk is old and a leader, just woken, remembers more of it. That leader soon steps down.
+    """
+    failures = 0
+    while failures < MOST_FAILURES_IN_A_ROW:
+        command, began_at = cluster.prepare(me, data_dir, new, typer.echo), time.monotonic()
+        if _run_all([command]):
+            cluster.distrust(data_dir)
+        else:
+            failures = 1 if time.monotonic() - began_at > STEADY_S else failures + 1
+            typer.echo("etcd has failed, and is started again.", err=True)
+            time.sleep(1)
+        new = new and not (data_dir / "member").exists()
+    raise MeshcutError(_FAILED)
 
 
-def _run_all(commands: list[list[str]]) -> None:
+def _run_all(commands: list[list[str]]) -> bool:
+    """Returns whether all ended without an error."""
+
     def end_with_parent() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
     running = [subprocess.Popen(command, preexec_fn=end_with_parent) for command in commands]
-    if any([member.wait() for member in running]):
-        raise MeshcutError("etcd has failed, for the reason above. If its ports are taken, choose other --members.")
+    return not any([member.wait() for member in running])

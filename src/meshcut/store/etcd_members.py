@@ -5,6 +5,7 @@ that finds the others working without it never trusts its disk: it leaves the cl
 One that finds no majority takes part in a roll call.
 """
 
+import base64
 import contextlib
 import datetime
 import ipaddress
@@ -28,6 +29,7 @@ from meshcut.wire import Address
 QUOTA_BYTES = 8 << 30
 """Over a million commits of 512 ranks."""
 
+_PROBE_KEY = base64.b64encode(b"meshcut-probe").decode()
 _NO_DATA = "This member has no data, and waits for the others. To found a cluster, give all of them --new."
 _MAYBE_OLD = (
     "There is no majority, and this member's disk might be old, so it waits for the others. "
@@ -113,6 +115,8 @@ class Members:
         if new and former and not former.client_urls and not self._left(data_dir).exists():
             return self.command(me, data_dir)  # The last of the founders, which has never run.
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
+        # Until the others have committed something without it, this disk may hold the only good copy of an entry.
+        cluster.call("/kv/put", {"key": _PROBE_KEY})
         self.distrust(data_dir)
         if former:
             cluster.call("/cluster/member/remove", {"ID": former.id})
@@ -185,7 +189,7 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
 
 def _has_majority(cluster: EtcdCluster) -> bool:
     try:
-        cluster.call("/kv/range", {"key": "AA=="})  # Answered only by a majority.
+        cluster.call("/kv/range", {"key": _PROBE_KEY})  # Answered only by a majority.
     except LogUnavailable:
         return False
     return True
