@@ -64,3 +64,9 @@ critical path: it gets help only once its peers have finished, and none with ele
 A worker spent 63 ms a step copying for collectives, not counting waits. Most messages are strided, in runs of 0.5 to 1 kB,
 which the processor does not foresee. Prefetching 4 kB ahead made that 53 ms on the Xeon, and 82 became 76 ms on AMD
 (744461f). That is about 1% of a step.
+
+## A prediction that was right by accident
+
+After this, calibrated predictions were 15 to 28% too slow, where they had been within 3%. The probe for products had been timing
+the copies of its operands too, and stragglers had made up the difference. It now squares one matrix, and finds 150 to 160 GFLOP/s
+on the Xeon where it found 130 to 140. The step's own products run at about 150.

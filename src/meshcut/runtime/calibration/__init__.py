@@ -51,7 +51,7 @@ def fit(each_s: Mapping[str, float], mesh: Mesh, guess: Links) -> Links:
     """From the seconds for one repeat of each probe. A link that was not there to measure keeps its guess."""
     links = replace(
         guess,
-        flops_per_s=_rounded(2 * probes.ROWS * probes.WIDTH**2 / each_s["products"]),
+        flops_per_s=_rounded(2 * probes.WIDTH**3 / each_s["products"]),
         memory_bytes_per_s=_rounded(2 * probes.STREAMED_ELEMENTS * ITEM_BYTES / each_s["memory"]),
     )
     inside, between = (_fit_link(axis, each_s, mesh, links) for axis in (probes.INSIDE, probes.BETWEEN))

@@ -17,8 +17,8 @@ from jax.sharding import PartitionSpec as P
 from meshcut.job import Job
 
 AXES = BETWEEN, INSIDE = "between", "inside"
-ROWS, WIDTH = 512, 1024
-"""Each worker multiplies ROWS x WIDTH by WIDTH x WIDTH."""
+WIDTH = 960
+"""Each worker squares a matrix this wide. Slicing out two operands would time their copies too."""
 STREAMED_ELEMENTS = 1 << 22
 GATHERED_ELEMENTS = 1 << 19
 
@@ -34,7 +34,7 @@ def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
     devices = math.prod(mesh.values())
     found = {
         "idle": Probe(0, (devices,), P(AXES), jnp.negative),
-        "products": Probe(16, (devices, ROWS + WIDTH, WIDTH), P(AXES), _multiply),
+        "products": Probe(10, (devices, WIDTH, WIDTH), P(AXES), lambda x: x @ x),
         "memory": Probe(64, (devices, STREAMED_ELEMENTS), P(AXES), jnp.negative),
     }
     for axis, other, small_repeats, large_repeats in ((INSIDE, BETWEEN, 8000, 200), (BETWEEN, INSIDE, 200, 16)):
@@ -44,10 +44,6 @@ def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
                 shape = (mesh[other], mesh[axis], elements)
                 found[f"{axis} {name}"] = Probe(repeats, shape, P(other, axis), _gather_along(axis, other))
     return found
-
-
-def _multiply(x: jax.Array) -> jax.Array:
-    return x.at[:, :ROWS].set(x[:, :ROWS] @ x[:, ROWS:])
 
 
 def _gather_along(axis: str, other: str) -> Callable[[jax.Array], jax.Array]:
