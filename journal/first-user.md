@@ -27,6 +27,31 @@ that already had someone's own `shards/` and `log/` lost nothing.
 | There was no `--version`, and `--devices 0` blamed an axis that the user had not named | Both are fixed |
 | Nothing said which JSON figures can be null, or that a digest depends on the layouts | docs/commands.md does |
 
+## A second user
+
+Later, another review took a graph network in Flax linen, with a `TrainState`, a helper module and a space in its file's name,
+through `plan --devices 512`, `check`, `train`, a killed worker, a resume and `export`, from the README and the tutorial. It used
+the working tree, not a fresh install. The disturbed run ended with the digest of an undisturbed one. The commands, flags, JSON
+keys, events and exit codes 0 to 3 were as documented, also for states that are empty, scalar, 64-bit or int4. Of 29 further
+mistakes and oddities in a job, these read badly:
+
+| What happened | Now |
+|---|---|
+| JAX's errors blamed a function called `checked` in Meshcut's own file, and its argument `traced[0]` | They name the user's function and argument |
+| A NumPy generator in `init` showed three frames of NumPy's Cython, and not the user's line | The user's line |
+| An array of strings in a batch failed somewhere inside the step | The leaf is named |
+| An `rtol` that is no number gave a traceback, and a cap of -1 was planned for | Both are refused at once |
+| A catch-all rule was an error if the batch is empty | It is allowed |
+
+[unseen-programs.md](unseen-programs.md) has what 123 other programs found.
+
+**`--trace` has still not been opened in Perfetto.** Its Python package installs, but downloads the trace processor when it is
+first used, and that download is not possible where we work. A script of our own found that the slices of three real traces
+(5,717 to 8,467 slices, two with background transfers) nest properly on every track, as the format requires.
+
+`vulture` again found nothing dead. The longest runs of repeated lines that a search found were imports, signatures, message
+fields and the examples' tables of sizes, and they were left alone.
+
 ## Wrong answers found by reading
 
 - **Floats with no infinity.** The identity of `max` was minus infinity cast to the type, which in `float8_e4m3fn` is NaN. A split

@@ -160,3 +160,8 @@ def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     within = Planner.within
     monkeypatch.setattr(Planner, "within", lambda self, budget: within(self, None) if budget is None else wasteful)
     assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
+
+
+def test_a_job_with_no_batch_may_keep_its_rule_for_one():
+    job = meshcut.Job(MESH, lambda _: jnp.ones(8), lambda _: None, lambda x, _: (x + 1, {}), {}, {"": P("data")})
+    assert len(trace_job(job)["step"].inputs) == 1
