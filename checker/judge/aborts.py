@@ -84,16 +84,18 @@ def _resume_before(record: Record, fault: Fault) -> float:
 def _running(record: Record, fault: Fault, resumed: float, victims: dict[Fault, set[Worker]]) -> list[Worker]:
     """One that took the rank of an earlier fault's victim, after the abort, is in no step until the next resume.
 
-    It has nothing to report if this fault's victims have been replaced by then too.
+    It has nothing to report if this fault's victims have been replaced by then too or, where the fault has none,
+    if the run commits from that resume without another abort.
     """
     next_resume = min((event["time"] for event in between(record.events("resume"), fault.time)), default=fault.time)
-    if not victims[fault] or victims[fault].intersection(members(record, next_resume)):
-        return members(record, fault.time)
-    aborted = min([fault.time, *(event["time"] for event in _aborts_since_resume(record, resumed))])
-    earlier = [other for other in record.faults if resumed < other.time < fault.time]
-    vacated = {worker.rank for other in earlier for worker in victims[other]}
-    in_the_step = members(record, aborted)
-    return [worker for worker in members(record, fault.time) if worker in in_the_step or worker.rank not in vacated]
+    if victims[fault]:
+        is_over = not victims[fault].intersection(members(record, next_resume))
+    else:
+        committed = next_commit_time(record, next_resume)
+        is_over = committed < math.inf and not between(_aborts_since_resume(record, next_resume), 0, committed)
+    struck = {worker for other in record.faults if resumed < other.time < fault.time for worker in victims[other]}
+    vacated = {worker.rank for worker in struck} if is_over else set()
+    return [worker for worker in members(record, fault.time) if worker in struck or worker.rank not in vacated]
 
 
 def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:

@@ -179,6 +179,13 @@ def test_a_replacement_need_not_report_a_fault_until_it_has_resumed():
     assert late(second_replaced=None)
     assert late(**resumed)
     assert not late(**resumed, again2=abort(111, 2, epoch=2))
+    assert not late(new_worker=event(110.005, "worker_started", rank=2, host="a", pid=13))
+
+    cut = {"second": {"fault": "partition", "time": 110.03, "until": 110.5, "hosts": ["a"]}, "second_replaced": None}
+    assert not late(**cut)
+    assert late(**cut, abort0=None)
+    assert late(**cut, commit4=None)
+    assert late(**cut, again0=abort(119, 0, epoch=2))
 
 
 def test_an_empty_record_proves_nothing():
