@@ -40,7 +40,15 @@ took the latter from when the agent heard that a step was finished. The simulato
 "The process uses no processor time" does not work. In 3 s of waiting for a paused peer, Gloo's thread woke 297 times and used 3.9 ms,
 and 17 of gRPC's woke about once a second. Any threshold above that would take a starved worker for a dead one. But XLA's threads and
 the calling thread used exactly nothing. So a worker counts as working if one of those has run or is runnable, if a byte has
-moved on a socket to a host of the mesh, or if any other thread has been runnable from one heartbeat to the next without sleeping.
+moved on a socket to a host of the mesh, or if any other thread is starved: runnable from one heartbeat to the next without sleeping.
+
+**That last rule hid deadlocks.** We had assumed that a thread which never sleeps is waiting for a core. An independent check blocked one
+XLA thread, and in 5 tries of 8 the run stood still with no abort. Gloo's thread spins while bytes wait for a receive that has not been
+posted, and our own test had never left any waiting. Asking that a starved thread's time did not advance between two looks is not enough: the kernel
+counts in ticks of 10 ms, so one tick proves no real turn, and on a crowded machine a spinner that misses one look would start the 6.5 s again.
+So a thread is starved only until it has had 50 ms of a core since the worker last computed or moved a byte. A spinner with a twentieth of
+a core delays the verdict by 1 s at most. On a loaded machine, 16 blocked threads of 16 were then found within 7.6 s. In 8 more tries, the
+three in which Gloo spun took 7.0 to 7.3 s and the others 6.8 to 7.3 s. 24 slow workers, slow links and brief pauses caused no abort.
 
 The same look at the sockets replaced `TCP_USER_TIMEOUT`, which gives a verdict but not the silence as it grows. With a link cut
 between two machines and both unplugged 4.6 s later, the third's workers aborted after 9.4 s. Leases now end by 9 s, and a cut names a

@@ -12,6 +12,8 @@ from meshcut.runtime.worker.engine import Waits
 
 XLA_THREADS = "tf_XLA"
 """The start of their names. They sleep until there is work, whereas Gloo's and gRPC's threads wake all the time."""
+TURN_CPU_S = 0.05
+"""Enough for one of Gloo's threads to read what its sockets hold, and several of the ticks that the kernel counts in."""
 
 
 class Watch:
@@ -28,8 +30,10 @@ class Watch:
         self._links: dict[int, tuple[jax_sockets.Link, float]] = {}
         """By inode, with the seconds for which each has been silent."""
         self._sleeps: dict[int, int] = {}
-        """Of each thread that was runnable."""
+        """Of each thread that was waiting for its turn."""
         self._work_done: object = None
+        self._cpu_s_at_work: dict[int, float] = {}
+        """Of each thread, at the last look that found work done."""
         self._paused_s = self._stuck_s = 0.0
 
     def look(self, now: float, is_calling: bool) -> Waits:
@@ -65,13 +69,24 @@ class Watch:
         computing = [one for one in threads if one.id == self._calling_thread or one.name.startswith(XLA_THREADS)]
         moved_bytes = sum(link.acked_bytes + link.received_bytes for link in links)
         work_before, self._work_done = self._work_done, (moved_bytes, sum(thread.cpu_s for thread in computing))
+        has_worked = self._work_done != work_before or any(thread.runnable for thread in computing)
+        if has_worked:
+            self._cpu_s_at_work = {thread.id: thread.cpu_s for thread in threads}
+        is_starved = self._is_one_starved(threads)
+        return has_worked or is_starved
+
+    def _is_one_starved(self, threads: list[processes.ThreadState]) -> bool:
+        """Whether a thread has wanted a core since the last look, and has not had its turn since the last work.
+
+        One that has had its turn is only spinning, as Gloo's does while bytes wait for a receive to be posted.
+        """
         sleeps_before, self._sleeps = self._sleeps, {}
         for thread in threads:
-            if thread.runnable and not thread.name.startswith(processes.HELPER_PREFIX):
+            had_its_turn = thread.cpu_s - self._cpu_s_at_work.get(thread.id, 0.0) >= TURN_CPU_S
+            if thread.runnable and not had_its_turn and not thread.name.startswith(processes.HELPER_PREFIX):
                 with contextlib.suppress(OSError):
                     self._sleeps[thread.id] = processes.times_slept(thread.id)
-        one_never_slept = bool(self._sleeps.items() & sleeps_before.items())
-        return self._work_done != work_before or one_never_slept or any(thread.runnable for thread in computing)
+        return bool(self._sleeps.items() & sleeps_before.items())
 
 
 def _ranks_by_ip(hosts: Sequence[str]) -> dict[str, int]:
