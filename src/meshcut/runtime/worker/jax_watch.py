@@ -13,7 +13,7 @@ from meshcut.runtime.worker.engine import Waits
 XLA_THREADS = "tf_XLA"
 """The start of their names. They sleep until there is work, whereas Gloo's and gRPC's threads wake all the time."""
 TURN_CPU_S = 0.05
-"""Enough for one of Gloo's threads to read what its sockets hold, and several of the ticks that the kernel counts in."""
+"""Enough for one of Gloo's threads to read what its sockets hold, and several ticks of the kernel's count."""
 
 
 class Watch:
