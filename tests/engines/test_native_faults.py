@@ -235,6 +235,30 @@ def test_an_abort_stops_a_background_transfer_inside_xla(per_machine):
         assert all((total == 6).all() for total in ranks.each(call))
 
 
+@both_channels
+def test_a_background_transfer_does_not_wait_for_an_earlier_ones_silent_peer(per_machine):
+    stuck, free = (summing((part,), 1 << 16).moves[0].transfer for part in FOUR.parts)
+    collectives = Collectives(FOUR, Links())
+
+    @jax.jit
+    def function(token, block):
+        token, first = collectives.begin(token, [(stuck, block + 1)])
+        token, second = collectives.begin(token, [(free, block + 2)])
+        token, [early] = collectives.finish(token, first)
+        return early + collectives.finish(token, second)[1][0]
+
+    def call(rank, transport):
+        return np.asarray(function(*jax.device_put((transport.token, block), jax.devices()[rank])))
+
+    block = np.ones(1 << 16, np.int32)
+    function.lower(TOKEN, block)
+    with connected(FOUR, per_machine, *collectives.buckets) as ranks:
+        calls = [ranks.start(rank, call) for rank in (0, 1)]
+        wait_until(lambda: ranks.sent_bytes().tolist() == [block.nbytes, block.nbytes, 0, 0])
+        calls += [ranks.start(rank, call) for rank in (2, 3)]
+        assert all((each.result(timeout=PROMISE_S) == 10).all() for each in calls)
+
+
 def test_an_abort_reaches_a_connect_whether_it_comes_before_or_during_it():
     with Ranks(PAIR, 1) as ranks:
         ranks.load([summing(PAIR.parts, 8)])

@@ -181,10 +181,17 @@ def test_a_large_mesh_needs_few_connections_and_little_memory():
     scatter = Transfer((256, 896), Layout(((), model), data), Layout((data, model)))
     buckets = [Bucket((Move(transfer, "float32"),)) for transfer in (gather, scatter, all_reduce(mesh, 1000))]
     for rank in (0, 77, 511):
-        peers = set().union(*(schedule.schedule(bucket, mesh, links, rank).peers for bucket in buckets))
-        assert len(peers) == 3 * 7
-        assert len(peers) * schedule.channel_bytes(buckets, len(peers)) <= schedule.buffer_bytes(buckets, mesh, links)
+        sizes = dict(each for bucket in buckets for each in schedule.schedule(bucket, mesh, links, rank).messages())
+        assert len(sizes) == 3 * 7
+        assert sum(schedule.channel_bytes(buckets, list(sizes.values()))) <= schedule.buffer_bytes(buckets, mesh, links)
     assert schedule.buffer_bytes(buckets, mesh, links) <= 4 << 20
+
+
+def test_many_channels_for_tiny_messages_do_not_starve_the_few_for_large_ones():
+    buckets = [Bucket((Move(all_reduce(Mesh.of({"x": 2}), 1 << 20), "float32"),))]
+    granted = schedule.channel_bytes(buckets, [1.0] * 100 + [100.0] * 7)
+    assert min(granted) >= schedule.MIN_CHANNEL_BYTES and min(granted[100:]) > 256 << 10
+    assert 0.95 < sum(granted) / schedule.BUFFER_BUDGET_BYTES <= 1
 
 
 @pytest.mark.parametrize("per_machine", [1, 4])

@@ -79,7 +79,7 @@ struct AllReduce {
   }
 
   Schedule schedule(int rank) const {
-    Schedule schedule(std::vector<size_t>(2, elements() * sizeof(int32_t)), {}, {}, 2);
+    Schedule schedule({elements() * sizeof(int32_t), elements() * sizeof(int32_t), 0}, {}, {}, 2);
     Receive sum{band(kTarget, rank), {}, sizeof(int32_t), find_combine("int32", "sum")};
     for (int peer = 0; peer < ranks; ++peer) {
       sum.terms.push_back(peer == rank ? Term(band(kSource, rank)) : Term(peer));
@@ -96,8 +96,8 @@ struct AllReduce {
 // The arrays of one call, exactly as large as they must be, and freed as soon as it has ended.
 struct Arrays {
   explicit Arrays(size_t elements) : source(elements), target(elements) {}
-  std::array<Bytes, 2> buffers() {
-    return {std::as_writable_bytes(std::span(source)), std::as_writable_bytes(std::span(target))};
+  std::array<Bytes, 3> buffers() {
+    return {std::as_writable_bytes(std::span(source)), std::as_writable_bytes(std::span(target)), Bytes()};
   }
   std::vector<int32_t> source, target;
 };

@@ -24,6 +24,27 @@ void check(const Arrays& arrays, int step) {
   }
 }
 
+// A stack of the same sum, one row a slab, is given row by row and then taken likewise.
+bool stream_rows(Epoch& epoch, int rank, int step) {
+  constexpr uint64_t kRows = 3;
+  const uint64_t key = step % 4;
+  std::vector<Slab> slabs;
+  for (uint64_t row = 0; row < kRows; ++row) slabs.push_back({key, row, 1, 0, 0});
+  Arrays stacks(kRows * kCases[key].elements());
+  Stream& stream = epoch.stream(3);
+  stream.open(3, slabs, stacks.buffers());
+  for (uint64_t row = 0; row < kRows; ++row) {
+    Arrays given = inputs(kCases[key], rank, step + row);
+    if (!stream.give(epoch, row, std::array{given.buffers()[0]})) return false;
+  }
+  for (uint64_t row = 0; row < kRows; ++row) {
+    Arrays taken(kCases[key].elements());
+    if (!stream.take(epoch, row, std::array{taken.buffers()[1]})) return false;
+    check(taken, step + row);
+  }
+  return stream.close(epoch, stacks.buffers());
+}
+
 void step_until_aborted(Epoch& epoch, int rank) {
   for (int step = 0;; ++step) {
     uint32_t slow = step % 4, quick = (step + 1) % 4, last = (step + 2) % 4;
@@ -34,6 +55,7 @@ void step_until_aborted(Epoch& epoch, int rank) {
                     epoch.finish(first.buffers());
     if (!finished) return;
     for (const Arrays* arrays : {&first, &second, &third}) check(*arrays, step);
+    if (!stream_rows(epoch, rank, step)) return;
   }
 }
 
@@ -52,7 +74,7 @@ void run_epoch(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
   std::vector<std::jthread> threads;
   for (int rank = 0; rank < kRanks; ++rank) threads.emplace_back(step_until_aborted, std::ref(*epochs[rank]), rank);
 
-  for (uint64_t sequence = 3 * kStepsBeforeAbort + random() % 12; epochs[0]->progress().sequence < sequence;) {
+  for (uint64_t sequence = 6 * kStepsBeforeAbort + random() % 24; epochs[0]->progress().sequence < sequence;) {
     for (const auto& epoch : epochs) expect(!epoch->fault());
     status->spans.take();
     usleep(100);

@@ -16,7 +16,7 @@ import os
 import secrets
 import socket
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import BinaryIO, NamedTuple
 
@@ -94,13 +94,14 @@ class Listener:
 
 
 class Dialer:
-    """Connects `lines`. Whatever it has connected is closed by `close`, so the caller makes its own duplicates."""
+    """Connects `lines`, each of which has a budget in bytes for its buffers.
 
-    def __init__(
-        self, listener: Listener, secret: bytes, identity: Identity, rank: int, lines: set[Line], budget_bytes: int
-    ):
+    Whatever it has connected is closed by `close`, so the caller makes its own duplicates.
+    """
+
+    def __init__(self, listener: Listener, secret: bytes, identity: Identity, rank: int, lines: Mapping[Line, int]):
         self._listener, self._secret, self._identity, self._rank = listener, secret, identity, rank
-        self._lines, self._budget_bytes = lines, budget_bytes
+        self._lines = lines
         self._connections: dict[Line, Connection] = {}
         self._complete = asyncio.Event()
         self._strangers: dict[asyncio.Task[None], None] = {}
@@ -185,7 +186,7 @@ class Dialer:
             line = Line(theirs.sender, theirs.background)
             if line not in self._lines or line in self._connections:
                 return
-            budget_bytes = min(self._budget_bytes, theirs.budget_bytes)
+            budget_bytes = min(self._lines[line], theirs.budget_bytes)
             sock.sendall(self._signed(b"answer", theirs.challenge, self._greeting(line)), socket.MSG_NOSIGNAL)
             memory = None
             if sock.family == socket.AF_UNIX:
@@ -202,7 +203,7 @@ class Dialer:
 
     def _greeting(self, line: Line) -> Greeting:
         challenge = secrets.token_bytes(CHALLENGE_BYTES)
-        return Greeting(*self._identity, self._rank, line.peer, line.background, self._budget_bytes, challenge)
+        return Greeting(*self._identity, self._rank, line.peer, line.background, self._lines[line], challenge)
 
     def _signed(self, role: bytes, challenge: bytes, greeting: Greeting) -> bytes:
         body = GREETING.pack(*greeting)

@@ -6,7 +6,8 @@ numbered: each move's source, then each move's target, then one scratch buffer.
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -33,6 +34,10 @@ class Regions(NamedTuple):
     strides: tuple[int, ...]
     rows: Ints
     """For each box: its offset, the first and the number of its elements to take, then its extents."""
+
+    @property
+    def bytes(self) -> int:
+        return int(self.rows[:, 2].sum()) * self.itemsize
 
 
 class Send(NamedTuple):
@@ -64,11 +69,16 @@ class Schedule:
     """The targets of which some part is padding."""
     rounds: list[Round]
 
-    @property
-    def peers(self) -> set[int]:
-        receivers = {send.peer for each in self.rounds for send in each.sends}
-        terms = (term for each in self.rounds for receive in each.receives for term in receive.terms)
-        return receivers | {term for term in terms if isinstance(term, int)}
+    def messages(self) -> Iterator[tuple[int, int]]:
+        """The peer and the bytes of each message, coming or going."""
+        for each in self.rounds:
+            going, coming = Counter[int](), Counter[int]()
+            for send in each.sends:
+                going[send.peer] += send.regions.bytes
+            for receive in each.receives:
+                peers = [term for term in receive.terms if isinstance(term, int)]
+                coming.update(dict.fromkeys(peers, receive.target.bytes))
+            yield from (*going.items(), *coming.items())
 
 
 def bucket_key(bucket: Bucket) -> int:
@@ -111,10 +121,18 @@ def buffer_bytes(buckets: Iterable[Bucket], mesh: Mesh, links: Links) -> int:
     return max(min(wanted, BUFFER_BUDGET_BYTES), channels * MIN_CHANNEL_BYTES)
 
 
-def channel_bytes(buckets: Iterable[Bucket], channels: int) -> int:
-    """What a worker with this many channels gives to each, which keeps it within `buffer_bytes`."""
-    affordable = BUFFER_BUDGET_BYTES // max(channels, 1) // PAGE_BYTES * PAGE_BYTES
-    return max(min(_useful_channel_bytes(buckets), affordable), MIN_CHANNEL_BYTES)
+def channel_bytes(buckets: Iterable[Bucket], claims: Sequence[float]) -> list[int]:
+    """Shares a worker's budget among its channels in proportion to their claims, and stays within `buffer_bytes`."""
+    useful_bytes = _useful_channel_bytes(buckets)
+    granted = [MIN_CHANNEL_BYTES] * len(claims)
+    spare_bytes, unmet = max(BUFFER_BUDGET_BYTES - sum(granted), 0), math.fsum(claims)
+    # The largest first, so that what they cannot use goes to the others.
+    for index in sorted(range(len(claims)), key=lambda index: -claims[index]):
+        share_bytes = int(spare_bytes * min(claims[index] / unmet, 1)) // PAGE_BYTES * PAGE_BYTES
+        granted[index] = min(MIN_CHANNEL_BYTES + share_bytes, useful_bytes)
+        spare_bytes -= granted[index] - MIN_CHANNEL_BYTES
+        unmet -= claims[index]
+    return granted
 
 
 def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:

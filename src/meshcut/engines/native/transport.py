@@ -8,6 +8,7 @@ device.call("step", ...)                     # its collectives run here, and rai
 
 import asyncio
 import itertools
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -23,7 +24,8 @@ from meshcut.engines.native.dialing import Address, Connection, Dialer, Identity
 from meshcut.engines.native.queues import limit_bytes_in_flight
 from meshcut.engines.native.schedule import bucket_key, channel_bytes, schedule, scratch_bytes
 from meshcut.errors import MeshcutError
-from meshcut.layout import Links, Mesh
+from meshcut.layout import Links, Mesh, Parts
+from meshcut.layout.flows import without
 
 __all__ = ["Aborted", "Address", "Fault", "Progress", "Span", "Transport", "Tuning"]
 
@@ -88,8 +90,7 @@ class _Plan:
     links: Links
     rank: int
     program: _transport.Program
-    lines: set[Line]
-    channel_bytes: int
+    budget_bytes: dict[Line, int]
 
 
 class Transport:
@@ -131,19 +132,23 @@ class Transport:
         self.load_buckets(buckets, bundle.mesh, bundle.links, rank, bundle.plan_hash)
 
     def load_buckets(self, buckets: Iterable[Bucket], mesh: Mesh, links: Links, rank: int, plan_hash: str) -> None:
-        program, lines, distinct = _transport.Program(), set(), set(buckets)
+        program, largest_bytes, distinct = _transport.Program(), dict[Line, int](), set(buckets)
         for bucket in distinct:
             mine = schedule(bucket, mesh, links, rank)
             program.add(bucket_key(bucket), mine, self._tuning.padding)
-            lines |= {Line(peer, bucket.background) for peer in mine.peers}
-        self._plan = _Plan(plan_hash, mesh, links, rank, program, lines, channel_bytes(distinct, len(lines)))
+            for peer, size in mine.messages():
+                line = Line(peer, bucket.background)
+                largest_bytes[line] = max(largest_bytes.get(line, 1), size)
+        claims = [_claim(line, size, links.inside_parts(mesh), rank) for line, size in largest_bytes.items()]
+        budget_bytes = dict(zip(largest_bytes, channel_bytes(distinct, claims), strict=True))
+        self._plan = _Plan(plan_hash, mesh, links, rank, program, budget_bytes)
 
     def connect(self, run: str, epoch: int, peers: Sequence[Address], timeout_s: float = 30.0) -> None:
         """Drops the last epoch and connects to the ranks that the plan needs. Blocks, and may raise Aborted."""
         plan = self._loaded()
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), epoch)
-        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.lines, plan.channel_bytes)
+        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.budget_bytes)
         try:
             connections = asyncio.run(self._dial(dialer, epoch, peers, timeout_s))
             with self._lock:
@@ -276,6 +281,15 @@ class Transport:
         )
         epoch.bind(int(self.token[0]))
         return epoch
+
+
+def _claim(line: Line, message_bytes: int, inside: Parts, rank: int) -> float:
+    """Shares that go with the square root of the message make the fewest refills in all.
+
+    Those of a ring cost most, since arithmetic waits and both ends must be running. TCP has the kernel's buffers too.
+    """
+    is_ring = not line.background and without(inside, line.peer) == without(inside, rank)
+    return math.sqrt(message_bytes) * (3 if is_ring else 1)
 
 
 def _hash(text: str) -> int:
