@@ -41,7 +41,6 @@ Several jobs' annotations mislead JAX badly, so these medians say nothing about 
 | `top_k` with k = 20,971 ran at 0.08 of JAX's speed | Above 4,096 it became a sort | 0.92. The limit is 32,768 |
 | Sparse products, Equinox's loops and `pmean` under `vmap` were refused | No rule | They are split by the JAX code that defines them |
 | Sums in float8, and any move of int4, were refused | The transport has neither | Sums are made wide and rounded once; int4 travels in bytes |
-| `jax.debug.print` was refused | | It is left out, with a warning at its line |
 | Every `while` loop counted as 8 trips | | A counter's limit is used |
 | `shard_map` on small arrays gave a traceback | It ran as an operation with no rule | A message |
 | "Raise the cap to" could name too little | It was rounded to the nearest, and another cap takes the search another way | Rounded up, with 5% to spare |
@@ -51,6 +50,9 @@ each device would round its own term to three bits, and a term can overflow wher
 
 **Why constants are not folded in general.** `ir/known.py` keeps a side table of small integers, and hands them only to slices
 and control flow. Folding them into the graph would make unrolled layers differ, and the planner solves like layers once.
+
+**Why `jax.debug.print` is still refused.** For a while it was left out with a warning (0250fe5). But a debug callback may be
+someone's logging or a check, and a host callback is specified to be bad input.
 
 **Wrong guesses.** We took a library's primitive from its `impl`, but that of the sparse ones only compiles the primitive
 again; the function behind the lowering is tried first. Packed floats first travelled as their bits, which XLA cannot compile.

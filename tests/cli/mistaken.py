@@ -42,6 +42,7 @@ MISTAKES = {
     "changed_dtype": with_step(lambda w: w.astype(jnp.bfloat16)),
     "python_branch": with_step(lambda w: w if w.sum() > 0 else -w),  # python_branch
     "shape_error": with_step(lambda w: w @ jnp.ones(3)),  # shape_error
+    "debug_print": with_step(lambda w: jax.debug.print("{}", w) or w),  # debug_print
     "shard_map": with_step(lambda w: jax.shard_map(jnp.sin, in_specs=P(), out_specs=P())(w)),  # shard_map
     "callback": with_step(lambda w: jax.pure_callback(np.sin, w, w)),  # callback
     "no_rule": with_step(mystery_p.bind),

@@ -36,6 +36,7 @@ IN_THE_JOB = {
     "changed_dtype": ("to bf16[1024, 512]", "that init gives it"),
     "python_branch": (line_of("python_branch"), "under jax.jit"),
     "shape_error": (line_of("shape_error"), "under jax.jit"),
+    "debug_print": (line_of("debug_print"), "as a metric"),
     "shard_map": (line_of("shard_map"), "whole arrays"),
     "callback": (line_of("callback"), "batch function"),
     "no_rule": ('"mystery"', "register a rule"),

@@ -38,9 +38,3 @@ def test_trips_of_a_while_loop(name):
     function, trips = LOOPS[name]
     (found,) = (op for op in imported(function).ops if op.name == "while")
     assert found.params.get("length") == trips
-
-
-def test_debug_prints_are_left_out_with_a_warning_at_their_line():
-    with pytest.warns(UserWarning, match="as a metric") as caught:
-        assert imported(lambda x: jax.debug.print("{}", x) or x).ops == []
-    assert caught[0].filename == __file__

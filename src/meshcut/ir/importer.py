@@ -1,6 +1,5 @@
 """Turns a jaxpr into a Region: calls are inlined, and control flow takes the forms listed in graph.py."""
 
-import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -44,13 +43,10 @@ IDENTITIES = {
     "shard_alike",
     "xla_metadata_value",
 }
-DEBUGGING = {"debug_callback", "debug_print"}
-HOST_CALLBACKS = {"io_callback", "pure_callback", "buffer_callback"}
+HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
 STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index"}
 SIMPLER_IF_KNOWN = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
 CONSTRAINTS = {"constrain": "layout", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
-
-_WARNED: dict[Any, Any] = {}
 
 
 def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:
@@ -112,10 +108,6 @@ class _Importer:
             return [self.constrain(op.operands[0], op.params[CONSTRAINTS[op.name]], op.source)]
         if op.name in STRUCTURED:
             return getattr(self, f"add_{op.name}")(op)
-        if op.name in DEBUGGING:
-            message = f"Workers run only compiled code, so this {op.name} is left out. Return the value as a metric."
-            warnings.warn_explicit(message, UserWarning, op.source.file, op.source.line, registry=_WARNED)
-            return []
         if op.name in HOST_CALLBACKS:
             raise BadInput(
                 f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
