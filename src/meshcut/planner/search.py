@@ -76,6 +76,8 @@ class Search:
     def solve(self, starts: Sequence[Choice], rent: np.ndarray | None, fresh_starts: int, sweeps: int) -> Solution:
         """`rent` charges so many seconds for each byte that is held at each tick."""
         prices = self._time_only if rent is None else self._prices(rent)
+        if not any(site.pin and any(site.pin.dims) for site in self.sites):
+            fresh_starts *= 2  # With no annotation to seed the search, they are all that it has.
         return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps, False))
 
     def rearranged(self, solution: Solution, rent: np.ndarray | None) -> Solution:
