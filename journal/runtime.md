@@ -150,3 +150,10 @@ The simulator shows exactly that history when the leader's directory syncs take 
 starts did not show it. Our first cure, a longer wait for standbys at the start, only moved the window, and was dropped.
 Now a rival's epoch that no agent has heard of always gets one silence to show itself. The price is up to 5 s when a run is
 resumed with other coordinators than before. The Slurm test was not changed.
+
+## Two commits for one signal
+
+The Slurm preemption test failed once more under load, and this time its events were kept. Slurm signals each node by itself. An
+agent heard first, and the coordinator saved step 6 so that it could leave, but went on granting steps. When its own signal came, it saved
+step 7 as well. Nothing was lost, but a step that is granted while a machine is leaving is usually thrown away, and a second save takes
+time from a grace period. No step is granted then any more. The test was not changed, and the simulator now has the race.

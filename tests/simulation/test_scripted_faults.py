@@ -226,6 +226,17 @@ def test_an_agent_that_is_told_to_stop_leaves_after_a_commit():
     assert world.events("resume")[0]["step"] >= reached
 
 
+@pytest.mark.parametrize("delay_s", [0.02, 0.05, 0.1, 0.15, 0.2, 0.3])
+def test_a_signal_that_reaches_an_agent_before_the_coordinator_saves_once(delay_s):
+    world = Scripted(commit_every=10**6)
+    world.run(3)
+    world.machines["host1"].agent.feed(s.Stop())
+    world.run(delay_s)
+    world.seats[0].coordinator.feed(s.Stop())
+    world.run(2)
+    assert world.commits == [world.events("step")[-1]["step"]]
+
+
 def test_a_failed_save_is_skipped_and_training_goes_on():
     world = running()
     committed, world.shared_disk.full = list(world.commits), 1

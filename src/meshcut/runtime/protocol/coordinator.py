@@ -325,7 +325,9 @@ class Coordinator:
             return
         if self._scribe.idle and (report := attempt.complete_save()):
             self._settle_save(attempt, report)
-        if self.phase is Phase.RUNNING and pacer.extend(self._now):
+        # Once a machine is leaving, no step beyond its save could be kept.
+        is_ending = any(pacer.ends_with(member.leaves_after) for member in self._roster.working)
+        if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now):
             self._order(self._roster.working)
 
     def _settle_save(self, attempt: Attempt, report: m.SaveReport) -> None:

@@ -79,6 +79,10 @@ class Pacer:
             self._last_save = self.run_until
         return self.run_until
 
+    def ends_with(self, save: int | None) -> bool:
+        """Whether nothing has been granted beyond this save."""
+        return save == self.run_until and (save in self.saves or save == self.settled)
+
     def stop_soon(self) -> None:
         self.last_step = self.save_soon()
 
