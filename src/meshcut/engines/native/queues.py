@@ -6,9 +6,12 @@ once, small collectives then wait behind megabytes, and the whole mesh waits for
 
 import socket
 import struct
+from collections.abc import Sequence
 
-from meshcut.layout import Link
+from meshcut.layout import Links
 
+MACHINE_BYTES = 4 << 20
+"""Shared among a machine's connections. A few of them do no harm, and are better left alone."""
 LEAST_BYTES = 64 << 10
 MOST_BYTES = 200 << 10
 """Linux grants no more than this by default, though it goes further by itself."""
@@ -16,11 +19,14 @@ _LEAST_ROUND_TRIP_US = struct.Struct("=148xI")
 """tcpi_min_rtt, in `struct tcp_info`."""
 
 
-def limit_bytes_in_flight(connection: socket.socket, link: Link) -> None:
-    """To enough for this connection alone to carry all of a worker's share of the link. The kernel doubles that."""
-    needed_bytes = link.bytes_per_s * max(link.latency_s, _round_trip_s(connection))
-    if needed_bytes <= MOST_BYTES:
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(int(needed_bytes), LEAST_BYTES))
+def limit_bytes_in_flight(connections: Sequence[socket.socket], links: Links) -> None:
+    """For all of one lane's connections to other machines. The kernel doubles what it is asked for."""
+    for connection in connections:
+        share_bytes = MACHINE_BYTES / (links.devices_per_machine * len(connections))
+        # One connection alone must be able to carry all of its worker's share of the link.
+        needed_bytes = links.between.bytes_per_s * max(links.between.latency_s, _round_trip_s(connection))
+        if (limit_bytes := int(max(share_bytes, needed_bytes, LEAST_BYTES))) <= MOST_BYTES:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, limit_bytes)
 
 
 def _round_trip_s(connection: socket.socket) -> float:

@@ -266,9 +266,9 @@ class Transport:
         return await dialing
 
     def _start_epoch(self, plan: _Plan, identity: Identity, connections: list[Connection]) -> _transport.Epoch:
-        for connection in connections:
-            if connection.memory is None:
-                limit_bytes_in_flight(connection.socket, plan.links.between)
+        for background in (False, True):
+            remote = [each.socket for each in connections if each.memory is None and each.background == background]
+            limit_bytes_in_flight(remote, plan.links)
         epoch = _transport.Epoch(
             plan.program,
             self._status,
