@@ -186,3 +186,79 @@ and 9 did not return, but they had shown only once in three campaigns, so the re
 
 A second reviewer also read change 8 (5cebc95), and found it sound: it excuses only a worker that replaced an earlier fault's
 victim, was in no step, and resumed without this fault's victims.
+
+## The second round
+
+Since 1a8c9de the system has gained etcd's roll call, deadlock detection on both engines, a spare thread, direct writes and
+streamed transfers. The checker's small job reached none of the last three: its shards are 47 kB, so not one block was
+written directly. So there is now a second job, and seven more kinds of fault. They are drawn after the old ones, and a
+seed still gives the runs that it gave before.
+
+**etcd needs a witness.** On 1a8c9de the log went back and training went on, with no event to show it. So a second client
+writes a key while one member is away, and reads it back from each.
+
+**Holding a thread is not always a fault.** The spare thread is idle most of the time, and a run goes on without it. So such
+a thread is held, and let go if three commits follow, until a hold stops the run. Only that one is timed.
+
+### Can the new faults fail?
+
+| Build | Fault | Outcome |
+|---|---|---|
+| 1a8c9de | `outvote-etcd`, 8 times | A confirmed key was lost once, and a member stayed down |
+| 1a8c9de, jax engine | `diverge-in-trips`, once | No abort, and no commit in the 131 s that were watched |
+| 1a8c9de | `diverge-in-trips` 4 times; `diverge-at-step-end` and `longest-brief-pause` 20 times each | Clean, so these three show nothing about the fixes on the native engine |
+| 946bac2 without the sync after direct writes | `power-loss-everywhere` | Caught at once: shards had their 1,048,576 direct bytes and no tail |
+| 946bac2 with errors of direct writes swallowed | `failing-disk`, `full-disk`, 4 times each | Caught once, as `synced-first` |
+
+`hang-spare-thread` and `hang-transfer-thread` were not tried against a planted bug. Of 20 aims at a step's last message, 12
+were found by the next step's header, 7 within the step, and one as a deadlock.
+
+### Every run
+
+Most ran on 8 cores, with the machine's load at 15 to 60. Counts include the stop that ends each run.
+
+| Run | Commit | Faults | Outcome |
+|---|---|---|---|
+| `outvote-etcd`, seed 11 | 2f5cb29 | 12 | Clean. The draw was then biased towards leaving the two stale members alone |
+| The other new kinds, seed 12 | 2f5cb29 | 26 | Mistake 9, three times |
+| The second job, seed 13 | 946bac2 | 35 | Mistake 10, once |
+| `outvote-etcd`, seed 14 | 946bac2 | 21 | Bug 10, once |
+| `--engine jax`, new kinds, seed 15 | 946bac2 | 32 | Bug 12, in 3 of 4 tries |
+| `hang-transfer-thread`, `slow-link`, seed 16 | 946bac2 | 15 | Clean |
+| `longest-brief-pause`, `diverge-at-step-end`, seed 18 | 946bac2 | 44 | Clean |
+| Campaign, seed 19 | 60ac3bd | 303 | Bug 10 once, and mistake 11 twice |
+| `outvote-etcd`, seeds 14 and 20 | 6d6bdc0 | 66 | Clean. etcd panicked twice as in bug 10, and came back |
+| `--engine jax`, seed 21 | 569245a | 102 | Clean; the worst abort took 7.58 s |
+| Campaign, seed 22 | c77205c | 235 | Clean |
+
+### Bugs in Meshcut
+
+10. **One old disk took etcd down for good.** The leader was paused and a second member was down. The third, put back to an
+    earlier time, outranked the second and started. The leader woke, remembered more of its log than it had, and Raft
+    panicked. `meshcut etcd` ended with 1, and the second member waited for it for ever. It is now started again (74fa5f7).
+11. **A rejoining member disowned its disk too early**, before the others had committed anything without it. Had they lost
+    their majority just then, the only good copy would have counted as empty. Found by reading, and never provoked from
+    outside (74fa5f7).
+12. **On the jax engine a blocked thread could hang the run with no abort.** Gloo's own thread spins while bytes wait for a
+    receive, and that was taken for a thread starved of a core (c0aff25). The runtime's test of this fault had passed.
+
+### Mistakes in the checker
+
+9. The first `diverge-in-trips` was no divergence. The array was so small that the planner gathered it before the loop, so
+   one machine only computed a wrong value from a wrong batch, which nothing promises to notice. The array is now larger.
+10. `hang-worker` on the second job held a thread that the run did not need: steps went on at full pace. It was probably
+    the spare one, which can be the busiest. That job now gets `block-thread` and the two aimed holds in its place.
+11. Mistake 8 had two more forms: the standby's `worker_started` came just before the first abort, and the second fault had
+    no victims. Of 349 records judged again only those two changed (6d6bdc0). A second reviewer found the change sound.
+
+### Review of changed fault tests
+
+- **`test_a_minority_neither_writes_nor_answers`: sound, but it promises less.** Its two assertions about a minority are
+  untouched. It no longer demands that two of three members regain a majority. They cannot tell that case from an old disk
+  beside a laggard, so the old demand contradicted the rule about old disks. [storage.md](../docs/storage.md) states the price.
+- **`fuzz_frames.cc`: sound.** The header has the same size, and the same bytes are damaged and judged.
+- **`stress.cc`: sound.** A step has twice the collectives, so the abort comes after twice as many, in the same step.
+- **The simulator's oracle: as strict.** The 10 s check is untouched. Only the measured figure, which a new and tighter bound
+  uses, counts from a late worker's joining. Shards' checksums left the digest, and are now checked in each log entry.
+- **The simulator's menu** gained a fault, which redraws every seed. The old menu passes its first 3,000 seeds on 946bac2.
+- **`test_shards.py`, `test_native_transfers.py` and one planted bug** follow renamed code, and assert the same.

@@ -82,7 +82,7 @@ def _resume_before(record: Record, fault: Fault) -> float:
 
 
 def _running(record: Record, fault: Fault, resumed: float, victims: dict[Fault, set[Worker]]) -> list[Worker]:
-    """One that took the rank of an earlier fault's victim, after the abort, is in no step until the next resume.
+    """One that took the rank of an earlier fault's victim is in no step until the next resume.
 
     It has nothing to report if this fault's victims have been replaced by then too or, where the fault has none,
     if the run commits from that resume without another abort.
