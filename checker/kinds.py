@@ -37,7 +37,7 @@ _FREEZE = Kind(Abort.MUST, Victims.FROZEN)
 _MACHINE_DIES = Kind(Abort.MUST, Victims.DEAD, KILLED)
 _POWER_LOSS = Kind(Abort.MUST, Victims.DEAD, KILLED, hides_state=True)
 _CUT = Kind(Abort.MUST)
-_HARMLESS = Kind(Abort.NEVER)
+HARMLESS = Kind(Abort.NEVER)
 _DISK_TROUBLE = Kind(Abort.NEVER, hides_state=True)
 _DAMAGE = Kind(Abort.MUST, Victims.DEAD, (*KILLED, 1), hides_state=True, refusal=1)
 _ETCD_TROUBLE = Kind(Abort.MAY, exits=KILLED)
@@ -55,8 +55,8 @@ KINDS = {
     "pause-coordinator": Kind(Abort.MUST),
     "pause-machine": _FREEZE,
     "pause-leader-in-commit": _FREEZE,
-    "brief-pause": _HARMLESS,
-    "longest-brief-pause": _HARMLESS,
+    "brief-pause": HARMLESS,
+    "longest-brief-pause": HARMLESS,
     "hang-worker": _FREEZE,
     "block-thread": _FREEZE,
     "hang-spare-thread": _FREEZE,
@@ -64,20 +64,21 @@ KINDS = {
     "diverge-worker": _CUT,
     "diverge-at-step-end": _CUT,
     "diverge-in-trips": _CUT,
-    "slow-worker": _HARMLESS,
+    "slow-worker": HARMLESS,
     "stop-command": Kind(Abort.MAY, exits=(130, 143)),
     "second-train": Kind(Abort.NEVER, exits=(2,), refusal=2),
     "partition": _CUT,
     "one-way-partition": _CUT,
     "cut-data-link": _CUT,
     "cut-control-link": _CUT,
-    "slow-link": _HARMLESS,
-    "stranger": _HARMLESS,
-    "clock-jump": _HARMLESS,
+    "slow-link": HARMLESS,
+    "stranger": HARMLESS,
+    "clock-jump": HARMLESS,
     "full-disk": _DISK_TROUBLE,
-    "slow-disk": _HARMLESS,
+    "slow-disk": HARMLESS,
     "failing-disk": _DISK_TROUBLE,
     "stuck-disk": Kind(Abort.MAY, hides_state=True),
+    "hang-save-thread": Kind(Abort.MAY),
     "power-loss": _POWER_LOSS,
     "power-loss-everywhere": _POWER_LOSS,
     "truncated-disk": _MACHINE_DIES,

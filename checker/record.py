@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from checker.kinds import KINDS, Kind
+from checker.kinds import HARMLESS, KINDS, Kind
 
 Line = dict[str, Any]
 
@@ -45,10 +45,12 @@ class Fault:
     """The run had what it needs to go on while the fault lasted."""
     offset_s: float = 0.0
     files: tuple[str, ...] = ()
+    idle: bool = False
+    """It held a thread that had nothing to do."""
 
     @property
     def kind(self) -> Kind:
-        return KINDS[self.name]
+        return HARMLESS if self.idle else KINDS[self.name]
 
     @classmethod
     def parse(cls, line: Line) -> "Fault":
@@ -63,6 +65,7 @@ class Fault:
             spare=line.get("spare", False),
             offset_s=line.get("offset_s", 0.0),
             files=tuple(line.get("files", ())),
+            idle=line.get("idle", False),
         )
 
 

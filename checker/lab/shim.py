@@ -46,8 +46,8 @@ class Controls(ctypes.Structure):
             time.sleep(0.015)
             if left == self.trap_countdown and left not in rests:
                 rests.append(left)
-        if len(rests) == 12:
-            self.trap_countdown = statistics.mode(before - after for before, after in pairwise(rests)) - 1
+        bursts = [before - after for before, after in pairwise(rests)]
+        self.trap_countdown = statistics.mode(bursts or [1]) - 1  # If it never rests, any message has to do.
         return self._await_spring()
 
     @contextlib.contextmanager

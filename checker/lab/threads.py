@@ -9,31 +9,34 @@ from pathlib import Path
 from threading import Event, Thread
 
 _SEIZE, _INTERRUPT, _DETACH, _ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
+_SIDE_THREADS = ("mc-save", "mc-products", "mc-net-lane")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def busiest_thread(pid: int) -> int:
-    """Of those that the process started, right now. It is the one that does the arithmetic and the collectives."""
+    """The one that does the arithmetic and the collectives right now. Side threads have faults of their own."""
     before = _running_time_ns(pid)
     time.sleep(0.5)
     after = _running_time_ns(pid)
     return max(before.keys() & after.keys() - {pid}, key=lambda thread: after[thread] - before[thread])
 
 
-def once_running(pid: int, name: str) -> int | None:
-    """The thread of that name, as soon as it is seen to run, if that is within a few seconds."""
-    deadline = time.monotonic() + 10
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        while f"({name})" in (stat := (task / "stat").read_text()) and time.monotonic() < deadline:
-            if f"({name}) R" in stat:
-                return int(task.name)
-            time.sleep(0.0002)
-    return None
+def named(pid: int, name: str, patience_s: float = 0) -> int:
+    """Returns as soon as that thread is seen to run, or else when the patience is up."""
+    task = next(task for task in Path(f"/proc/{pid}/task").iterdir() if _name(task) == name)
+    deadline = time.monotonic() + patience_s
+    while time.monotonic() < deadline and f"({name}) R" not in (task / "stat").read_text():
+        time.sleep(0.0002)
+    return int(task.name)
 
 
 def _running_time_ns(pid: int) -> dict[int, int]:
-    tasks = Path(f"/proc/{pid}/task").iterdir()
+    tasks = (task for task in Path(f"/proc/{pid}/task").iterdir() if _name(task) not in _SIDE_THREADS)
     return {int(task.name): int((task / "schedstat").read_text().split()[0]) for task in tasks}
+
+
+def _name(task: Path) -> str:
+    return (task / "comm").read_text().strip()
 
 
 @contextlib.contextmanager

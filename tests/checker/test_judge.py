@@ -93,6 +93,10 @@ SPOILED = {
         "no-false-abort",
         {"pause": {"fault": "brief-pause", "time": 133, "until": 135}, "extra": abort(134, 0, epoch=2)},
     ),
+    "abort for an idle thread": (
+        "no-false-abort",
+        {"hold": {"fault": "hang-spare-thread", "time": 133, "until": 135, "idle": True}, "extra": abort(134, 0, 2)},
+    ),
     "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, epoch=2)}),
     "silent fresh start": ("no-lost-commit", {"again": step(140, 1)}),
     "stale export": ("no-lost-commit", {"stale": export(125, 2)}),
