@@ -70,3 +70,14 @@ keeps XLA from merging nested dynamic slices wrongly, so virtual devices get tha
 Two set-ups in this engine's fault tests were corrected: the cut-links test had not given its agents `--engine`, and the
 frozen-thread test now picks the busiest thread. An independent review found both as strict as before: every rank must still
 abort within the limit, and the digest must still match.
+
+## A wrong sum, once
+
+In a fault campaign at a load above 100, one run on this engine committed floats that were slightly off, from the middle of an epoch
+with no abort near it. The review that found it rebuilt the error on one device: in one step, one device's term of one 1.3 kB block had
+been replaced by its finished sum of the other block. That is a known bug in Gloo's reduce-scatter, which overwrites its buffer while it
+may still be sending from it (JAX's issue 40830). On CPUs we now trade pieces with `all_to_all` and add them ourselves. The bytes are the
+same, and large sums took a third of the time in single runs. Accelerators keep `psum_scatter`.
+
+We could not make the old code fail on purpose, with pieces of 4 to 16 MB on 2 to 4 workers. So the test only holds that the operation
+is absent, and the cause rests on the reconstruction. The native engine does not use Gloo.

@@ -116,3 +116,5 @@ def test_a_program_for_512_accelerators_needs_only_standard_collectives(platform
     inputs = [Leaf("", each.type.shape, "bfloat16", each.layout) for each in program.main.params]
     code = str(build.lower(partial(emit, program), inputs, inputs[:1], 1, program.mesh, platform))
     assert "stablehlo.all_gather" in code and "stablehlo.reduce_scatter" in code and "custom_call" not in code
+    on_cpus = str(build.lower(partial(emit, program), inputs, inputs[:1], 1, program.mesh))
+    assert "stablehlo.reduce_scatter" not in on_cpus, "Gloo's gives a wrong sum now and then"

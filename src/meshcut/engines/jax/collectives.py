@@ -80,11 +80,19 @@ def _combine_pieces(pieces: jax.Array, parts: Parts, combiner: Combiner) -> jax.
     if dtype == np.bool_:
         combiner = _ON_BOOLEANS.get(combiner, combiner)
     if combiner is Combiner.SUM:
-        return lax.psum_scatter(_widened(pieces), axes.names(parts)).astype(dtype)
+        return _sum_pieces(pieces, parts)
     terms = _trade(pieces, parts)
     if combiner in _ARITHMETIC:
         return functools.reduce(_ARITHMETIC[combiner], _widened(terms)).astype(dtype)
     return _combine_bits(terms, _BITWISE[combiner])
+
+
+def _sum_pieces(pieces: jax.Array, parts: Parts) -> jax.Array:
+    """Gloo's reduce-scatter overwrites data that it is still sending (JAX's issue 40830), so CPUs do without it."""
+    return lax.platform_dependent(
+        cpu=lambda: _widened(_trade(pieces, parts)).sum(0, promote_integers=False),
+        default=lambda: lax.psum_scatter(_widened(pieces), axes.names(parts)),
+    ).astype(pieces.dtype)
 
 
 def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], jax.Array]) -> jax.Array:
