@@ -75,6 +75,8 @@ came every 300 s.
 
 ## Why the step is not near the bound
 
+This is what we thought at first. [streams.md](streams.md) corrects it, and has the later figures.
+
 The plan sends 285 MB a step out of each machine. With all 64 flooding 16 connections each, plain TCP delivered 334 to
 859 MB/s to a machine (median 515), and an idle round trip took 0.5 to 1.1 ms. The slowest machine gives a bound of
 0.85 s. The step took 2.8 times that, and **after the cure below it takes 2.1 times: the target of 1.5 is missed.**
@@ -174,3 +176,17 @@ In a second run a worker was killed (worst abort 0.04 s, next step ended at 2.4 
 (5.09 s; 10.3 s lost). The checker found no violation, and the digest is the undisturbed one. The third step after that recovery
 took 9.8 s, with no abort. It is not in the 10.3 s, and may or may not be an after-effect.
 Steps of 4 to 7 s had come now and then in other runs too, and we did not find out why.
+
+## With streams (b8aa4ad)
+
+512 workers on 64 new machines, one spare, no standby coordinator, and a commit after each of 36 steps. The step times and their
+comparison are in [streams.md](streams.md). It sent exactly what it planned, and held 207 MB at most.
+
+| fault | aborts | median | worst | next step ended | lost |
+|---|--:|--:|--:|--:|--:|
+| worker killed | 511 | 0.03 | 0.07 | 3.0 | 2.9 |
+| machine paused | 504 | 5.00 | 5.02 | 7.3 | 7.9 |
+
+The checker found no violation, and every digest is the undisturbed run's. All 38 leaves of the first step agree with one device: the
+worst is off by 2.4e-6, and may be by 1e-4. **That export was slow**: 157 s for 547 MB from 65 machines with `--from`, partly beside training,
+of which the first 35 s wrote nothing. Our first try failed, because we had given the servers only 150 s.

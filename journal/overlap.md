@@ -3,6 +3,8 @@
 On four machines, decoder "small" sends 211 MB out of each machine in a step. At the 184 MB/s that calibration measured
 that is 1.15 s, beside about half a second of arithmetic, and the two took turns.
 
+Reshards of whole stacks have since become [streams](streams.md). The pipeline below remains for loops with slow reshards of their own.
+
 ## The traffic was not where we expected
 
 The plan was to prefetch each layer's gather during the layer before. But with memory to spare, the planner gathers the

@@ -25,8 +25,10 @@ Every plan fits its cap and its limit. The [hand plans](../docs/hand-plans.md) w
 expected to be held to 1.25 times them, and the planner matched one and beat the rest. They were too thrifty with memory:
 JAX's best expert style needs 25.1 GB on CPUs and 13.7 on a TPU, and the planner spends what is left of the 32.
 
-The plan without rules is 17% worse than the annotated one, though it is free to choose the same layouts. The search is not
-exact at this size.
+The plan without rules was 17% worse than the annotated one, though it is free to choose the same layouts: it split the MLP in the
+backward pass and not in the forward one. Other kinds of fresh start did not help, and twice as many did. A job with no annotations now
+gets twice as many, having no seeds, and this one sends **76.5 GB** (c77205c) for about a second more of search. That is one case, and the search is
+still not exact at this size.
 
 ## Time to plan
 

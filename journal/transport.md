@@ -83,6 +83,8 @@ An aborting worker does not close its connections. That would spread the news fa
 
 ## Tuning TCP: nothing kept
 
+On 64 machines some of this did pay: see [cluster.md](cluster.md) and [streams.md](streams.md).
+
 Four machines of 4 cores, all sending to all in bursts of 12 MB, MB/s out of each. The first probe said that the default
 congestion control, BBR, gave 115 and Reno 215, three times out of three. It reused its connections, and a connection keeps
 its luck. With fresh ones for each sample, mean and range of 14 to 16:
