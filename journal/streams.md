@@ -25,7 +25,7 @@ from the worst machine, which decide a run as much as the code does (below).
 |---|---|---|
 | Everything | 1.93 (0.6), 1.76 (0.5), 2.52 (1.5) | |
 | No limit on bytes in flight | 2.03 (0.5), 2.50 (0.9) | 40 lines |
-| No streams | 1.92 (0.4), 1.98 (0.7) | about 450 lines; the plan's memory rose by 2 MB |
+| No streams | 1.92 (0.4), 1.98 (0.7) | about 550 lines; the plan's memory rose by 2 MB |
 | Streams, but one collective in flight | 2.26 (0.5), 3.35 (0.9) | about 150 lines |
 | Equal buffers for all channels | 1.73 (0.8), 1.73 (0.5) | 30 lines |
 
@@ -67,7 +67,7 @@ for loops with slow reshards of their own. It holds more, since the stack of unr
 
 **The first version gained nothing at 512 workers**: 2.52 and 2.06 s against 2.36. Its slabs went one after the other, and in the
 trace about every second one had a few workers that were 200 ms late. The machines' tunnels are TCP themselves, with the usual
-200 ms before a retransmission. Sixteen slabs gave sixteen chances, and the stalls added up. Now a lane has up to 16 collectives in
+200 ms before a retransmission. Each slab was another chance, and the stalls added up. Now a lane has up to 16 collectives in
 flight. Each channel keeps their order, but waits for no other channel. That first version was never committed; `kMostInFlight = 1` is the same.
 
 ## Short queues
