@@ -1,6 +1,6 @@
 # The plans, beside JAX's and an expert's
 
-GB for one step on the worst device, from `benchmarks/plans.py` at commit cc049fd. Nothing was run, so the full-size figures
+GB for one step on the worst device, from `benchmarks/plans.py` at commit 1c43b98 (JAX's at cc049fd). Nothing was run, so the full-size figures
 are predictions. JAX's traffic is its "fair" count. `benchmarks/results/plans.json` has the exact bytes; it leaves out the
 times, because that machine was at load 90.
 
@@ -10,11 +10,11 @@ times, because that machine was at load 90.
 | full 128x4 | 76.5 | 110 | 29.4 | 24,815 | 108.7 | 98.7 |
 | full 256x2 | 76.5 | 96 | 29.4 | 49,610 | 94.7 | 98.7 |
 | full 512x1 | 76.6 | 110 | 29.4 | 99,322 | 107.9 | 98.7 |
-| full, no rules, `--devices 512` | 89.8 | 110 | 22.2 | | | 98.7 |
+| full, no rules, `--devices 512` | 76.5 | 110 | 29.4 | | | 98.7 |
 | full 64x8, unrolled | 76.4 | 110 | 29.1 | | | 98.7 |
 | full on 4,096 devices | 33.0 | | 17.6 | | | |
-| deep 64x8 | 0.191 | 0.291 | 0.063 | 10.1 | 0.291 | |
-| small 4x4 | 0.154 | 0.210 | 0.188 | 0.810 | 0.210 | |
+| deep 64x8 | 0.191 | 0.291 | 0.065 | 10.1 | 0.291 | |
+| small 4x4 | 0.154 | 0.210 | 0.190 | 0.810 | 0.210 | |
 | `gqa_lm` | 95.2 | 192.8 | 30.9 | 12,507 | | 154.3 |
 | `vit` | 44.3 | 76.0 | 24.1 | 4,913 | | 60.8 |
 | `moe` | 6.8 | 11.0 | 15.5 | 2,909 | | 8.8 |
@@ -60,3 +60,5 @@ four faults. Three gave right answers, so no comparison with one device would ha
 Two of our budgets were wrong instead. A 2-D FFT holds five blocks and not three: we had forgotten the transpose and the
 kernel's own copy. And with no cap, the planner copied a stack of weights to save a few messages, which is its right; that
 test now gives its memory budget as the cap.
+
+On the final compiler, on a Xeon at a load of about 80, "full" took 13.5 s, 4,096 devices 0.96 times that, and the unrolled model 62 s.
