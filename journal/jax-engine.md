@@ -79,5 +79,5 @@ been replaced by its finished sum of the other block. That is a known bug in Glo
 may still be sending from it (JAX's issue 40830). On CPUs we now trade pieces with `all_to_all` and add them ourselves. The bytes are the
 same, and large sums took a third of the time in single runs. Accelerators keep `psum_scatter`.
 
-We could not make the old code fail on purpose, with pieces of 4 to 16 MB on 2 to 4 workers. So the test only holds that the operation
-is absent, and the cause rests on the reconstruction. The native engine does not use Gloo.
+Pieces of 4 to 16 MB on 2 to 4 workers did not make the old code fail. Sockets that claim to be full
+[do so at once](promise-checks.md#bug-13-a-wrong-sum-on-the-jax-engine), and a test now uses them. The native engine does not use Gloo.

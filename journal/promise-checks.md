@@ -262,3 +262,63 @@ Most ran on 8 cores, with the machine's load at 15 to 60. Counts include the sto
   uses, counts from a late worker's joining. Shards' checksums left the digest, and are now checked in each log entry.
 - **The simulator's menu** gained a fault, which redraws every seed. The old menu passes its first 3,000 seeds on 946bac2.
 - **`test_shards.py`, `test_native_transfers.py` and one planted bug** follow renamed code, and assert the same.
+
+## The second round's final code
+
+The code was frozen at 1c43b98, and again at ea9ed01, which changes only the jax engine's reduce-scatter. So the native campaign and
+the simulator were not repeated. The load was 50 to 146 on 32 cores. Each run was made once.
+
+| Run | Commit | Faults | Outcome |
+|---|---|---|---|
+| Campaign, seed 101 | 1c43b98 | 884 | **Two `block-thread` faults brought no abort**: limit 1 and mistake 12. Otherwise clean |
+| `--engine jax`, seed 102 | 1c43b98 | 199 | **Bug 13, wrong floats committed.** Also limit 2 in two runs, limit 3 once, and mistake 13 once |
+| The share that `make test` runs | 1c43b98 | | **Failed**, with no violation: mistake 14 |
+| The simulator, seeds 200,000 to 239,999 | 1c43b98 | 115,985 | Clean; the slowest abort took 9.09 s |
+| The replaced injectors, seeds 101, 103 and 0 | 1c43b98 | 111 | Clean; the worst abort took 8.86 s |
+| The same on the jax engine, seed 102 | 1c43b98 | 26 | Clean; 7.64 s |
+| `--engine jax`, seed 102 | ea9ed01 | 208 | **Limit 2 in two runs.** Otherwise clean: 10,062 metrics and digests equal, worst abort 8.23 s |
+| Six real machines | ea9ed01 | 29 | Clean; 5.23 s |
+
+The native campaign checked 52,259 metrics and digests, 1,271 exports and 1,594 leaves against one device, and none was wrong. Apart
+from the two faults above, its worst abort took 7.42 s. It could not check 6 faults that met no running step and 15 digests, and 5
+faults found nothing to strike. The jax campaigns leave out etcd's faults, pairs, and the five kinds that need the native engine.
+
+**On real machines** the [earlier schedule](cluster.md#faults-under-load) was played on a plan with streams, and then `outvote-etcd`
+twice: with the keeper down, and with it paused while it led. The second is bug 10's case. etcd failed once and came back, and every
+member kept both keys. 2,667 metrics and digests and 21 exports equal an undisturbed run's on another machine.
+
+### Bug 13: a wrong sum on the jax engine
+
+In one run the loss was off by 1.7e-5 from step 170 on, with right integers and no abort near. That is inside the job's tolerance, so
+only the comparison of bits showed it. It did not return in 14,700 steps on overloaded cores.
+
+The first seven wrong losses served as a fingerprint. Of 168 guesses at what had gone wrong with step 169's gradient, played on one
+device, one matched them to 2e-7 and the next best to 2.5e-6: a worker had been sent its partner's finished sum of the *other* block.
+So Gloo's reduce-scatter overwrote a buffer that it had yet to send. Large pieces did not provoke that. Making `writev` say that the
+socket is full did, with 12,600 wrong sums in ten steps. With the fix (ea9ed01) there are none, and five other kinds of collective
+keep their bits too. That is now [a test](../tests/runtime/test_jax_full_sockets.py), which fails on 1c43b98 for one of its two meshes.
+
+Earlier jax campaigns had shown no wrong bit, with this bug in place.
+
+### Limits that were documented, not fixed
+
+1. **A save that never ends stops the run, with no abort and no message**, until `--step-deadline`. It stood still for all the 142 s that
+   were watched. From outside the saving thread this is a slow disk, which must not abort.
+2. **On the jax engine a clock jump of a day aborts a step**, and can kill workers. It did in two runs of each final campaign, of four jumps.
+3. **On the jax engine a blocked thread was once reported after 10.07 s**, at a load above 100. The other 31 in our runs since bug 12's fix took at most
+   7.72 s. Starved threads restart the count, but we did not establish that this was the cause.
+
+### More mistakes in the checker
+
+A second reviewer found all three replacements sound (f567068).
+
+12. `block-thread` took the busiest thread, which can now be the one that saves. Its name was not recorded, but both runs stopped exactly
+    at the second save point. It now passes over side threads, and `hang-save-thread` is judged as a stuck disk. **That demands less than
+    the mistake did**, which is why limit 1 is listed.
+13. `diverge-in-trips` was timed from before the wrong batch was made. Under load 5.6 s of good steps followed, and an abort 7.7 s after the
+    last read as 13.31 s. It is now timed from a second before the last good step's report.
+14. `hang-spare-thread` could find nothing to strike, and then not every kind had been injected. It now holds the thread idle if it never
+    catches it at work, and that must disturb nothing.
+
+**Not checked this round:** a soak; five members of etcd, or TLS, under the checker; the limit on send buffers, which needs more connections
+than these meshes have; dropped messages inside a stream; direct writes on anything but ext4.
