@@ -11,7 +11,7 @@ COLOURS = {"jax": "#c4c4c4", "jax expert": "#757575", "meshcut": "#0b6bcb"}
 LABELS = {"jax": "JAX, same annotations", "jax expert": "JAX, expert's constraints", "meshcut": "Meshcut"}
 RENAMED = {
     "speed-up over JAX's best": "decoder, against the expert",
-    "goodput under faults over JAX's": "the same, a kill every minute",
+    "goodput under faults over JAX's": "decoder, a kill every minute",
     "geometric mean speed-up over JAX": "those examples' geometric mean",
     "jobs an hour over JAX's": "a stream of short jobs",
 }

@@ -1,11 +1,42 @@
 # Goodput on one machine
 
+Decoder "small" on 4x4, 16 workers on 16 CPUs of an otherwise idle AMD EPYC virtual machine, at 1c43b98. Later commits change only the
+jax engine. JAX has the faster of two expert styles in the step row, and "one-line" elsewhere. Three alternating runs each, with the
+answers checked. `benchmarks/results/goodput.json` has every value. [streams.md](streams.md) has the rows for several machines.
+
+| | runs | JAX, median | target | |
+|---|---|--:|--:|---|
+| step, s | 0.94, 1.14, 1.20 | 2.70 | | `baseline` (99be6b1): 1.88, 1.85, 1.80 |
+| speed-up over JAX | 2.86, 2.41, 2.11 | | 1.7 | met |
+| share of the matmul limit | 75, 61, 58% | | 70% | **missed** |
+| 11 other examples on a Xeon, geometric mean | median 7.22, worst 6.52 | | 1.5 | met; the least is 2.53, worst 2.20 |
+| 99th percentile step over the median, with saves | 1.17, 1.10, 1.12 | | 1.25 | met, in runs of 60 steps |
+| cost of a commit every 10 steps | 0.8, 0.7, 0.7% | | 2% | met; against other runs, 16, 3.5 and -4.7% |
+| first step, cold, s | 6.0, 6.6, 7.1 | 18.2 | 0.75 of JAX's | met |
+| first step, warm, s | 3.2, 3.2, 3.2 | 6.9 | 4 | met |
+| crash to the next step's start, s | 0.12, 0.12, 0.23 | 3.4 | 1 | met |
+| lost per failure, saves included, s | 2.0, 3.5, 4.4 | 8.9 | | |
+| goodput kept, a kill every minute, a commit every 2 steps | 96.4, 93.0, 94.7% | 85.7% | 95% | **missed** |
+| goodput under those faults, over JAX's | 2.32, 2.49, 3.01 | | | |
+| short jobs an hour, over JAX's | 3.55, 3.49, 3.43 | | 3 | met |
+| error of the predicted step, after calibration | 16, 18, 29% | | 25% | met, but [worse than before](lending-cores.md#the-prediction-got-worse) |
+
+**The matmul limit** is one CPU's best rate times 16, which these CPUs do not give together. It also counts recomputation that our plan
+avoids, which flatters us. What is left is the straggler's elementwise work and copying, with which [a lent core](lending-cores.md) cannot help.
+
+**Goodput kept** rests on one or two failures a run, and the first came before a full minute. The loss is the replayed steps and about 60 ms a
+save. [Direct writes](storage.md) and a shorter step did not lift it over 95%. Next we would step into the snapshot's buffer and back, so that
+saving copies nothing, and commit every step.
+
+**The other examples** ran on another kind of machine than the 4.85 below, so the two figures do not measure a gain. They compare with JAX
+given the same annotations, not with an expert. Other work disturbed that machine for half a minute, during the first or second example.
+
+## The first version
+
 The job is `decoder` "small" on 4x4 unless stated: 16 workers on 16 cores, with the workload's own annotations and cap.
 JAX has the expert's "one-line" constraint, which was its fastest style on this mesh when the peer was first measured;
 we did not try the others again here. The machine is a 32-CPU AMD EPYC virtual machine with nothing else on it. Figures are
-from commit b612769, as the median and the worst of three alternating runs. Every run's answers were checked. All values
-are in `benchmarks/results/goodput.json`, and `benchmarks/goodput.py` measures them again. [cluster.md](cluster.md) has the
-rows for several machines.
+from commit b612769, as the median and the worst of three alternating runs. Every run's answers were checked.
 
 | | median | worst | JAX, median | target | |
 |---|--:|--:|--:|--:|---|
@@ -27,7 +58,7 @@ rows for several machines.
 
 A later commit (4adb4fa), on another such machine and on every second CPU, took 1.59 s against JAX's 2.84 s: 1.82 times.
 
-## How far to trust it
+### How far to trust it
 
 - **The runs are short.** A step's median is over 6 steps (3 for the other examples). A run with commits has 35 steps, so its
   99th percentile is nearly its worst step. A run with faults has 41 steps, in which Meshcut met one failure and JAX one or two.
@@ -38,7 +69,7 @@ A later commit (4adb4fa), on another such machine and on every second CPU, took 
   XLA's FFT. Meshcut runs it, and matches one device.
 - **Recovery is timed from outside,** as the end of the next step less a median step. That is good to about 0.1 s.
 
-## What we learnt
+### What we learnt
 
 **Two runs of one command can differ by more than the effect being measured.** We first priced commits by comparing a run that
 saves with one that does not. That gave 15%, and then -6%, 27% and 0%. Now the yardstick is the same run's steps that met

@@ -65,8 +65,9 @@ A worker spent 63 ms a step copying for collectives, not counting waits. Most me
 which the processor does not foresee. Prefetching 4 kB ahead made that 53 ms on the Xeon, and 82 became 76 ms on AMD
 (744461f). That is about 1% of a step.
 
-## A prediction that was right by accident
+## The prediction got worse
 
-After this, calibrated predictions were 15 to 28% too slow, where they had been within 3%. The probe for products had been timing
-the copies of its operands too, and stragglers had made up the difference. It now squares one matrix, and finds 150 to 160 GFLOP/s
-on the Xeon where it found 130 to 140. The step's own products run at about 150.
+After this, calibrated predictions on AMD were 15, 17 and 28% too slow, where they had been within 3%. We blamed the probe for
+products, which had been timing the copies of its operands too. It now squares one matrix, and finds 150 to 160 GFLOP/s on the Xeon
+where it found 130 to 140; the step's own products run at about 150. **That was not the cause**: on AMD the errors are still 16, 18
+and 29%. The probe has no collectives between its products, so it may profit less from lending than a step does. We have not tested that.

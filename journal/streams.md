@@ -112,3 +112,9 @@ set of machines, in which the median machine lost 0.04 of a core:
 
 Two machines accounted for most of it. That probably explains the earlier steps of 4 to 10 s, for which we have no such record. A
 coordinator could swap such a machine for a spare, and does not.
+
+## The final code on four machines, against JAX
+
+Another four machines of 4 cores, "small" on 4x4, alternating (f7c4210; JAX in the one-line style, 5 steps; Meshcut, 9):
+1.52, 1.44 and 1.71 s against 7.78, 7.10 and 8.90, which is **5.1 times as fast, and 4.9 at worst**. The losses agree to six
+digits. JAX was not run again at 512 workers.
