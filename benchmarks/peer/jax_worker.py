@@ -1,6 +1,6 @@
 """One process of multi-process JAX: one CPU device, Gloo collectives, asynchronous Orbax checkpoints.
 
-It is tuned for failures too: a short heartbeat, no shutdown barrier after an error, and a warm compilation cache.
+It is tuned for failures too: no shutdown barrier after an error, and a warm compilation cache.
 """
 
 import json
