@@ -20,8 +20,8 @@ FIXED_BYTES = 12 << 20
 """Message buffers and kernels' workspace, which do not grow with the arrays."""
 
 
-def split_on(dim: int, axis: str = "all") -> PartitionSpec:
-    return PartitionSpec(*[None] * dim, axis)
+def split_on(dim: int) -> PartitionSpec:
+    return PartitionSpec(*[None] * dim, "all")
 
 
 def assert_holds_a_share(
