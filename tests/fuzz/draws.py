@@ -88,7 +88,6 @@ class Step:
 
 @dataclass(frozen=True)
 class Generator:
-    name: str
     primitives: tuple[str, ...]
     weight: float
     differentiable: bool
@@ -107,7 +106,7 @@ def generator(
     def register(draw: Callable[["Draws"], Any]) -> Callable[["Draws"], Any]:
         key = name or draw.__name__
         assert key not in GENERATORS, f"two generators are called {key}"
-        GENERATORS[key] = Generator(key, primitives, weight, differentiable, nests, draw)
+        GENERATORS[key] = Generator(primitives, weight, differentiable, nests, draw)
         return draw
 
     return register

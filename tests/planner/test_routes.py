@@ -14,8 +14,8 @@ X, Y = MESH.parts_of("x"), MESH.parts_of("y")
 SHAPE = (1 << 16, 1 << 14)
 
 
-def steps(source, target, links=Links(), shape=SHAPE, mesh=MESH):
-    return route(shape, 4, source, target, mesh, links)
+def steps(source, target, links=Links(), shape=SHAPE):
+    return route(shape, 4, source, target, MESH, links)
 
 
 @pytest.mark.parametrize(
