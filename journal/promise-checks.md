@@ -265,8 +265,8 @@ Most ran on 8 cores, with the machine's load at 15 to 60. Counts include the sto
 
 ## The second round's final code
 
-The code was frozen at 1c43b98, and again at ea9ed01, which changes only the jax engine's reduce-scatter. So the native campaign and
-the simulator were not repeated. The load was 50 to 146 on 32 cores. Each run was made once.
+The code was frozen at 1c43b98, and again at ea9ed01, which changes only the jax engine's reduce-scatter. So the simulator was not
+repeated, and the native campaign only in a shorter form. The load was 50 to 146 on 32 cores. Each run was made once.
 
 | Run | Commit | Faults | Outcome |
 |---|---|---|---|
@@ -278,6 +278,7 @@ the simulator were not repeated. The load was 50 to 146 on 32 cores. Each run wa
 | The same on the jax engine, seed 102 | 1c43b98 | 26 | Clean; 7.64 s |
 | `--engine jax`, seed 102 | ea9ed01 | 208 | **Limit 2 in two runs.** Otherwise clean: 10,062 metrics and digests equal, worst abort 8.23 s |
 | Six real machines | ea9ed01 | 29 | Clean; 5.23 s |
+| Campaign, seed 104, with the replaced injectors, at a load of about 20 | ea9ed01 | 609 | Clean; 8.96 s |
 
 The native campaign checked 52,259 metrics and digests, 1,271 exports and 1,594 leaves against one device, and none was wrong. Apart
 from the two faults above, its worst abort took 7.42 s. It could not check 6 faults that met no running step and 15 digests, and 5
