@@ -1,0 +1,61 @@
+"""Compares each example's graph and plan with a recorded text, so that no change to the compiler goes unnoticed.
+
+A difference is not always a fault. Read it, and if it is what you meant, record it:
+
+    pytest tests/golden --update-golden
+"""
+
+import importlib
+import re
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import meshcut
+from meshcut.ir.printer import print_region
+
+HERE = Path(__file__).resolve().parent
+EXAMPLES = HERE.parents[1] / "examples"
+sys.path.insert(0, str(EXAMPLES))
+
+SIZED = sorted(path.stem for path in EXAMPLES.glob("*.py") if re.search(r"^MESHES = ", path.read_text(), re.MULTILINE))
+RECORDED_IN_FULL = ("quickstart", "decoder")
+"""The other examples' graphs and programs are thousands of lines each, so only a summary of them is recorded."""
+
+
+def plan_of(example: str) -> meshcut.Plan:
+    if example == "quickstart":
+        return meshcut.plan(EXAMPLES / "quickstart.py", {"data": 3, "model": 2})
+    mesh = importlib.import_module(example).MESHES["tiny"][-1]
+    return meshcut.plan(EXAMPLES / f"{example}.py", mesh, settings={"size": "tiny"})
+
+
+def summary(plan: meshcut.Plan) -> str:
+    """Lists the graph's operations, the layout of each argument, and the collectives of each source line."""
+    operations = Counter(op.name for op in plan.compiled.main.function.graph.walk())
+    collectives = (
+        f"{each.source}  {each.after} = {each.kind}({each.before})  {each.bytes_each_time} B x {each.trips}"
+        for each in plan.transfers
+    )
+    sections = {
+        f"mesh {plan.mesh}": [f"{plan.sent_bytes:,} bytes sent in {plan.collectives} collectives"],
+        "operations": [f"{name} x {count}" for name, count in sorted(operations.items())],
+        "arguments": [f"{param.value.name}: {param}" for param in plan.compiled.program.main.params],
+        "collectives": sorted(collectives),
+    }
+    return "\n".join(line for title, lines in sections.items() for line in (title, *(f"  {each}" for each in lines)))
+
+
+@pytest.mark.parametrize("example", ["quickstart", *SIZED])
+def test_the_graph_and_the_plan_are_as_recorded(example, request):
+    plan = plan_of(example)
+    texts = {"plan": summary(plan)}
+    if example in RECORDED_IN_FULL:
+        texts |= {"graph": print_region(plan.compiled.main.function.graph), "program": plan.text()}
+    for kind, text in texts.items():
+        recorded = HERE / f"{example}.{kind}.txt"
+        if request.config.getoption("--update-golden"):
+            recorded.write_text(text + "\n")
+        assert text.splitlines() == recorded.read_text().splitlines()
