@@ -35,6 +35,9 @@ class ChildProcess(Process):
         self.hangs = 0
         """While set, the working thread is stuck and the heartbeats go on."""
         self.hung_until = 0.0
+        self.saver_hangs = 0
+        """While set, the thread that saves is stopped outside any disk call."""
+        self.saver_hung_s = 0.0
         self.pulse = 0
         self._computing = False
         self.later(0, self.tick)
@@ -45,7 +48,9 @@ class ChildProcess(Process):
 
     def tick(self) -> None:
         self.pulse += not (self.hangs or self._computing)
-        self.tell(m.Beat(self.pulse, self.clock.read(), self.link_silence_s, self.stuck_s))
+        self.saver_hung_s = self.saver_hung_s + self.world.timing.heartbeat_s if self.saver_hangs else 0.0
+        waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, self.disk_call_s
+        self.tell(m.Beat(self.pulse, self.clock.read(), *waits))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -221,6 +226,8 @@ class WorkerProcess(ChildProcess):
     # The saving thread.
 
     def _write(self, rank: int, save: store.Save) -> None:
+        while self.saver_hangs:
+            sleep(self.world.timing.pulse_s)
         checksums, error = {}, None
         try:
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])

@@ -100,6 +100,12 @@ def hang(strike: Strike) -> None:
     strike.undo(recover)
 
 
+def hang_saver(strike: Strike) -> None:
+    """Stops the thread that saves, outside any disk call. That is a hang even if no save is due."""
+    strike.must_abort([strike.victim])
+    _count_up(strike, strike.victim, "saver_hangs", 1)
+
+
 def diverge(strike: Strike) -> None:
     strike.victim.diverges = True
 
@@ -197,6 +203,11 @@ def full_disk(strike: Strike) -> None:
 
 def slow_disk(strike: Strike) -> None:
     _count_up(strike, strike.machine.disk, "slow_s", strike.world.random.choice((0.5, 2.0, 6.0)))
+
+
+def stuck_disk(strike: Strike) -> None:
+    """No write of this machine returns until the fault is undone."""
+    _count_up(strike, strike.machine, "disk_stalls", 1)
 
 
 def etcd_down(strike: Strike) -> None:

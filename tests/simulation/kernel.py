@@ -55,6 +55,12 @@ class Process:
         self.pauses = 0
         self.woke_at = 0.0
         self.backlog: list[tuple[Callable, tuple]] = []
+        self.disk_calls: list[float] = []
+        """When each of its disk calls that are stuck began."""
+
+    @property
+    def disk_call_s(self) -> float:
+        return self.kernel.now - min(self.disk_calls, default=self.kernel.now)
 
     def later(self, delay_s: float, action: Callable, *arguments) -> None:
         self.kernel.push(delay_s, self, action, arguments)

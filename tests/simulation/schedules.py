@@ -1,8 +1,8 @@
 """Draws a cluster and a sequence of faults from a seed, plays them, and requires that the run then ends well."""
 
 from collections import Counter
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from tests.simulation import faults
@@ -23,7 +23,9 @@ SLACK_S = 0.05
 
 ANY = (WorkerProcess, AgentProcess, CoordinatorProcess)
 HOST_OR_SEAT = (AgentProcess, CoordinatorProcess)
-MENU: list[tuple[int, Callable[[Strike], None], tuple[type, ...]]] = [
+MenuItem = tuple[int, Callable[[Strike], None], tuple[type, ...]]
+"""A kind of fault with its weight in the draw, and the types of process that it can strike."""
+MENU: list[MenuItem] = [
     (8, faults.kill, (*ANY, FeederProcess)),
     (10, faults.pause, (*ANY, FeederProcess)),
     (2, faults.hang, (WorkerProcess,)),
@@ -50,6 +52,10 @@ LOCAL_DISK_MENU = [
     (2, faults.etcd_down, HOST_OR_SEAT),
     (3, faults.slow_etcd, HOST_OR_SEAT),
 ]
+STALL_MENU = [(8, faults.stuck_disk, HOST_OR_SEAT), (8, faults.hang_saver, (WorkerProcess,))]
+"""These are drawn only by `play_stall_seed`, so that every other seed still gives the schedule that it always gave."""
+STALL_LIMIT_S = 7.0
+"""Short enough for the longest faults to reach it."""
 
 
 @dataclass(frozen=True)
@@ -74,11 +80,12 @@ class Report:
     struck: Counter = field(default_factory=Counter)
 
 
-def draw(seed: int) -> tuple[Setup, list[Fault]]:
+def draw(seed: int, always: Sequence[MenuItem] = ()) -> tuple[Setup, list[Fault]]:
     random = Random(seed)
     setup = _draw_setup(random)
     menu = MENU + (LOCAL_DISK_MENU if setup.copies else [])
     menu = random.sample(menu, random.choice((2, 4, len(menu))))  # A few kinds, often, meet each other more.
+    menu += always
     drawn = []
     for index in range(random.choice((1, 2, 3, 3, 4, 5, 8))):
         _, kind, victims = random.choices(menu, [weight for weight, *_ in menu])[0]
@@ -203,3 +210,9 @@ def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: 
 
 def play_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(*draw(seed), seed, history)
+
+
+def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Like `play_seed`, with stuck disks and hung saving threads among the faults, and a short stall limit."""
+    setup, schedule = draw(seed, STALL_MENU)
+    return play(replace(setup, stall_limit_s=STALL_LIMIT_S), schedule, seed, history)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import greenlet
 
 from meshcut import store
-from tests.simulation.kernel import current_process, sleep
+from tests.simulation.kernel import Process, current_process, sleep
 from tests.store.support import FragileDisk, Node
 
 if TYPE_CHECKING:
@@ -17,6 +17,7 @@ RUN_DIR = Path("/simulated-run")
 YIELD_CHANCE = 0.1
 """That other threads get a turn just before a given system call."""
 ETCD_TIMEOUT_S = 8.0
+STUCK_POLL_S = 0.25
 
 
 def before_write(world: "World") -> bool:
@@ -34,6 +35,15 @@ def before_write(world: "World") -> bool:
     return False
 
 
+def _wait_while_stuck(process: Process) -> None:
+    """Holds a disk call for as long as the caller's machine has a stuck disk."""
+    began_at = process.kernel.now
+    process.disk_calls.append(began_at)
+    while process.machine.disk_stalls:
+        sleep(STUCK_POLL_S)
+    process.disk_calls.remove(began_at)
+
+
 class SimulatedDisk(FragileDisk):
     def __init__(self, world: "World") -> None:
         super().__init__()
@@ -42,6 +52,8 @@ class SimulatedDisk(FragileDisk):
         self._world = world
 
     def _change(self) -> None:
+        if process := current_process():
+            _wait_while_stuck(process)
         if current_process() and before_write(self._world):
             raise OSError(errno.EIO, "Input/output error")
 

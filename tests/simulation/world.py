@@ -45,6 +45,7 @@ class Setup:
     disk_s: float = 0.002
     drift: float = 0.0
     """The most by which a clock's rate is off."""
+    stall_limit_s: float = m.STALL_LIMIT_S
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
@@ -57,6 +58,8 @@ class Machine:
         self.coordinator: CoordinatorProcess | None = None
         self.outages = 0
         self.pauses = 0
+        self.disk_stalls = 0
+        """While set, this machine's writes do not return. Other machines that share the disk are not affected."""
         self._set_clock()
 
     @property
@@ -148,7 +151,8 @@ class World:
 
     def mission(self, seat: int) -> Mission:
         setup, ranks = self.setup, tuple(range(self.setup.ranks))
-        return Mission(self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies, seat, setup.seats)
+        course = self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies
+        return Mission(*course, seat, setup.seats, self.timing, setup.stall_limit_s, self.seats[seat].name)
 
     def backend(self) -> store.entries.Backend:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd

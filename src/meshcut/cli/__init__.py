@@ -11,6 +11,7 @@ import typer
 
 from meshcut import __version__
 from meshcut.errors import DoesNotFit, MeshcutError
+from meshcut.runtime.processes import open_standard_streams
 
 COMMANDS = {
     "plan": "plan",
@@ -40,6 +41,7 @@ def _meshcut(
 
 
 def main() -> None:
+    open_standard_streams()
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing NumPy spins a thread on every core.

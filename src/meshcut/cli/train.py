@@ -21,7 +21,7 @@ from meshcut.report.trace import tracing_to
 from meshcut.report.vitals import Vitals
 from meshcut.runtime.addresses import parse_ports
 from meshcut.runtime.processes import process_age_s
-from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
 from meshcut.runtime.request import CHANGES
 from meshcut.wire import Address
 
@@ -54,6 +54,9 @@ def train(
     step_deadline: Annotated[
         float, typer.Option(metavar="SECONDS", help="A step that stays busy for longer is a fault.")
     ] = STEP_DEADLINE_S,
+    stall_limit: Annotated[
+        float, typer.Option(metavar="SECONDS", help="A spare replaces a machine whose disk or batch is stuck longer.")
+    ] = STALL_LIMIT_S,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check that the run could start.")] = False,
     as_json: flags.JsonOption = False,
     commit_every: Annotated[int | None, _saving("By default, chosen from the cost of saving.", metavar="K")] = None,
@@ -108,6 +111,7 @@ def train(
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=step_deadline,
+        stall_limit_s=stall_limit,
     )
     cluster = runtime.Cluster(
         listen=Address.parse(listen),

@@ -18,7 +18,7 @@ from meshcut.runtime.events import Event
 
 BAR_WIDTH = 36
 LEVELS = "▁▂▃▄▅▆▇█"
-STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow"}
+STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow", "slow": "yellow"}
 
 
 class Curve:

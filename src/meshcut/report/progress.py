@@ -40,6 +40,8 @@ def news(event: Event, vitals: Vitals) -> str | None:
             return event["text"]
         case "waiting":
             return f"Waiting: {event['reason']}"
+        case "slow":
+            return f"{event['host']} is holding up the run: {event['reason']}"
         case "leading" if vitals.has_standbys:
             return f"The coordinator on {event['host']} leads."
         case _ if not vitals.leads:

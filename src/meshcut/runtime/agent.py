@@ -15,6 +15,7 @@ from meshcut import store, wire
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import processes
 from meshcut.runtime.addresses import listen_somewhere, network_towards
+from meshcut.runtime.disk_watch import DiskTimer
 from meshcut.runtime.events import EventWriter
 from meshcut.runtime.feeding.batches import batches_ahead
 from meshcut.runtime.forks import Exited, Forked, ForkServer, Notice
@@ -34,7 +35,8 @@ MACHINE_EVENTS = (b'"event":"abort"', b'"event":"worker_started"', b'"event":"ag
 class AgentShell(Shell):
     def __init__(self, setup: AgentSetup) -> None:
         name = f"{setup.machine}/{secrets.token_hex(6)}"
-        self._shards = store.Shards(setup.run_dir)
+        self._disk_timer = DiskTimer(store.Disk())
+        self._shards = store.Shards(setup.run_dir, self._disk_timer.disk)
         super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._shards.log_length()).handle)
         self._setup = setup
         self._network = network_towards(setup.coordinators, setup.host, setup.ports)
@@ -58,6 +60,7 @@ class AgentShell(Shell):
         for index, address in enumerate(setup.coordinators):
             self.spawn(self._keep_connected(index, address))
         self.spawn(self._give_up_when_forsaken())
+        self.spawn(self._probe_disk())
 
     def perform(self, effect: s.Effect) -> None:
         match effect:
@@ -213,6 +216,11 @@ class AgentShell(Shell):
         return run is not None and run.plan_hash == program.bundle.plan_hash
 
     # This machine's own disk.
+
+    async def _probe_disk(self) -> None:
+        while True:
+            await asyncio.sleep(self._setup.timing.heartbeat_s)
+            self.feed(s.DiskProbed(self._disk_timer.longest_call_s()))
 
     async def _serve_copies(self, etcd: store.Etcd) -> None:
         setup, self._etcd = self._setup, etcd

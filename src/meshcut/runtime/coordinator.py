@@ -9,6 +9,7 @@ import sys
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from meshcut import store, wire
 from meshcut.errors import MeshcutError
@@ -23,6 +24,7 @@ from meshcut.runtime.supervisor import Done, run_supervised
 from meshcut.runtime.timeline import Traced, TracedAt, append_record
 
 LINGER_S = 2.0
+RECORD_PATIENCE_S = 1.0
 READ_LOG_EVERY_S = 10.0
 
 
@@ -82,6 +84,8 @@ class CoordinatorShell(Shell):
             case s.ToAgent(agent, message) if agent in self._channels:
                 self._channels[agent].send(message)
                 self._farewell = message if isinstance(message, Finish) else self._farewell
+            case s.Record("slow", fields):
+                self.spawn(self._report_slow(fields))
             case s.Record(event, fields):
                 self._events.record(event, fields)
             case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
@@ -128,6 +132,14 @@ class CoordinatorShell(Shell):
             if agent is not None and self._channels.get(agent) is channel:
                 del self._channels[agent]
                 self.feed(s.AgentLost(agent))
+
+    async def _report_slow(self, fields: dict[str, Any]) -> None:
+        """Records a `slow` event. The disk that is stuck may hold events.jsonl, and then the user is told directly."""
+        recording = asyncio.wrap_future(self._events.record("slow", fields))
+        recorded, _ = await asyncio.wait([recording], timeout=RECORD_PATIENCE_S)
+        if not recorded:
+            news = f"meshcut: {fields['host']} is holding up the run: {fields['reason']}"
+            await asyncio.to_thread(print, news, file=sys.stderr, flush=True)
 
     async def _program_for(self, channel: wire.Channel) -> PackedProgram:
         if channel.peer_host == channel.local_host:

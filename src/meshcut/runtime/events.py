@@ -6,7 +6,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -94,8 +94,8 @@ class EventWriter:
         self._tail = EventTail(run_dir)
         self._seen: set[int] = set()
 
-    def record(self, event: str, fields: dict[str, Any]) -> None:
-        self._thread.submit(append_lines, self._run_dir, encode_event(event, fields))
+    def record(self, event: str, fields: dict[str, Any]) -> Future[None]:
+        return self._thread.submit(append_lines, self._run_dir, encode_event(event, fields))
 
     def record_if_missing(self, event: str, fields: dict[str, Any]) -> None:
         """For an event that a predecessor may have died before recording."""

@@ -16,6 +16,7 @@ from meshcut import store, wire
 from meshcut.engines.bundle import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.layout import Mesh
+from meshcut.runtime import processes
 from meshcut.runtime.addresses import open_listener
 from meshcut.runtime.events import EventTail, Observer, append_lines, decode_events, encode_event
 from meshcut.runtime.processes import MemoryFile
@@ -54,6 +55,7 @@ def train(
     Observers are called with each line of events.jsonl as it appears, and first with a "compiled" event that is
     not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
     """
+    processes.open_standard_streams()
     signals = Signals()
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
@@ -194,6 +196,8 @@ class _Launch:
             copies=cluster.copies if cluster.etcd else None,
             seat=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
             seats=max(len(cluster.coordinators), 1),
+            stall_limit_s=training.stall_limit_s,
+            machine=cluster.machine,
         )
         others = tuple(address for address in cluster.coordinators if address != cluster.listen)
         program = msgspec.msgpack.encode(candidate.program)

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import enum
 import os
 import resource
 import signal
@@ -38,6 +39,19 @@ def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str]
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
+def open_standard_streams() -> None:
+    """Opens /dev/null in place of any standard stream that is closed, as some daemons and launchers leave them.
+
+    Otherwise the next socket would get descriptor 0, 1 or 2, and a child process would take it for that stream.
+    """
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+        name = ("stdin", "stdout", "stderr")[descriptor]
+        if getattr(sys, name) is None:
+            setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", closefd=False))
+    os.close(descriptor)
+
+
 def die_with_parent() -> None:
     """This reaches a process even while it is paused."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -63,7 +77,11 @@ def start_helper(name: str, target: Callable[[], None]) -> threading.Thread:
 
 
 def describe_exit(code: int) -> str:
-    return f"was killed by {signal.Signals(-code).name}" if code < 0 else f"exited with code {code}"
+    """Describes a return code, which is negative for a signal. Most real-time signals have a number but no name."""
+    if code >= 0:
+        return f"exited with code {code}"
+    names = {member.value: member.name for member in signal.Signals}
+    return f"was killed by {names.get(-code, f'signal {-code}')}"
 
 
 class ThreadState(NamedTuple):
@@ -97,6 +115,47 @@ def activity(pid: int) -> tuple[bool, float]:
                 return True, 0.0
             cpu_s += thread.cpu_s
     return False, cpu_s
+
+
+class Activity(enum.Enum):
+    """What the kernel says that a thread is doing."""
+
+    RUNNABLE = enum.auto()
+    IN_IO = enum.auto()
+    """It is in an uninterruptible sleep, which is how a thread waits for a block device."""
+    SLEEPING = enum.auto()
+    INTERRUPTED = enum.auto()
+    """It was taken out of whatever it was doing: it is stopped, or asleep in a signal handler, or it has ended."""
+
+
+class OwnThread:
+    """A handle on the thread that creates it, through which other threads of the process can observe it."""
+
+    def __init__(self) -> None:
+        self.id = threading.get_native_id()
+        self._clock = time.pthread_getcpuclockid(threading.get_ident())
+        self._blocked_signals = self._status()["SigBlk"]
+
+    def cpu_s(self) -> float:
+        """Returns the processor seconds that the thread has used, or 0 once it has ended."""
+        try:
+            return time.clock_gettime(self._clock)
+        except OSError:
+            return 0.0
+
+    def activity(self) -> Activity:
+        """Returns what the thread is doing. A signal handler shows because its signal is blocked while it runs."""
+        try:
+            status = self._status()
+        except OSError:
+            return Activity.INTERRUPTED
+        if status["State"] == "S" and status["SigBlk"] == self._blocked_signals:
+            return Activity.SLEEPING
+        return {"R": Activity.RUNNABLE, "D": Activity.IN_IO}.get(status["State"], Activity.INTERRUPTED)
+
+    def _status(self) -> dict[str, str]:
+        lines = (line.split() for line in Path(f"/proc/self/task/{self.id}/status").read_text().splitlines())
+        return {words[0].removesuffix(":"): words[1] for words in lines if len(words) > 1}
 
 
 def is_paused(pid: int) -> bool:

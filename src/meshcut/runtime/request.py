@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from meshcut.errors import BadInput
-from meshcut.runtime.protocol.messages import STEP_DEADLINE_S
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
 from meshcut.runtime.timeline import Tracing
 from meshcut.store import Etcd
 from meshcut.wire import Address
@@ -48,6 +48,8 @@ class Training:
     tracing: Tracing | None = None
     step_deadline_s: float = STEP_DEADLINE_S
     """A step that keeps a worker busy for longer counts as a fault."""
+    stall_limit_s: float = STALL_LIMIT_S
+    """A machine that is stuck on its disk or on a batch for longer hands its ranks to a spare."""
 
     @property
     def job_file(self) -> str | None:
@@ -62,6 +64,8 @@ class Training:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")
         if self.step_deadline_s <= 0:
             raise BadInput(f"--step-deadline is {self.step_deadline_s:g}. Give it in seconds, above 0.")
+        if not self.stall_limit_s > 0:
+            raise BadInput(f"--stall-limit is {self.stall_limit_s:g}. Give it in seconds, above 0.")
         if unknown := sorted(self.allow_changes - set(CHANGES)):
             raise BadInput(f"--allow-change does not know {unknown[0]!r}. Choose among: {', '.join(CHANGES)}.")
 

@@ -41,6 +41,7 @@ class Workers:
         self.process_bytes = 0
         """The most that any worker has held so far."""
         self._bundle: Bundle | None = None
+        processes.open_standard_streams()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="meshcut-workers", daemon=True)
         self._thread.start()

@@ -32,6 +32,7 @@ class Agent:
         self._shift: Shift | None = None
         self._permit: m.Permit | None = None
         self._leaving = False
+        self._disk_call_s = 0.0
         self._deaths = {role: 0 for role in s.Role}
         self._now = 0.0
         self._ticked_at: float | None = None
@@ -89,6 +90,9 @@ class Agent:
                 cost_s = report.cost_s + took_s  # Copies share the links with training.
                 self._shift.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
                 self._copy_oldest(self._shift)
+            case s.DiskProbed(call_s):
+                self._disk_call_s = call_s
+                return False
             case s.Stop():
                 self._leaving = True
             case s.Tick():
@@ -244,6 +248,23 @@ class Agent:
                 self._crew.dismiss(self._now, self._crew.feeder)
             self._abort(Fault(Cause.DEADLINE, f"{what} took over {self._step_deadline_s:g} s"))
 
+    def _slowdown(self) -> m.Slowdown | None:
+        """Returns the worst of the things on this machine that have held up the run for long enough to report."""
+        found = [m.Slowdown("the agent has waited for its disk", self._disk_call_s, is_stuck=True)]
+        for child in self._crew.children.values():
+            found.append(m.Slowdown(f"{child} has waited for its disk", child.disk_call_s, is_stuck=True))
+        if shift := self._running:
+            idle_s = self._now - shift.moved_at
+            if shift.awaits_batch:
+                reason = f"the workers have waited for the batch of step {shift.finished + 1}"
+                found.append(m.Slowdown(reason, idle_s, is_stuck=True))
+            if (step := shift.awaited_save) is not None:
+                what = "copied to other machines" if step in shift.copying else "saved"
+                reason = f"the workers have waited for step {step} to be {what}"
+                found.append(m.Slowdown(reason, idle_s, is_stuck=False))
+        long_enough = (slowdown for slowdown in found if slowdown.lasted_s >= self._timing.slow_s)
+        return max(long_enough, key=lambda slowdown: (slowdown.is_stuck, slowdown.lasted_s), default=None)
+
     # Whatever happened, bring everyone up to date.
 
     def _settle(self) -> None:
@@ -287,7 +308,9 @@ class Agent:
         if self._orders:
             whole_at = self._orders.sent_at - self._crew.unproven_s(self._ordered_at)
             status = msgspec.structs.replace(status, whole_at=whole_at, stall=self._stall(self._orders))
-        self._status = msgspec.structs.replace(status, serial=status.serial + 1, sent_at=self._now)
+        self._status = msgspec.structs.replace(
+            status, serial=status.serial + 1, sent_at=self._now, slowdown=self._slowdown()
+        )
         self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
 
     def _stall(self, orders: m.Orders) -> m.Stall | None:

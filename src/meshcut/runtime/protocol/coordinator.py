@@ -18,6 +18,7 @@ from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.pacing import Cadence, Pacer
 from meshcut.runtime.protocol.roster import Member, Roster
 from meshcut.runtime.protocol.scribe import Scribe
+from meshcut.runtime.protocol.stragglers import Stragglers
 from meshcut.runtime.protocol.strikes import Strikes
 from meshcut.runtime.protocol.succession import Succession
 from meshcut.runtime.protocol.waiting import Waiting
@@ -37,6 +38,9 @@ class Mission(msgspec.Struct, frozen=True):
     """This coordinator's place in the list. Earlier seats take over sooner."""
     seats: int = 1
     timing: m.Timing = m.Timing()
+    stall_limit_s: float = m.STALL_LIMIT_S
+    machine: str = ""
+    """The name of the machine that this coordinator runs on."""
 
 
 class Phase(enum.Enum):
@@ -61,6 +65,8 @@ class Coordinator:
         self._roster = Roster(mission.rank_order)
         self._succession = Succession(now, mission.seat, mission.timing)
         self._strikes = Strikes()
+        self._stragglers = Stragglers(self._roster, mission.stall_limit_s, self._effects)
+        self._log_is_slow = False
         self._cadence = Cadence(now)
         self._log: s.LogState | None = None
         self._machines: tuple[Machine, ...] = ()
@@ -355,6 +361,12 @@ class Coordinator:
             self._order_all()
             self._scribe.ask(s.BeginEpoch(fault.reason, takeover=False))
 
+    def _hand_over(self, member: Member, reason: str) -> None:
+        """Ends the running epoch, and moves a machine's ranks to spares. Work goes on from the latest commit."""
+        fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
+        self._roster.hand_over(member, self._committed or 0)
+        self._fail(fault)
+
     def _finish(self, error: str | None) -> None:
         log, save = self._log, self._last_save
         outcome = m.Outcome(
@@ -384,10 +396,24 @@ class Coordinator:
         stall = self._attempt.stall() if self._attempt and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
             self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
+        if self.epoch:
+            self._watch_stragglers()
         if self._roster.missing_slots and (self.epoch or not self._roster.has_leader):
             self._waiting.because(self._now, self._roster.describe_shortage())
         elif self._scribe.idle:
             self._waiting.over()
+
+    def _watch_stragglers(self) -> None:
+        self._stragglers.report()
+        if self.phase is Phase.RUNNING and (member := self._stragglers.choose_victim(self._committed or 0)):
+            self._hand_over(member, str(member.status.slowdown))
+        waited_s = self._scribe.unanswered_s(self._now)
+        reason = f"the coordinator has waited for the commit log for {waited_s:.0f} s"
+        was_slow, self._log_is_slow = self._log_is_slow, waited_s >= self._timing.slow_s
+        if self._log_is_slow and not was_slow:
+            self._record("slow", host=self._mission.machine, reason=reason)
+        if self._log_is_slow and waited_s >= self._mission.stall_limit_s and self._mission.seats > 1:
+            self._step_down(reason)
 
     def _record(self, event: str, **fields: object) -> None:
         self._effects.append(s.Record(event, fields))

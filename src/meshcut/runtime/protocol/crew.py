@@ -33,7 +33,7 @@ class Child:
     proven_at: float = float("-inf")
     """For leases, so it gets none: the working thread was surely alive at this time or later."""
     linked_at: float = float("-inf")
-    """And all its links."""
+    """And all its links, and the thread that saves."""
     beat_at: float = float("-inf")
     due_at: float = float("inf")
     """For loading, or for coming back from an abort."""
@@ -44,6 +44,8 @@ class Child:
     held_in: int = 0
     """The latest epoch in which it had its rank."""
     stuck_s: float = 0.0
+    saver_hung_s: float = 0.0
+    disk_call_s: float = 0.0
     finished: int = 0
     """The latest step, in the epoch that it runs."""
     finished_between: tuple[float, float] = (0.0, 0.0)
@@ -57,10 +59,11 @@ class Child:
         self.state, self.alive_at, self.stuck_s = state, now, 0.0
 
     def beat(self, now: float, beat: Beat) -> None:
-        self.stuck_s = beat.stuck_s
+        self.stuck_s, self.saver_hung_s, self.disk_call_s = beat.stuck_s, beat.saver_hung_s, beat.disk_call_s
         if beat.pulse != self.pulse:
             self.pulse, self.alive_at, self.proven_at = beat.pulse, now, max(self.proven_at, self.beat_at)
-        self.heard_at, self.beat_at, self.linked_at = now, beat.sent_at, beat.sent_at - beat.link_silence_s
+        self.heard_at, self.beat_at = now, beat.sent_at
+        self.linked_at = beat.sent_at - max(beat.link_silence_s, beat.saver_hung_s)
 
     def finish(self, now: float, step: int) -> None:
         self.finished, self.finished_between = step, (self.beat_at, now)
@@ -192,6 +195,9 @@ class Crew:
             return Fault(
                 Cause.HANG, f"{child} on {self._machine} {symptom} for {now - child.alive_at:.1f} s", child.rank
             )
+        if child.saver_hung_s >= self._timing.silence_s:
+            symptom = f"is hung: the thread that saves has been stopped for {child.saver_hung_s:.1f} s"
+            return Fault(Cause.HANG, f"{child} on {self._machine} {symptom}", child.rank)
         if child.state in (State.LOADING, State.ABORTING) and now >= child.due_at:
             return Fault(Cause.DEADLINE, f"{child} on {self._machine} is busy, and past its deadline", child.rank)
         return None

@@ -22,6 +22,8 @@ class Timing(msgspec.Struct, frozen=True):
     cannot add up when a second fault hides the news of the first."""
     deadlock_s: float = 6.5
     """If nobody has done anything for a step for this long, nobody will. A cut link is found sooner, and named."""
+    slow_s: float = 6.0
+    """A disk call, a save or a batch that holds up the run for this long is reported in a `slow` event."""
     zombie_s: float = 60.0
     """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
 
@@ -33,6 +35,8 @@ class Timing(msgspec.Struct, frozen=True):
 
 STEP_DEADLINE_S = 3600.0
 """The default for a worker that is busy, but never finishes loading, restoring, a step or a save."""
+STALL_LIMIT_S = 60.0
+"""The default for how long a machine may be stuck on its disk or on a batch before a spare takes its ranks."""
 
 
 class Cause(enum.IntEnum):
@@ -43,6 +47,7 @@ class Cause(enum.IntEnum):
     MACHINE = enum.auto()
     HANG = enum.auto()
     CRASH = enum.auto()
+    STRAGGLER = enum.auto()
     DEADLINE = enum.auto()
     STORAGE = enum.auto()
     DIVERGENCE = enum.auto()
@@ -111,6 +116,19 @@ class Stall(msgspec.Struct, frozen=True):
     """For leases, so it is never too late. On the coordinator's clock."""
 
 
+class Slowdown(msgspec.Struct, frozen=True):
+    """Something on one machine that is holding up the run, although every process there is alive."""
+
+    reason: str
+    """A clause that stays the same while the slowdown lasts, such as "worker 3 has waited for its disk"."""
+    lasted_s: float
+    is_stuck: bool
+    """Whether it makes no progress at all. Only then does the stall limit apply."""
+
+    def __str__(self) -> str:
+        return f"{self.reason} for {self.lasted_s:.0f} s"
+
+
 class Status(Message, frozen=True):
     agent: str
     """Unique to one agent process."""
@@ -130,6 +148,7 @@ class Status(Message, frozen=True):
     """Of each rank's worker, once all of them are idle."""
     whole_at: float = float("-inf")
     """On the clock of that epoch's coordinator: when it was last surely heard here, with all workers alive."""
+    slowdown: Slowdown | None = None
     log_length: int = 0
     """The commit log is known to have had this many entries."""
     joined: int = 0
@@ -240,6 +259,10 @@ class Beat(Message, frozen=True):
     """Of its quietest link to another worker, which may turn out to have been cut all that time."""
     stuck_s: float = 0.0
     """How long it has waited within a step, with no work done and no byte moving."""
+    saver_hung_s: float = 0.0
+    """How long the thread that saves has been stopped outside a disk call."""
+    disk_call_s: float = 0.0
+    """The age of its oldest disk call that has not returned."""
 
 
 class Ready(Message, frozen=True):

@@ -20,12 +20,19 @@ class Member:
     ranks: tuple[int, ...] = ()
     shunned: bool = False
     """It is given ranks only if no other machine can take them."""
+    relieved_at_commit: int = -1
+    """The latest commit when it last had to hand its ranks to a spare."""
     leaves_after: int | None = None
     """The save that an agent which was told to stop is waiting for."""
 
     @property
     def machine(self) -> Machine:
         return Machine(self.status.machine, self.status.copy_address or Address(), self.ranks)
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether its agent reports a disk call or a batch that makes no progress."""
+        return self.status.slowdown is not None and self.status.slowdown.is_stuck
 
     @property
     def free_slots(self) -> int:
@@ -88,6 +95,21 @@ class Roster:
         member.shunned, member.ranks = True, ()
         return True
 
+    def can_hand_over(self, member: Member, committed: int) -> bool:
+        """Returns whether healthy machines have enough free slots for all the member's ranks."""
+        return sum(spare.free_slots for spare in self._relief_for(member, committed)) >= len(member.ranks)
+
+    def hand_over(self, member: Member, committed: int) -> None:
+        """Takes away the member's ranks, so that the next `assign` gives them to spares. The member becomes a spare."""
+        for spare in self._relief_for(member, committed):
+            spare.shunned = False
+        member.shunned, member.ranks, member.relieved_at_commit = True, (), committed
+
+    def _relief_for(self, member: Member, committed: int) -> list[Member]:
+        """A machine that was relieved counts again only after a later commit, so swapping cannot replace progress."""
+        others = (other for other in self.members.values() if other is not member and other.free_slots)
+        return [other for other in others if not other.is_stuck and other.relieved_at_commit < committed]
+
     def assign(self) -> list[Member]:
         """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
         taken = {rank for member in self.working for rank in member.ranks}
@@ -95,7 +117,7 @@ class Roster:
             return []
         free = dict.fromkeys(rank for rank in self._rank_order if rank not in taken)
         members = sorted(self.members.values(), key=_preference)
-        trusted = [member for member in members if not member.shunned]
+        trusted = [member for member in members if not member.shunned and not member.is_stuck]
         wishes = [(member, member.status.ranks) for member in trusted]
         if not self.missing_slots:
             wishes += [(member, self.homes.get(member.status.machine, ())) for member in trusted]
@@ -152,4 +174,4 @@ class Roster:
 def _preference(member: Member) -> tuple:
     # Numbers in names count as numbers, so that host2 comes before host10.
     name = re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.status.machine)
-    return member.shunned, member.status.program is None, name, member.status.agent
+    return member.shunned, member.is_stuck, member.status.program is None, name, member.status.agent

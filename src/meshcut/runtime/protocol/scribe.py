@@ -12,12 +12,17 @@ class Scribe:
         self._effects = effects
         self._queue: deque[LogRequest] = deque()
         self._in_flight = False
+        self._sent_at = 0.0
         self._retry_at = float("-inf")
         self._failing_since: float | None = None
 
     @property
     def idle(self) -> bool:
         return not self._queue and not self._in_flight
+
+    def unanswered_s(self, now: float) -> float:
+        """Returns for how long the request in flight has had no answer, or 0 if there is none."""
+        return now - self._sent_at if self._in_flight else 0.0
 
     def ask(self, request: LogRequest) -> None:
         self._queue.append(request)
@@ -43,5 +48,5 @@ class Scribe:
 
     def send(self, now: float) -> None:
         if self._queue and not self._in_flight and now >= self._retry_at:
-            self._in_flight = True
+            self._in_flight, self._sent_at = True, now
             self._effects.append(self._queue[0])

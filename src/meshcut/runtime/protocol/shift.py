@@ -43,6 +43,13 @@ class Shift:
     def awaits_batch(self) -> bool:
         return self.finished == self._fed.step < self.pace.run_until
 
+    @property
+    def awaited_save(self) -> int | None:
+        """The step of this machine's oldest unfinished save, if its workers can go no further until that is done."""
+        at_limit = self.finished == self.pace.run_until or self.finished in self.pace.saves
+        unfinished = (step for step in self.pace.saves if step <= self.finished and step not in self.saves)
+        return next(unfinished, None) if at_limit and self.finished == self.pace.finished else None
+
     def has_settled_in(self, now: float) -> bool:
         return self.finished > self.start.step and now - self._began_at >= SETTLING_S
 

@@ -165,6 +165,12 @@ class Probed(Event, frozen=True):
     cpu_s: float
 
 
+class DiskProbed(Event, frozen=True):
+    """The age of the agent's own oldest disk call that has not returned. It stores other machines' copies."""
+
+    call_s: float
+
+
 class Replicated(Event, frozen=True):
     save: Save
     error: str | None

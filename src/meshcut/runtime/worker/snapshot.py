@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut.runtime import processes
+from meshcut.runtime.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.timeline import Recorder
 from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards, digest
@@ -15,7 +16,14 @@ from meshcut.wire import Secret
 
 
 class Snapshot:
-    def __init__(self, schema: Schema, shards: Shards, recorder: Recorder, on_saved: Callable[[Saved], None]) -> None:
+    def __init__(
+        self,
+        schema: Schema,
+        shards: Shards,
+        recorder: Recorder,
+        on_saved: Callable[[Saved], None],
+        watchdog: WriterWatchdog,
+    ) -> None:
         self.blocks = [np.zeros(leaf.block_shape, leaf.dtype) for leaf in schema.leaves]
         self.in_use = False
         """While this is set, the blocks are being written and must not change."""
@@ -23,6 +31,7 @@ class Snapshot:
         self._shards = shards
         self._recorder = recorder
         self._on_saved = on_saved
+        self._watchdog = watchdog
         self._holds: tuple[int, Save] | None = None
         self._jobs: queue.SimpleQueue[tuple[int, Save, SaveReport]] = queue.SimpleQueue()
         processes.start_helper("save", self._write_forever)
@@ -52,7 +61,7 @@ class Snapshot:
 
     def _write_forever(self) -> None:
         while True:
-            rank, save, report = self._jobs.get()
+            rank, save, report = self._watchdog.take(self._jobs)
             cpu_began_s = time.thread_time()
             try:
                 with self._recorder.span("write", save.step):

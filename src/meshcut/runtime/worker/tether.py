@@ -6,14 +6,16 @@ import select
 import socket
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from meshcut.runtime import processes
+from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.events import append_lines, encode_event
 from meshcut.runtime.program import ChildSetup
 from meshcut.runtime.protocol.lease import LeaseEvent, WorkerLease
-from meshcut.runtime.protocol.messages import Beat, Failed, FromChild, Join, Load, ToWorker
+from meshcut.runtime.protocol.messages import Beat, Cause, Failed, Fault, FromChild, Join, Load, ToWorker
 from meshcut.runtime.protocol.signals import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.timeline import Traced
 from meshcut.runtime.worker.engine import Engine, Waits
@@ -30,6 +32,8 @@ class Tether:
     def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
         self.lease = WorkerLease()
         self.engine: Engine | None = None
+        self.disk_timer: DiskTimer | None = None
+        self.saver: WriterWatchdog | None = None
         self._blocked = False
         self._socket = sock
         self._channel = BlockingChannel(sock, ToWorker)
@@ -98,11 +102,18 @@ class Tether:
     # The thread itself.
 
     def _keep_in_touch(self) -> None:
+        """Serves the agent until it hangs up, and then ends the process. An exception is a crash, and says so."""
+        exit_code = 1
         try:
             self._listen()
-        finally:
             self.apply(AgentGone())
-            os._exit(0)
+            exit_code = 0
+        except BaseException as error:
+            traceback.print_exc()
+            if permit := self.lease.permit:
+                self.apply(Failed(permit.epoch, Fault(Cause.CRASH, f"a worker's control thread failed: {error!r}")))
+        finally:
+            os._exit(exit_code)
 
     def _listen(self) -> None:
         poller = select.poll()
@@ -138,4 +149,7 @@ class Tether:
                 self.apply(Failed(permit.epoch, fault))
         if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._pulse += 1
-        self.tell(Beat(self._pulse + (self.engine.pulse() if self.engine else 0), looked_at, *waits))
+        pulse = self._pulse + (self.engine.pulse() if self.engine else 0)
+        saver_hung_s = self.saver.hung_s() if self.saver else 0.0
+        disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
+        self.tell(Beat(pulse, looked_at, waits.link_silence_s, waits.stuck_s, saver_hung_s, disk_call_s))

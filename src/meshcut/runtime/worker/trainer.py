@@ -16,6 +16,7 @@ from meshcut import store
 from meshcut.engines.bundle import Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import processes
+from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.feeding.batches import BatchReader, BatchRing
 from meshcut.runtime.program import ChildSetup, Program
 from meshcut.runtime.protocol import messages as m
@@ -49,8 +50,10 @@ class Worker:
         self._recorder = Recorder(program.traced_steps, tether.tell)
         schema = store.Schema.of(bundle.mesh, bundle.state)
         # With local disks, a shard is read again at once, to be copied.
-        shards = store.Shards(setup.run_dir, store.Disk() if program.etcd else store.UncachedDisk())
-        self._snapshot = Snapshot(schema, shards, self._recorder, self._saved)
+        tether.disk_timer = timer = DiskTimer(store.Disk() if program.etcd else store.UncachedDisk())
+        tether.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
+        shards = store.Shards(setup.run_dir, timer.disk)
+        self._snapshot = Snapshot(schema, shards, self._recorder, self._saved, watchdog)
 
     def serve(self) -> None:
         while True:

@@ -1,0 +1,53 @@
+"""Reports machines that hold up the run, and decides when a spare machine takes over from one.
+
+Each agent puts its machine's worst Slowdown in its Status. For a disk call that never returns, with the default limit:
+
+     0 s   the call begins
+     6 s   the agent reports a Slowdown, and the leader records a `slow` event
+    60 s   the leader ends the epoch, and gives the machine's ranks to spares, which restore the latest commit
+
+If no spare is free, the leader says so and waits, until the disk comes back or a spare joins.
+"""
+
+from meshcut.runtime.protocol.roster import Member, Roster
+from meshcut.runtime.protocol.signals import Effect, Record
+
+NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut agent` on another."
+
+
+class Stragglers:
+    """The leader's policy for slow machines."""
+
+    def __init__(self, roster: Roster, stall_limit_s: float, effects: list[Effect]) -> None:
+        self._roster = roster
+        self._stall_limit_s = stall_limit_s
+        self._effects = effects
+        self._reported: dict[str, set[str]] = {}
+        """For each agent that is slow now, the reasons that have been recorded since it became slow."""
+
+    def report(self) -> None:
+        """Records a `slow` event for each slowdown that has none yet."""
+        slow = [member for member in self._roster.working if member.status.slowdown]
+        self._reported = {one.status.agent: self._reported.get(one.status.agent, set()) for one in slow}
+        for member in slow:
+            self._record_once(member)
+
+    def choose_victim(self, committed: int) -> Member | None:
+        """Returns a machine that has been stuck for the stall limit, if spares can take its ranks and would help."""
+        working = self._roster.working
+        stuck = [member for member in working if member.is_stuck]
+        if len(stuck) == len(working) > 1:
+            return None  # The cause is something that all machines share, so a spare would be stuck too.
+        for member in stuck:
+            if member.status.slowdown and member.status.slowdown.lasted_s >= self._stall_limit_s:
+                if self._roster.can_hand_over(member, committed):
+                    return member
+                self._record_once(member, advice=NO_SPARE)
+        return None
+
+    def _record_once(self, member: Member, advice: str = "") -> None:
+        slowdown, reported = member.status.slowdown, self._reported.setdefault(member.status.agent, set())
+        if slowdown and slowdown.reason + advice not in reported:
+            reported.add(slowdown.reason + advice)
+            reason = f"{slowdown}. {advice}" if advice else str(slowdown)
+            self._effects.append(Record("slow", {"host": member.status.machine, "reason": reason}))

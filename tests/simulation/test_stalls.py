@@ -1,0 +1,105 @@
+"""Stuck disks and hung saving threads, in the simulator."""
+
+import pytest
+
+from tests.simulation.schedules import play_stall_seed
+from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
+
+LIMIT_S = 20.0
+STORAGE = pytest.mark.parametrize("copies", [None, 2], ids=["shared disk", "local disks"])
+
+
+def hosts_at_work(world: Scripted) -> set[str]:
+    return {worker.machine.name for worker in world.running_workers()}
+
+
+def slow_hosts(world: Scripted) -> list[str]:
+    return [event["host"] for event in world.events("slow")]
+
+
+@pytest.mark.parametrize("commit_every", [10, 900], ids=["a save is due", "no save is due"])
+def test_a_hung_saving_thread_aborts_everyone_within_ten_seconds(commit_every):
+    world = Scripted(commit_every=commit_every)
+    world.run(3)
+    world.worker(3).saver_hangs, deadline = 1, world.kernel.now + 10
+    world.run(10)
+    assert aborted_ranks(world, deadline) == [0, 1, 2, 3]
+    assert [(event["cause"], event["suspect"]) for event in world.events("failure")] == [("hang", 3)]
+    assert [event["rank"] for event in world.events("worker_started")[4:]] == [3]
+    assert world.events("resume")
+
+
+@STORAGE
+def test_a_stuck_disk_is_reported_within_ten_seconds_and_then_only_waited_for(copies):
+    world = running(hosts=3, copies=copies, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_stalls = 1
+    world.run(10)
+    assert any(event["host"] == "host1" and "its disk" in event["reason"] for event in world.events("slow"))
+    world.run(LIMIT_S - 11)
+    world.machines["host1"].disk_stalls = 0
+    assert_goes_on(world)
+    assert not world.events("abort")
+
+
+@STORAGE
+def test_a_spare_takes_over_at_the_stall_limit(copies):
+    world = running(hosts=3, copies=copies, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_stalls = 1
+    world.run(LIMIT_S + 2)
+    assert hosts_at_work(world) == {"host0", "host2"}
+    assert [event["cause"] for event in world.events("failure")] == ["straggler"]
+    assert_goes_on(world)
+
+
+def test_without_a_spare_the_run_says_so_once_and_takes_one_that_joins_later():
+    world = Scripted(hosts=3, stall_limit_s=LIMIT_S)
+    world.machines["host2"].power_off()
+    world.run(3)
+    world.machines["host1"].disk_stalls = 1
+    world.run(3 * LIMIT_S)
+    assert ["No spare" in event["reason"] for event in world.events("slow")] == [False, True]
+    assert not world.events("abort")
+    world.machines["host2"].power_on()
+    world.run(2)
+    assert hosts_at_work(world) == {"host0", "host2"}
+    assert_goes_on(world)
+
+
+def test_no_spare_takes_over_when_every_machine_is_stuck_alike():
+    world = running(hosts=4, stall_limit_s=LIMIT_S)
+    for name in hosts_at_work(world):
+        world.machines[name].disk_stalls = 1
+    world.run(3 * LIMIT_S)
+    assert sorted(slow_hosts(world)) == ["host0", "host1"]
+    assert not world.events("abort")
+
+
+def test_ranks_go_back_to_a_relieved_machine_only_after_a_commit():
+    world = running(hosts=3, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_stalls = world.machines["host2"].disk_stalls = 1
+    world.run(LIMIT_S + 2)
+    world.machines["host1"].disk_stalls = 0
+    world.run(3 * LIMIT_S)
+    assert hosts_at_work(world) == {"host0", "host2"}
+
+    world.machines["host2"].disk_stalls = 0
+    assert_goes_on(world)
+    world.machines["host2"].disk_stalls = 1
+    world.run(LIMIT_S + 2)
+    assert hosts_at_work(world) == {"host0", "host1"}
+
+
+def test_a_standby_takes_over_from_a_leader_whose_log_is_stuck():
+    world = running(seats=2, stall_limit_s=LIMIT_S)
+    world.machines["seat0"].disk_stalls = 1
+    world.run(10)
+    assert slow_hosts(world) == ["seat0"]
+    world.run(LIMIT_S)
+    assert world.events("stepped_down")
+    assert_goes_on(world)
+
+
+@pytest.mark.parametrize("first_seed", [0, 150])
+def test_stalls_among_other_faults_break_no_promise(first_seed):
+    for seed in range(first_seed, first_seed + 150):
+        play_stall_seed(seed)
