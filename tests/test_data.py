@@ -65,3 +65,18 @@ def test_an_example_is_never_truncated_to_the_type_of_the_first(later):
     assert np.asarray(batch(0)["label"]).tolist() == [0, 1]
     with pytest.raises(BadInput, match="int32 cannot hold"):
         np.asarray(batch(1)["label"])
+
+
+def test_a_dataset_may_reuse_one_buffer_for_every_example():
+    class Reusing:
+        buffer = np.zeros(2, np.int32)
+
+        def __len__(self):
+            return 8
+
+        def __getitem__(self, position):
+            self.buffer[:] = position
+            return {"x": self.buffer[:1], "y": self.buffer[1:]}
+
+    batch = data.Examples(Reusing(), batch_size=4)(1)
+    assert [np.asarray(batch[name]).ravel().tolist() for name in "xy"] == [[4, 5, 6, 7]] * 2

@@ -111,7 +111,11 @@ class Examples:
 
     def __call__(self, step: int) -> Any:
         first = step * self._batch_size
-        leaves_of = functools.cache(lambda row: self._tree.flatten_up_to(self._example(first + row)))
+
+        @functools.cache
+        def leaves_of(row: int) -> list[np.ndarray]:
+            """Copies the leaves, because the dataset may reuse their memory for the next example."""
+            return [np.array(leaf) for leaf in self._tree.flatten_up_to(self._example(first + row))]
 
         def column(index: int, like: np.ndarray) -> Rows:
             return Rows((self._batch_size, *like.shape), like.dtype, lambda row: leaves_of(row)[index])

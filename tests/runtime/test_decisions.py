@@ -11,7 +11,7 @@ from meshcut.store import Placement, Retained, Save
 
 def run_without_commits(pacer: Pacer) -> None:
     now = 0.0
-    while pacer.extend(now):
+    while pacer.extend(now, batches_until=pacer.last_step):
         for step in range(pacer.finished + 1, pacer.run_until + 1):
             now += 0.2
             pacer.finish(now, step)

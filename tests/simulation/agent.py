@@ -87,7 +87,7 @@ class AgentProcess(Process):
             case s.ToCoordinator(seat, message) if connection := self._connections.get(seat):
                 self._send(connection, message)
             case s.Probe(number) if child := self.children.get(number):
-                self.later(0, self.feed, s.Probed(number, child.is_runnable, 0.0))
+                self.later(0, self.feed, s.Probed(number, child.is_runnable, 0.0, paused=bool(child.pauses)))
             case s.Spawn(number, role):
                 self.later(FORK_S, self._fork, number, role)
             case s.HangUp(number) if child := self.children.get(number):

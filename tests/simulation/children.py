@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut import store
 from meshcut.runtime.protocol import WorkerLease
@@ -67,9 +68,35 @@ class ChildProcess(Process):
 
 
 class FeederProcess(ChildProcess):
+    """Makes batches at once, up to the first one that is stuck, or that crashes, on its machine."""
+
+    def __init__(self, agent: "AgentProcess", number: int) -> None:
+        super().__init__(agent, number)
+        self._feed: m.Feed | None = None
+
+    def tick(self) -> None:
+        if self._feed is None:
+            super().tick()
+            return
+        self._make_batches()  # A stuck batch holds the interpreter lock, so there is no heartbeat meanwhile.
+        self.later(self.world.timing.heartbeat_s, self.tick)
+
     def receive(self, message: m.ToFeeder) -> None:
         if isinstance(message, m.Feed):
-            self.tell(m.Fed(message.epoch, message.last))
+            is_continued = self._feed and self._feed.epoch == message.epoch
+            self._feed = replace(message, first=self._feed.first) if is_continued else message
+            self._make_batches()
+
+    def _make_batches(self) -> None:
+        feed, machine = self._feed, self.machine
+        steps = range(feed.first, feed.last + 1)
+        obstacle = next((step for step in steps if step in (machine.stuck_batch, machine.crashing_batch)), None)
+        made_until = feed.last if obstacle is None else obstacle - 1
+        if made_until >= feed.first:
+            self.tell(m.Fed(feed.epoch, made_until))
+        self._feed = None if obstacle is None else replace(feed, first=obstacle)
+        if obstacle is not None and obstacle == machine.crashing_batch:
+            self.kill()
 
 
 class WorkerProcess(ChildProcess):

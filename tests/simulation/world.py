@@ -60,6 +60,10 @@ class Machine:
         self.pauses = 0
         self.disk_stalls = 0
         """While set, this machine's writes do not return. Other machines that share the disk are not affected."""
+        self.stuck_batch: int | None = None
+        """The step whose batch does not return on this machine, for as long as this is set."""
+        self.crashing_batch: int | None = None
+        """The step whose batch kills the process that makes it."""
         self._set_clock()
 
     @property

@@ -69,7 +69,8 @@ class AgentShell(Shell):
             case s.ToCoordinator(index, message) if index in self._coordinators:
                 self._coordinators[index].send(message)
             case s.Probe(child) if child in self._pids:
-                self.feed(s.Probed(child, *processes.activity(self._pids[child])))
+                pid = self._pids[child]
+                self.feed(s.Probed(child, *processes.activity(pid), paused=processes.is_paused(pid)))
             case s.Spawn(child, role):
                 self._sockets[child] = self.spawn(wire.adopt(self._forks.fork(child, role.value), FromChild | Traced))
             case s.HangUp(child) if child in self._children:

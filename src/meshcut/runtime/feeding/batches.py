@@ -52,16 +52,15 @@ class BatchRing:
                     places[box] = rank, self._slot_bytes
                     self._slot_bytes += leaf.block_bytes
 
-    def write(self, step: int, batches: Mapping[str, Mapping[str, Any]]) -> None:
-        """`batches` has the whole arrays of each function, by leaf name."""
+    def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
+        """Copies this machine's blocks of one function's batch, given as whole arrays by leaf name."""
         start = self._start(step)
         os.pwrite(self._file, _STAMP.pack(step), start)
-        for function, arrays in batches.items():
-            for leaf in self._leaves[function]:
-                for rank, offset in self._places[function, leaf.name].values():
-                    rest = _bytes_of(block_of(arrays[leaf.name], leaf, rank))
-                    while len(rest):
-                        rest = rest[os.pwrite(self._file, rest, start + offset + leaf.block_bytes - len(rest)) :]
+        for leaf in self._leaves[function]:
+            for rank, offset in self._places[function, leaf.name].values():
+                rest = _bytes_of(block_of(arrays[leaf.name], leaf, rank))
+                while len(rest):
+                    rest = rest[os.pwrite(self._file, rest, start + offset + leaf.block_bytes - len(rest)) :]
 
     def reader(self, rank: int) -> "BatchReader":
         places = {

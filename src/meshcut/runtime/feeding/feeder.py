@@ -6,7 +6,6 @@ import os
 import queue
 import signal
 import socket
-import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,8 +27,6 @@ from meshcut.runtime.program import ChildSetup, JobSource, Program
 from meshcut.runtime.protocol.messages import Beat, Fed, Feed, Load, ToFeeder, Unfit
 from meshcut.wire import BlockingChannel, ChannelClosed
 
-ANNOUNCE_EVERY_S = 0.01
-
 
 class Feeder:
     def __init__(self, channel: BlockingChannel, setup: ChildSetup) -> None:
@@ -41,8 +38,6 @@ class Feeder:
         self._file = os.open(setup.batches_path, os.O_RDWR)
         self._built: tuple[JobSource, Any] | None = None
         self._ring: tuple[tuple[int, ...], BatchRing] | None = None
-        self._unannounced: Fed | None = None
-        self._announcing = threading.Lock()
 
     def run(self) -> None:
         processes.start_helper("beat", self._beat)
@@ -66,7 +61,6 @@ class Feeder:
         with contextlib.suppress(ChannelClosed):
             for pulse in itertools.count():
                 self._channel.send(Beat(pulse, time.monotonic()))
-                self._announce()  # The next batch may take long, and must not hold back those before it.
                 time.sleep(self._setup.timing.heartbeat_s)
 
     def _listen(self) -> None:
@@ -89,40 +83,25 @@ class Feeder:
     def _feed(self, program: Program, feed: Feed) -> None:
         if self._ring is None or self._ring[0] != feed.ranks:
             self._ring = feed.ranks, BatchRing(self._file, program.bundle, feed.ranks, self._setup.slots)
-        announced_at = float("-inf")
         for step in range(feed.first, feed.last + 1):
             if feed.epoch < self._newest_epoch or feed.epoch == self._failed_epoch:
                 return
             try:
-                with user_code("loading its rows", remedy=""):
-                    self._ring[1].write(step, self._make(program, step))
+                self._write_batches(program, self._ring[1], step)
             except MeshcutError as error:
                 self._failed_epoch = feed.epoch
-                self._note(Fed(feed.epoch, step - 1, f"cannot make the batch of step {step}: {error}"))
-                return self._announce()
-            self._note(Fed(feed.epoch, step))
-            if step == feed.last or time.monotonic() - announced_at >= ANNOUNCE_EVERY_S:
-                self._announce()
-                announced_at = time.monotonic()
+                self._channel.send(Fed(feed.epoch, step - 1, f"cannot make the batch of step {step}: {error}"))
+                return
+            self._channel.send(Fed(feed.epoch, step))  # At once, because the next batch may block or crash.
 
-    def _note(self, fed: Fed) -> None:
-        with self._announcing:
-            self._unannounced = fed
-
-    def _announce(self) -> None:
-        with self._announcing:
-            if self._unannounced:
-                self._channel.send(self._unannounced)
-                self._unannounced = None
-
-    def _make(self, program: Program, step: int) -> dict[str, dict[str, Any]]:
+    def _write_batches(self, program: Program, ring: BatchRing, step: int) -> None:
+        """Copies each batch into the ring before the job's code runs again, because loaders reuse their buffers."""
         job = self._job(program.job)
         with user_code(f"running batch({step - 1})", remedy=""):
-            batches = {"step": _arrays(job.batch(step - 1), program.bundle.batch)}
+            ring.write(step, "step", _arrays(job.batch(step - 1), program.bundle.batch))
         if program.evaluates_after(step):
             with user_code(f"running eval_batch({step})", remedy=""):
-                batches["evaluate"] = _arrays(job.eval_batch(step), eval_leaves(program.bundle))
-        return batches
+                ring.write(step, "evaluate", _arrays(job.eval_batch(step), eval_leaves(program.bundle)))
 
 
 def _arrays(batch: Any, leaves: Sequence[Leaf]) -> dict[str, Any]:

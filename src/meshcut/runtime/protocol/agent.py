@@ -11,6 +11,8 @@ from meshcut.runtime.protocol.waiting import Waiting
 from meshcut.store import Save
 
 SLOW_BATCH_S = 10.0
+MAX_DEATHS_ON_A_BATCH = 3
+"""A batch that has killed this many feeders in a row counts as one that raised an error."""
 MAX_FRUITLESS_DEATHS = 10
 """Rounds of deaths, with no child getting its job done in between, after which the machine gives up."""
 
@@ -168,8 +170,7 @@ class Agent:
                 return self._saved(shift, shift.written(own))
             case m.Fed(epoch) if shift and epoch == shift.epoch:
                 self._deaths[child.role] = 0
-                shift.fed(message)
-                return True
+                return shift.fed(message)
             case m.Failed(epoch, fault) if self._shift and epoch == self._shift.epoch:
                 known = self._shift.fault
                 if m.more_telling(known, fault) is not known:
@@ -213,8 +214,11 @@ class Agent:
     def _bury(self, child: Child, how: str) -> None:
         reason = f"{child} on {self._status.machine} {how}"
         self._crew.remove(child)
-        self._lost(child, Fault(Cause.CRASH, reason, child.rank))
         self._deaths[child.role] += 1
+        shift, is_recurring = self._running, self._deaths[child.role] >= MAX_DEATHS_ON_A_BATCH
+        if child.role is s.Role.FEEDER and is_recurring and shift and shift.is_making_batch:
+            shift.give_up_batch(f"the process that makes it on {self._status.machine} keeps dying, and last {how}.")
+        self._lost(child, Fault(Cause.CRASH, reason, child.rank))
         per_round = self._status.slots if child.role is s.Role.WORKER else 1
         if self._deaths[child.role] >= MAX_FRUITLESS_DEATHS * per_round:
             error = f"Processes keep dying as they start. The last: {reason}. See its output above."
@@ -339,6 +343,8 @@ class Agent:
             status,
             joined=shift.epoch,
             finished=shift.finished,
+            batches_until=shift.batches_until,
+            batches_failed=shift.batch_error is not None,
             metrics=tuple(metrics for metrics in shift.metrics if metrics.step <= shift.finished),
             saves=tuple(shift.saves.values()),
             fault=shift.fault,

@@ -12,13 +12,20 @@ class Attempt:
         self.pacer = pacer
         self.fault: Fault | None = None
         self._finished = dict.fromkeys(agents, start.step)
+        self._batches_until = dict.fromkeys(agents, start.step)
         self._stalls: dict[str, Stall | None] = dict.fromkeys(agents)
         self._metrics: dict[int, StepMetrics] = {}
         self._reports: dict[int, dict[str, SaveReport]] = {}
 
+    @property
+    def batches_until(self) -> int:
+        """The last step whose batch every machine has."""
+        return min(self._batches_until.values())
+
     def hear(self, now: float, status: Status) -> list[StepMetrics]:
         """The steps that every worker has finished as of this status, and had not before."""
         self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
+        self._batches_until[status.agent] = status.batches_until
         self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
         for report in status.saves:
             if report.step > self.pacer.settled:

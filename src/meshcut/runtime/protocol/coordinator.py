@@ -151,6 +151,8 @@ class Coordinator:
             self._record("step", step=done.step, metrics=done.metrics)
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=done.evaluation)
+        if member.status.batches_failed and attempt.pacer.save_before_failure(member.status.batches_until):
+            self._order(self._roster.working)
 
     def _assign(self) -> None:
         if gained := self._roster.assign():
@@ -314,7 +316,6 @@ class Coordinator:
         pacer = Pacer(self._committed, self._mission.last_step, self._mission.commit_every, self._cadence)
         if self._save_before is not None:
             pacer.save_at(self._save_before)
-        pacer.extend(self._now)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._roster.spares())
         start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
         self._attempt = Attempt(self.epoch, start, pacer, [member.status.agent for member in self._roster.working])
@@ -333,7 +334,7 @@ class Coordinator:
             self._settle_save(attempt, report)
         # Once a machine is leaving, no step beyond its save could be kept.
         is_ending = any(pacer.ends_with(member.leaves_after) for member in self._roster.working)
-        if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now):
+        if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now, attempt.batches_until):
             self._order(self._roster.working)
 
     def _settle_save(self, attempt: Attempt, report: m.SaveReport) -> None:

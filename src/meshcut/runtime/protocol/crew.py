@@ -77,8 +77,12 @@ class Child:
         return self.stuck_s, self.beat_at - self.stuck_s
 
     def probed(self, now: float, probe: Probed) -> None:
-        """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung."""
-        if probe.runnable:
+        """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung.
+
+        A feeder sends no heartbeat while the job's code holds Python's interpreter lock, which it may do for as
+        long as a batch takes. So a feeder counts as alive unless it is paused.
+        """
+        if probe.runnable or (self.role is Role.FEEDER and not probe.paused):
             self.alive_at = self.proven_at = now
         elif probe.cpu_s > self.cpu_s:
             self.alive_at, self.proven_at = max(self.alive_at, self.probed_at), max(self.proven_at, self.probed_at)

@@ -154,6 +154,10 @@ class Status(Message, frozen=True):
     joined: int = 0
     """The latest epoch that it was started in. The remaining fields are about that epoch."""
     finished: int = 0
+    batches_until: int = 0
+    """The machine has the batches of all steps up to this one."""
+    batches_failed: bool = False
+    """It cannot make the next batch, and will abort once the steps before that batch are committed."""
     stall: Stall | None = None
     metrics: tuple[StepMetrics, ...] = ()
     saves: tuple[SaveReport, ...] = ()

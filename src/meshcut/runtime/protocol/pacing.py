@@ -2,6 +2,9 @@
 
 Workers never wait for the coordinator between steps. They are granted a few steps at a time, together with the
 save points among them. Saving only copies the state, so no choice made here can change a bit of it.
+
+A step is granted only when every machine has its batch. So workers can always reach the last granted step, and a
+save placed there completes even if the data source has stalled or failed.
 """
 
 import math
@@ -79,6 +82,14 @@ class Pacer:
             self._last_save = self.run_until
         return self.run_until
 
+    def save_before_failure(self, step: int) -> bool:
+        """Saves `step` because the next one cannot run. Returns whether that changed the saves already granted."""
+        self.save_at(step)
+        if step != self.run_until or step == self._last_save:
+            return False
+        self.save_soon()
+        return True
+
     def ends_with(self, save: int | None) -> bool:
         """Whether nothing has been granted beyond this save."""
         return save == self.run_until and (save in self.saves or save == self.settled)
@@ -97,9 +108,9 @@ class Pacer:
         self.saves.remove(step)
         self.settled = step
 
-    def extend(self, now: float) -> bool:
-        """Grants more steps once half of the last grant is used. Returns whether it did."""
-        ahead = self._cadence.steps_ahead
+    def extend(self, now: float, batches_until: int) -> bool:
+        """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did."""
+        ahead = min(self._cadence.steps_ahead, batches_until - self.finished)
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until

@@ -40,8 +40,23 @@ class Shift:
         self._fed = Fed(epoch, start.step)
 
     @property
+    def batches_until(self) -> int:
+        """The last step whose batch is ready."""
+        return self._fed.step
+
+    @property
+    def batch_error(self) -> str | None:
+        """Why the batch after `batches_until` cannot be made."""
+        return self._fed.error
+
+    @property
+    def is_making_batch(self) -> bool:
+        return self._fed.step < self._ordered and not self._fed.error
+
+    @property
     def awaits_batch(self) -> bool:
-        return self.finished == self._fed.step < self.pace.run_until
+        """Whether this machine's workers are idle because their next batch is still being made."""
+        return self.finished == self._fed.step and self.is_making_batch
 
     @property
     def awaited_save(self) -> int | None:
@@ -54,7 +69,7 @@ class Shift:
         return self.finished > self.start.step and now - self._began_at >= SETTLING_S
 
     def permit(self, lease_until: float) -> Permit:
-        return Permit(self.epoch, lease_until, min(self.pace.run_until, self._fed.step), self.pace.saves)
+        return Permit(self.epoch, lease_until, self.pace.run_until, self.pace.saves)
 
     def set_pace(self, now: float, pace: Pace) -> None:
         if pace != self.pace:
@@ -82,19 +97,23 @@ class Shift:
     def order_batches(self, batches_ahead: int, last_step: int) -> Feed | None:
         """A batch's slot is free when every worker here has finished its step. Slots are refilled in bulk."""
         last = min(self.finished + batches_ahead, last_step)
-        if last <= self._ordered or self._ordered - self.finished > max(batches_ahead // 2, 2):
+        if self._fed.error or last <= self._ordered or self._ordered - self.finished > max(batches_ahead // 2, 2):
             return None
         first, self._ordered = self._ordered + 1, last
         return Feed(self.epoch, self.ranks, first, last)
 
-    def fed(self, fed: Fed) -> None:
-        self._fed = fed
+    def fed(self, fed: Fed) -> bool:
+        """Notes the feeder's progress. Returns whether the coordinator may be waiting to hear of it."""
+        was_the_limit, self._fed = self._fed.step <= self.pace.run_until, fed
+        return was_the_limit or fed.step == self._ordered or fed.error is not None
+
+    def give_up_batch(self, reason: str) -> None:
+        """Treats the batch that is being made as one that raised an error."""
+        self._fed = Fed(self.epoch, self._fed.step, f"cannot make the batch of step {self._fed.step + 1}: {reason}")
 
     def feeder_replaced(self) -> None:
         self._ordered = self._fed.step
 
     def starved(self) -> str | None:
-        """Why the next step has no batch, once there is nothing else left to do."""
-        saves_pending = any(self.pace.settled < step <= self.finished for step in self.pace.saves)
-        due = self.awaits_batch and self.finished == self.pace.finished
-        return self._fed.error if due and not saves_pending else None
+        """Why the next step has no batch, once every step before it has been saved."""
+        return self._fed.error if self._fed.step <= max(self.pace.settled, self.start.step) else None

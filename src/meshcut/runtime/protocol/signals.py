@@ -163,6 +163,8 @@ class Probed(Event, frozen=True):
     child: int
     runnable: bool
     cpu_s: float
+    paused: bool = False
+    """The process has been stopped by a signal or a debugger."""
 
 
 class DiskProbed(Event, frozen=True):

@@ -1,0 +1,52 @@
+"""Batches that block or crash, in the simulator. No step that was reported may be lost to them."""
+
+from meshcut.runtime.protocol import signals as s
+from tests.simulation.test_scripted_faults import Scripted
+
+
+def reported_steps(world: Scripted) -> list[int]:
+    return [event["step"] for event in world.events("step")]
+
+
+def test_a_stop_commits_the_last_step_while_one_machine_waits_for_a_batch():
+    world = Scripted(commit_every=100)
+    world.machines["host1"].stuck_batch = 18
+    world.run(3)
+    world.seats[0].coordinator.feed(s.Stop())
+    world.run(1)
+    assert reported_steps(world)[-1] == world.outcome(0).committed_step == 17
+    assert not world.outcome(0).error and not world.events("abort")
+
+
+def test_a_machine_can_leave_while_another_waits_for_a_batch():
+    world = Scripted(commit_every=100, hosts=3)
+    world.machines["host0"].stuck_batch = world.machines["host1"].stuck_batch = 18
+    world.run(3)
+    leaving = world.worker(0).machine
+    leaving.agent.feed(s.Stop())
+    world.run(2)
+    assert world.commits == [17]
+    assert [event["host"] for event in world.events("agent_quit")] == [leaving.name]
+
+
+def test_a_batch_that_crashes_ends_the_run_with_every_step_committed_and_none_replayed():
+    world = Scripted(commit_every=100)
+    world.machines["host1"].crashing_batch = 18
+    world.run(30)
+    assert reported_steps(world) == list(range(1, 18))
+    assert world.outcome(0).committed_step == 17
+    assert "batch of step 18" in world.outcome(0).error and "host1" in world.outcome(0).error
+
+
+def test_a_batch_that_silences_its_process_for_a_while_only_delays_the_step():
+    world = Scripted(last_step=25)
+    machine = world.machines["host1"]
+    machine.stuck_batch = 18
+    world.run(2)
+    feeders = [child for child in machine.agent.children.values() if child not in machine.agent.workers]
+    world.run(20)
+    machine.stuck_batch = None
+    assert all(feeder.alive for feeder in feeders)
+    world.run(3)
+    assert world.outcome(0).committed_step == 25
+    assert not world.events("abort")
