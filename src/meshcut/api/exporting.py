@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Any
 
 from meshcut import store
-from meshcut.store.export import export_safetensors
+from meshcut.store.export import export_destination, export_safetensors
 from meshcut.store.orbax import export_orbax
 
 
@@ -13,6 +13,7 @@ def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orb
 
     `access` is for a run on several machines' own disks: the other arguments of `store.read_saved`.
     """
+    path = export_destination(Path(out))
     with store.read_saved(run_dir, step, **access) as reader:
-        (export_orbax if orbax else export_safetensors)(reader, Path(out))
+        (export_orbax if orbax else export_safetensors)(reader, path)
     return reader.commit.step

@@ -1,7 +1,6 @@
 """`meshcut etcd`, and the options with which other commands reach etcd."""
 
 import ctypes
-import os
 import signal
 import subprocess
 import time
@@ -11,7 +10,7 @@ from typing import Annotated
 import typer
 
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.store import Etcd
+from meshcut.store import Etcd, default_etcd_name
 from meshcut.store.etcd_members import Members, make_certificates
 from meshcut.wire import LOOPBACK, Address
 
@@ -29,7 +28,7 @@ EtcdEndpoints = Annotated[
 EtcdName = Annotated[
     str,
     typer.Option(
-        "--etcd-name", help="The run's name in etcd. By default from your uid and DIR's name.", rich_help_panel=_PANEL
+        "--etcd-name", help="The run's name in etcd. By default from your uid and DIR's path.", rich_help_panel=_PANEL
     ),
 ]
 EtcdTls = Annotated[
@@ -41,7 +40,7 @@ EtcdTls = Annotated[
 def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None) -> Etcd | None:
     if not endpoints:
         return None
-    return Etcd.of(endpoints.split(","), name or f"{os.getuid()}-{run_dir.resolve().name}", tls_dir)
+    return Etcd.of(endpoints.split(","), name or default_etcd_name(run_dir), tls_dir)
 
 
 def etcd(

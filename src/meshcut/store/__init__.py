@@ -9,7 +9,7 @@ from meshcut.store.locks import is_live, lock_run, refuse_if_live
 from meshcut.store.log import CommitLog
 from meshcut.store.reader import Reader
 from meshcut.store.records import Checkpoint, Commit, Machine, Placement, Retained, Run, Save
-from meshcut.store.run_dir import open_log, read_saved, remember_etcd
+from meshcut.store.run_dir import default_etcd_name, open_log, read_saved, remember_etcd
 from meshcut.store.schema import SavedLeaf, Schema
 from meshcut.store.shard_file import SCRATCH_BYTES
 from meshcut.store.shards import Shards
@@ -39,6 +39,7 @@ __all__ = [
     "UncachedDisk",
     "Unreachable",
     "check_weights",
+    "default_etcd_name",
     "digest",
     "is_live",
     "lock_run",

@@ -6,14 +6,16 @@ disk serves is ever believed, and a bad copy never replaces a good one.
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import wire
 from meshcut.store import locks, peers
-from meshcut.store.failures import BadCopy, SaveFailed
+from meshcut.store.failures import BadCopy, SaveFailed, UnreadableCopy
 from meshcut.store.peers import Chunk, Done, GetBytes, GetSize, Hold, Peers, Pull, Refusal, RemoteCopy, Size, Working
 from meshcut.store.records import Checkpoint, Machine, Placement, Save
+from meshcut.store.retries import with_retries
 from meshcut.store.shard_file import NO_FILE, ShardFile, Source
 from meshcut.store.shards import Shards
 
@@ -125,7 +127,7 @@ class CopyService:
                                 pin.narrow(save)
                             channel.send(Done())
                 except BadCopy as fault:
-                    channel.send(Refusal(str(fault)))
+                    channel.send(Refusal(str(fault), isinstance(fault, UnreadableCopy)))
 
     async def _read(self, function: Callable, *args: object) -> int:
         return await asyncio.get_running_loop().run_in_executor(self._reading, function, *args)
@@ -164,7 +166,7 @@ class CopyService:
         problems = []
         for source in sources:
             try:
-                self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
+                with_retries(functools.partial(self._copy, save, rank, checksum, source), _is_unreadable)
                 return ""
             except BadCopy as fault:
                 problems.append(f"{source.place} {fault}")
@@ -173,3 +175,10 @@ class CopyService:
             except SaveFailed as failure:
                 return str(failure)
         return "; ".join(problems[:5]) or "no other machine is known"
+
+    def _copy(self, save: Save, rank: int, checksum: int, source: Source) -> None:
+        self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
+
+
+def _is_unreadable(error: Exception) -> bool:
+    return isinstance(error, UnreadableCopy)

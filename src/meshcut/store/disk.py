@@ -9,6 +9,8 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
+from meshcut.store.retries import with_retries
+
 Bytes = bytes | bytearray | memoryview
 
 
@@ -53,7 +55,7 @@ class Disk:
     def names(self, directory: Path) -> list[str]:
         """Empty if there is no such directory."""
         try:
-            return os.listdir(directory)
+            return with_retries(lambda: os.listdir(directory))
         except (FileNotFoundError, NotADirectoryError):
             return []
 
@@ -113,8 +115,13 @@ class UncachedDisk(Disk):
 
 
 def read_whole(disk: Disk, path: Path) -> bytes:
-    data = bytearray(disk.size(path))
-    return bytes(data[: disk.read_into(path, 0, memoryview(data))])
+    """Returns the bytes of a small file, retrying errors that may pass."""
+
+    def read() -> bytes:
+        data = bytearray(disk.size(path))
+        return bytes(data[: disk.read_into(path, 0, memoryview(data))])
+
+    return with_retries(read)
 
 
 def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -> None:

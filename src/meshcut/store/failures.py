@@ -8,7 +8,7 @@ class Damaged(MeshcutError):
 
 
 class Unreachable(MeshcutError):
-    """A machine that may hold the only good copy of a shard does not answer. Trying later may work."""
+    """Saved data cannot be read now, because a machine does not answer or a disk returns errors. It may be intact."""
 
 
 class SaveFailed(MeshcutError):
@@ -25,3 +25,7 @@ class LogUnavailable(MeshcutError):
 
 class BadCopy(Exception):
     """One copy of one shard is unusable. Another may do."""
+
+
+class UnreadableCopy(BadCopy):
+    """Reading one copy of one shard failed with an error that may pass, so nothing is known of its contents."""

@@ -4,8 +4,10 @@ Its only write is "create entry N if absent". Commits and new epochs compete for
 coordinator that has been replaced cannot commit, however long it was paused and whatever it believes.
 """
 
+import contextlib
 import itertools
 import secrets
+import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
@@ -66,6 +68,13 @@ class CommitLog:
         return self._length > 0 and self._entry(self._length - 1).writer == self._writer
 
     @property
+    def started_at(self) -> float | None:
+        """The Unix time at which the run was first started, if the log's first entry is intact and records it."""
+        with contextlib.suppress(Damaged):
+            return self._body(0, Epoch).time if self._length else None
+        return None
+
+    @property
     def run(self) -> Run | None:
         return None if self._head.run_at is None else self._run(self._head.run_at)
 
@@ -103,7 +112,7 @@ class CommitLog:
             head = replace(self._head, epoch=self.epoch + 1, leader=leader)
             if back_to_step is not None:
                 head = self._rolled_back(head, back_to_step)
-            return head, Epoch(leader, reason, back_to_step)
+            return head, Epoch(leader, reason, back_to_step, time.time())
 
         self._append(entry, overtake=True)
         self._own_epoch = self.epoch

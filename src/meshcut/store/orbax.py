@@ -6,6 +6,7 @@ Orbax itself wants every array on JAX devices or whole in memory, so only the te
 import contextlib
 import importlib.util
 import json
+import os
 import resource
 import shutil
 import socket
@@ -59,10 +60,11 @@ class _Tree(msgspec.Struct):
 def export_orbax(reader: Reader, path: Path) -> None:
     """As nested dictionaries, one level for each part of a leaf's name. The directory appears only when whole."""
     _require_tensorstore()
-    if path.exists() or not path.parent.is_dir():
+    if os.path.lexists(path) or not path.parent.is_dir():
         raise BadInput(f"Cannot create the directory {path}. Name a new one, in a directory that exists.")
     if empty := [leaf.name for leaf in reader.schema.leaves if 0 in leaf.shape]:
         raise BadInput(f"Orbax cannot hold {empty[0]}, which has no elements. Export to safetensors instead.")
+    _check_names([leaf.name for leaf in reader.schema.leaves])
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
         draft, tree = Path(scratch).absolute() / "draft", _Tree({}, True, True)
         try:
@@ -76,6 +78,20 @@ def export_orbax(reader: Reader, path: Path) -> None:
             shutil.move(draft, path)
         except (OSError, ValueError) as error:
             raise MeshcutError(f"Cannot write {path}: {error}. Choose another place.") from None
+
+
+def _check_names(names: list[str]) -> None:
+    """Refuses leaves that Orbax could not read back. It names each array's directory by its keys, joined with dots."""
+    taken = {"", ".", "..", _TREE_FILE, "_CHECKPOINT_METADATA", "_sharding", "_strings.json", "manifest.ocdbt"}
+    inner_nodes = {name[:end] for name in names for end, character in enumerate(name) if character == "/"}
+    for name in names:
+        directory = (name or "value").replace("/", ".")
+        if directory in taken or name in inner_nodes:
+            raise BadInput(
+                f"Orbax cannot hold the leaf {name!r}, whose name clashes with another leaf's or with one of Orbax's "
+                "own files. Export to safetensors instead."
+            )
+        taken.add(directory)
 
 
 def _write_array(reader: Reader, name: str, directory: Path) -> None:
@@ -111,7 +127,7 @@ def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
     """Reads through a helper process. A chunk can be a whole array, which a worker has no room to unpack."""
     _require_tensorstore()
     ours, theirs = socket.socketpair()
-    command = [sys.executable, "-c", f"import {__name__} as orbax; orbax.serve()", str(_item_directory(path))]
+    command = [sys.executable, "-P", "-c", f"import {__name__} as m; m.serve()", str(_item_directory(path))]
     with theirs:
         process = subprocess.Popen(command, stdin=theirs.fileno())
     with process, contextlib.closing(BlockingChannel(ours, Catalogue | bytearray | list[str])) as helper:

@@ -7,7 +7,7 @@ from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
-from meshcut.store.failures import BadCopy
+from meshcut.store.failures import BadCopy, UnreadableCopy
 from meshcut.store.records import Checkpoint, Machine, Placement, Save
 from meshcut.store.shard_file import SCRATCH_BYTES
 from meshcut.wire import Address, BlockingChannel, ChannelClosed, Secret, connect_blocking
@@ -69,6 +69,7 @@ class Done(msgspec.Struct, tag=True):
 
 class Refusal(msgspec.Struct, tag=True):
     reason: str
+    is_transient: bool = False
 
 
 Request = GetSize | GetBytes | Pull | Hold
@@ -155,7 +156,7 @@ class RemoteCopy(NamedTuple):
 
 def expect(message: Any, kind: type) -> Any:
     if isinstance(message, Refusal):
-        raise BadCopy(message.reason)
+        raise (UnreadableCopy if message.is_transient else BadCopy)(message.reason)
     if not isinstance(message, kind):
         raise ChannelClosed(f"it sent {type(message).__name__} in place of {kind.__name__}")
     return message

@@ -1,6 +1,7 @@
 """Reads any box of any leaf of one commit, verified, straight into the caller's memory."""
 
 import functools
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
@@ -10,8 +11,9 @@ import numpy as np
 from meshcut.errors import BadInput
 from meshcut.layout import Box
 from meshcut.store import boxes
-from meshcut.store.failures import BadCopy, Damaged, Unreachable
+from meshcut.store.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
 from meshcut.store.records import Checkpoint
+from meshcut.store.retries import RETRY_DELAYS_S
 from meshcut.store.schema import LeafLike, Piece, SavedLeaf
 from meshcut.store.shard_file import ShardFile, Source
 from meshcut.wire import ChannelClosed
@@ -90,8 +92,20 @@ class Reader:
         self._use_shards(work, fill)
 
     def _use_shards(self, ranks: Iterable[int], use: Callable[[int, ShardFile], None]) -> None:
-        """Goes on past a lost shard, so that all of them are named."""
-        lost = {rank: faults for rank in ranks if (faults := self._use_a_copy(rank, functools.partial(use, rank)))}
+        """Calls `use` on a good copy of each shard. It goes on past a lost shard, so that all of them are named.
+
+        Every copy is tried before any waiting. A shard is read a second time before it is called damaged, since a bit
+        can flip on the way from the disk, and again and again while its errors are of a kind that may pass.
+        """
+
+        def attempt(ranks: Iterable[int]) -> dict[int, dict[str, Exception]]:
+            return {rank: faults for rank in ranks if (faults := self._use_a_copy(rank, functools.partial(use, rank)))}
+
+        lost = attempt(attempt(ranks))
+        for delay_s in RETRY_DELAYS_S:
+            if again := [rank for rank, faults in lost.items() if _any_unreadable(faults)]:
+                time.sleep(delay_s)
+                lost = {rank: faults for rank, faults in lost.items() if rank not in again} | attempt(again)
         if lost:
             raise _loss(self.commit.step, lost)
 
@@ -130,11 +144,15 @@ def _check_fits(leaf: SavedLeaf, want: Want) -> None:
         )
 
 
+def _any_unreadable(faults: dict[str, Exception]) -> bool:
+    return any(isinstance(fault, UnreadableCopy) for fault in faults.values())
+
+
 def _loss(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
-    """Data is called damaged only when every machine that might have had it has answered."""
+    """Data is called damaged only when every copy that might exist has been read, or found missing."""
 
     def is_hopeless(rank: int) -> bool:
-        return all(isinstance(fault, BadCopy) for fault in lost[rank].values())
+        return all(isinstance(fault, BadCopy) for fault in lost[rank].values()) and not _any_unreadable(lost[rank])
 
     lines = []
     for rank in sorted(lost, key=lambda rank: (not is_hopeless(rank), rank))[:_SHARDS_NAMED]:
@@ -149,5 +167,5 @@ def _loss(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreach
         )
     return Unreachable(
         f"No good copy of these shards of step {step} can be reached:\n{''.join(lines)}"
-        "Bring those machines back, or name an earlier step: `meshcut status` lists them."
+        "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them."
     )

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -9,9 +10,9 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.store.disk import Disk, publish
+from meshcut.store.disk import Disk, publish, read_whole
 from meshcut.store.etcd import Etcd, EtcdLog
-from meshcut.store.failures import Damaged
+from meshcut.store.failures import Damaged, LogUnavailable, Unreachable
 from meshcut.store.file_log import FileLog
 from meshcut.store.locks import Pin
 from meshcut.store.log import CommitLog
@@ -30,10 +31,13 @@ def open_log(
     """Changes nothing on disk. The log is in etcd if the caller or the directory says so."""
     run_dir, disk = Path(run_dir), disk or Disk()
     etcd = etcd or remembered_etcd(run_dir)
-    if etcd and disk.names(run_dir / "log"):
-        raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
     shards = Shards(run_dir, disk)
-    saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
+    try:
+        if etcd and disk.names(run_dir / "log"):
+            raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
+        saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
+    except OSError as error:
+        raise LogUnavailable(f"Cannot read {run_dir}: {error.strerror}. Check the disk and the permissions.") from None
     log = CommitLog(EtcdLog(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
     if saves and saves[-1].epoch > log.epoch:
         raise Damaged(
@@ -42,6 +46,14 @@ def open_log(
         )
     log.refresh(known_length)
     return log
+
+
+def default_etcd_name(run_dir: str | Path) -> str:
+    """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
+    with contextlib.suppress(Damaged):
+        if remembered := remembered_etcd(run_dir):
+            return remembered.name
+    return f"{os.getuid()}-{os.path.abspath(run_dir)}"
 
 
 def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
@@ -54,10 +66,12 @@ def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:
     path = Path(run_dir) / _ETCD_FILE
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Etcd)
+        return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)
     except (FileNotFoundError, NotADirectoryError):
         return None
-    except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+    except OSError as error:
+        raise LogUnavailable(f"Cannot read {path}: {error.strerror}. Try again, or give --etcd.") from None
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise Damaged(f"Cannot read {path}: {error}. Say where the log is with --etcd.") from None
 
 
@@ -95,4 +109,13 @@ def read_saved(
         if servers:
             checkpoint = Checkpoint(commit, checkpoint.schema, current=placement)
         sources = functools.partial(shards.sources, checkpoint, peers)
-        yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)
+        try:
+            yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)
+        except Damaged:
+            log.refresh()
+            if pin.holds or not log.retained.is_garbage(commit.save):
+                raise
+            raise Unreachable(
+                f"Step {commit.step} was retired while it was being read. Only those who may write to {run_dir} can "
+                "keep a commit from being collected. Try again, or ask the run's owner to export it."
+            ) from None

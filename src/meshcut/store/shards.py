@@ -11,10 +11,11 @@ import numpy as np
 
 from meshcut.store import locks, shard_file
 from meshcut.store.disk import Bytes, Disk, publish, sync_ancestors
-from meshcut.store.failures import BadCopy, SaveFailed
+from meshcut.store.failures import BadCopy, SaveFailed, UnreadableCopy
 from meshcut.store.peers import Peers
 from meshcut.store.reader import Reader
 from meshcut.store.records import Checkpoint, Retained, Save
+from meshcut.store.retries import is_transient
 from meshcut.store.schema import Schema
 from meshcut.store.shard_file import Source
 from meshcut.wire import ChannelClosed, Secret
@@ -150,4 +151,6 @@ class Shards:
 
 
 def _bad_copy(error: OSError) -> BadCopy:
-    return BadCopy("is missing" if isinstance(error, FileNotFoundError) else f"cannot be read: {error.strerror}")
+    if isinstance(error, FileNotFoundError):
+        return BadCopy("is missing")
+    return (UnreadableCopy if is_transient(error) else BadCopy)(f"cannot be read: {error.strerror}")

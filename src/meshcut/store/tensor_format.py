@@ -26,7 +26,8 @@ DTYPE_CODES = {
     "float8_e5m2": "F8_E5M2",
     "complex64": "C64",
 }
-_METADATA = "__metadata__"
+METADATA_KEY = "__metadata__"
+"""The format reserves this name, so no tensor can have it."""
 
 
 class Tensor(msgspec.Struct, frozen=True, gc=False):
@@ -45,7 +46,7 @@ def encode_header(arrays: Iterable[tuple[str, str, tuple[int, ...]]], metadata: 
 
     A dtype that the format lacks is written as its bytes, along one more dimension.
     """
-    fields: dict[str, object] = {_METADATA: metadata}
+    fields: dict[str, object] = {METADATA_KEY: metadata}
     offset = 0
     for name, dtype, shape in arrays:
         itemsize = np.dtype(dtype).itemsize
@@ -62,7 +63,7 @@ def decode_header(text: bytes | bytearray) -> tuple[dict[str, Tensor], dict[str,
     """Takes the JSON, without its length. Raises ValueError for anything but a header."""
     try:
         fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
-        metadata = msgspec.json.decode(fields.pop(_METADATA, b"null"), type=dict[str, str] | None)
+        metadata = msgspec.json.decode(fields.pop(METADATA_KEY, b"null"), type=dict[str, str] | None)
         return {name: msgspec.json.decode(raw, type=Tensor) for name, raw in fields.items()}, metadata or {}
     except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(str(error)) from None

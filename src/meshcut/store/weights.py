@@ -1,6 +1,7 @@
 """Weights from elsewhere, to start a run from. Each worker reads only its own blocks."""
 
 import contextlib
+import functools
 import math
 import os
 from collections.abc import Iterable, Iterator
@@ -14,6 +15,7 @@ from meshcut.layout import Box
 from meshcut.store import boxes, tensor_format
 from meshcut.store.disk import Disk
 from meshcut.store.orbax import OrbaxArray, open_orbax
+from meshcut.store.retries import with_retries
 from meshcut.store.schema import LeafLike
 from meshcut.store.shard_file import SLAB_BYTES
 
@@ -105,7 +107,9 @@ class FileArray(NamedTuple):
         for rows in _contiguous((*box[:exact], *whole[exact:]), exact, max_elements):
             scratch = np.empty(boxes.extents(rows), self.dtype)
             first = sum(start * math.prod(self.shape[dim + 1 :]) for dim, (start, _) in enumerate(rows))
-            if Disk().read_into(self.path, self.offset + first * itemsize, boxes.raw_bytes(scratch)) < scratch.nbytes:
+            offset = self.offset + first * itemsize
+            read = functools.partial(Disk().read_into, self.path, offset, boxes.raw_bytes(scratch))
+            if with_retries(read) < scratch.nbytes:
                 raise BadInput(f"{self.path} changed while it was being read. Start the run again.")
             shared = boxes.overlap(rows, box)
             assert shared is not None
@@ -120,7 +124,7 @@ def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
 
 
 def _arrays_in(path: Path) -> dict[str, FileArray]:
-    try:
+    def read() -> dict[str, FileArray]:
         with open(path, "rb") as file:
             size = os.fstat(file.fileno()).st_size
             length = int.from_bytes(file.read(tensor_format.LENGTH.size), "little")
@@ -129,6 +133,9 @@ def _arrays_in(path: Path) -> dict[str, FileArray]:
             tensors, metadata = tensor_format.decode_header(file.read(length))
             start = file.tell()
         return {name: _placed(path, size, start, name, tensor, metadata) for name, tensor in tensors.items()}
+
+    try:
+        return with_retries(read)
     except (OSError, ValueError) as error:
         raise BadInput(f"Cannot read {path} as safetensors: {error}. Name a file that is whole.") from None
 
