@@ -15,6 +15,7 @@ from meshcut.layout import Mesh
 from meshcut.runtime.status import RunStatus, run_status
 
 STEPS_SHOWN = 12
+STATES = {True: "running", False: "not running", None: "unknown, since you may only read this directory"}
 
 
 def status(
@@ -36,7 +37,7 @@ def status(
 
 
 def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
-    yield "state", f"waiting: {run.waiting}" if run.waiting else "running" if run.live else "not running"
+    yield "state", f"waiting: {run.waiting}" if run.waiting else STATES[run.live]
     for job in run.slurm_jobs:
         yield "Slurm job", job
     if run.mesh:
@@ -54,6 +55,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
     if slowest := run.slowest:
         busy = f"busy {slowest.busy_s:.3g} s a step; the fastest {slowest.fastest_busy_s:.3g} s"
         yield "slowest", f"worker {slowest.rank}{f' on {slowest.host}' if slowest.host else ''}, {busy}"
+    if missing := run.steps_missing_from_history:
+        yield "history", f"events.jsonl lacks {missing:,} of the committed steps, so it may lack failures too"
     yield "failures", str(run.failures)
     for failure in run.recent_failures:
         first_line = failure.reason.partition("\n")[0]

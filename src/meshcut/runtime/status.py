@@ -4,7 +4,7 @@ import itertools
 import statistics
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -33,7 +33,8 @@ class SlowestWorker(msgspec.Struct, frozen=True):
 
 
 class RunStatus(msgspec.Struct, frozen=True):
-    live: bool
+    live: bool | None
+    """None for a user who may only read the run directory, and so cannot see its lock."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
     committed_step: int | None
@@ -46,9 +47,11 @@ class RunStatus(msgspec.Struct, frozen=True):
     metrics: dict[str, Any] | None
     median_step_s: float | None
     steps_per_hour: float | None
-    """Goodput: committed steps, over the time from the run's first event to its last."""
+    """Goodput: committed steps, over the time from the run's start to its last event."""
     goodput_kept: float | None
     """The share of that time which those steps would take at the median speed."""
+    steps_missing_from_history: int
+    """Committed steps that have no event here. If there are any, failures may be missing too."""
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
@@ -68,16 +71,15 @@ class _Started(msgspec.Struct):
 
 def run_status(run_dir: Path, etcd: store.Etcd | None = None) -> RunStatus:
     events = read_events(run_dir)
-    run, commits, problem = _read_log(run_dir, etcd)
+    run, commits, started_at, problem = _read_log(run_dir, etcd)
     live, jobs = store.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
     if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     steps, failures = _of_kind(events, "step", _Step), _failures(events)
     committed = commits[-1].step if commits else None
     step_s = _median_step_s(steps[-RECENT_STEPS:])
-    times = [event["time"] for event in events]
-    span_s = max(times, default=0) - min(times, default=0)
-    steps_per_s = committed / span_s if committed and span_s else None
+    recorded = {step.step for step in steps if 0 < step.step <= (committed or 0)}
+    steps_per_s = _committed_steps_per_s(events, recorded, started_at)
     last = next((event for event in reversed(events) if event["event"] in ("step", "resume", "waiting")), {})
     return RunStatus(
         live=live,
@@ -93,25 +95,45 @@ def run_status(run_dir: Path, etcd: store.Etcd | None = None) -> RunStatus:
         median_step_s=step_s,
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
+        steps_missing_from_history=(committed or 0) - len(recorded),
         failures=len(failures),
         recent_failures=failures[-RECENT_FAILURES:],
         slowest=_slowest(events),
-        waiting=str(last.get("reason")) if live and last.get("event") == "waiting" else None,
+        waiting=str(last.get("reason")) if live is not False and last.get("event") == "waiting" else None,
     )
 
 
-def _read_log(run_dir: Path, etcd: store.Etcd | None) -> tuple[store.Run | None, list[store.Commit], str | None]:
+def _committed_steps_per_s(events: Sequence[Event], recorded: set[int], started_at: float | None) -> float | None:
+    """Returns the goodput, or None if it cannot be known. `recorded` are the committed steps that have an event.
+
+    The history may have lost its beginning or its end. So the start comes from the commit log, and steps count only as
+    far as the history goes: otherwise steps would be counted without the time that they took.
+    """
+    if not recorded or (started_at is None and 1 not in recorded):
+        return None
+    times = [event["time"] for event in events] + ([started_at] if started_at else [])
+    return max(recorded) / (max(times) - min(times)) if max(times) > min(times) else None
+
+
+class _FromLog(NamedTuple):
+    run: store.Run | None
+    commits: list[store.Commit]
+    started_at: float | None
+    problem: str | None
+
+
+def _read_log(run_dir: Path, etcd: store.Etcd | None) -> _FromLog:
     """A log that is damaged is reported, along with whatever can still be read from it."""
     problem = None
     for skip_damaged in (False, True):
         try:
             log = store.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return log.run, log.commits, problem
+            return _FromLog(log.run, log.commits, log.started_at, problem)
         except store.Damaged as damage:
             problem = problem or str(damage)
         except store.LogUnavailable as error:
-            return None, [], str(error)
-    return None, [], problem
+            return _FromLog(None, [], None, str(error))
+    return _FromLog(None, [], None, problem)
 
 
 def _of_kind(events: Sequence[Event], kind: str, shape: type) -> list[Any]:

@@ -1,0 +1,68 @@
+"""events.jsonl is complete and durable, and `meshcut status` is honest when it is not."""
+
+import fcntl
+import json
+import os
+import time
+
+import pytest
+
+from meshcut import store
+from meshcut.runtime import events
+from meshcut.runtime.status import run_status
+from tests.runtime.commands import eventually
+from tests.store.support import save_step, small_schema, start_run
+
+
+@pytest.mark.parametrize("locked", ["events.jsonl", "events.lock"])
+def test_a_lock_that_is_never_released_does_not_hold_back_each_event(tmp_path, monkeypatch, locked):
+    attempts, flock = [], fcntl.flock
+    with open(tmp_path / locked, "w") as holder:
+        flock(holder, fcntl.LOCK_SH)
+        monkeypatch.setattr(fcntl, "flock", lambda *arguments: attempts.append(1) or flock(*arguments))
+        writer = events.EventWriter(tmp_path)
+        for step in range(500):
+            writer.record("step", {"step": step})
+        writer.close()
+    assert [event["step"] for event in events.read_events(tmp_path)] == list(range(500))
+    assert len(attempts) < 500
+
+
+def test_the_history_and_its_name_are_synced_while_the_run_goes_on(tmp_path, monkeypatch):
+    synced = {}
+
+    def note(file):
+        synced[os.readlink(f"/proc/self/fd/{file}")] = os.fstat(file).st_size
+
+    monkeypatch.setattr(os, "fsync", note)
+    monkeypatch.setattr(os, "fdatasync", note)
+    writer, path = events.EventWriter(tmp_path), events.events_path(tmp_path)
+    try:
+        events.append_lines(tmp_path, events.encode_event("abort", {}))  # As a worker does.
+        eventually(lambda: synced.get(str(path)) == path.stat().st_size and str(tmp_path) in synced, 30)
+        writer.record("commit", {"step": 1})
+    finally:
+        writer.close()
+    assert synced[str(path)] == path.stat().st_size
+
+
+def test_lines_that_the_history_has_are_not_added_again(tmp_path):
+    writer, foreign = events.EventWriter(tmp_path), events.encode_event("abort", {"rank": 1})
+    writer.record("commit", {"step": 1})
+    for step in (1, 2, 2):
+        writer.record_if_missing("commit", {"step": step})
+        writer.merge([foreign, foreign])
+    writer.close()
+    assert [event.get("step") for event in events.read_events(tmp_path)] == [1, None, 2]
+
+
+@pytest.mark.parametrize("kept", [range(1, 101), range(61, 101), range(1, 81)], ids=["whole", "no start", "no end"])
+def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
+    """Each step takes 1 s, and 40 s are lost after step 60."""
+    began = time.time()
+    save_step(start_run(tmp_path, small_schema()), store.Shards(tmp_path), 100)
+    steps = [{"time": began + n + 40 * (n > 60), "event": "step", "step": n, "metrics": {}} for n in kept]
+    events.events_path(tmp_path).write_text("".join(f"{json.dumps(step)}\n" for step in steps))
+    status = run_status(tmp_path)
+    assert status.goodput_kept == pytest.approx(kept[-1] / (kept[-1] + 40), abs=0.02)
+    assert status.steps_missing_from_history == 100 - len(kept)
