@@ -75,7 +75,7 @@ def submit(
 
 def _plan(train_arguments: list[str]) -> dict[str, Any]:
     """Asks `train` itself, so that whatever it would refuse on the nodes is refused here, in the same words."""
-    command = [sys.executable, "-m", "meshcut.cli", "train", *train_arguments, "--dry-run", "--json"]
+    command = [sys.executable, "-P", "-m", "meshcut.cli", "train", *train_arguments, "--dry-run", "--json"]
     answer = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")

@@ -33,7 +33,7 @@ STOP_PATIENCE_S = 60.0
 COORDINATOR_PORTS = range(20000, 32000)
 """Below those that the kernel hands out, so that no connection takes one between its probe and its use."""
 
-_MESHCUT = (sys.executable, "-m", "meshcut.cli")
+_MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
 _FAILED = (1, 2, 3)
 
 
@@ -90,7 +90,7 @@ def batch_script(request: Request) -> str:
     ]
     header = [f"#SBATCH {option:26} # {why}" if why else f"#SBATCH {option}" for option, why in options]
     command = [
-        ["exec", sys.executable, "-m", "meshcut.runtime.slurm"],
+        ["exec", sys.executable, "-P", "-m", "meshcut.runtime.slurm"],
         ["--workers", str(request.workers_per_machine), "--spares", str(request.spare_machines)],
         ["--run-dir", str(request.run_dir), "--secret-file", str(request.secret_file), "--engine", request.engine],
         ["--", *request.train_arguments],
@@ -168,7 +168,8 @@ def _wait_for(steps: Sequence[_Step], timeout_s: float) -> None:
 
 def _coordinator_addresses(nodes: Sequence[str]) -> dict[str, str]:
     """Each node picks its own port, so jobs that share it do not collide."""
-    probes = [_Step(node, sys.executable, "-c", f"import {__spec__.name} as m; print(m.free_port())") for node in nodes]
+    print_port = f"import {__spec__.name} as m; print(m.free_port())"
+    probes = [_Step(node, sys.executable, "-P", "-c", print_port) for node in nodes]
     _wait_for(probes, STOP_PATIENCE_S)
     addresses = {}
     for probe in probes:

@@ -1,0 +1,72 @@
+"""Checks on the source as a whole: what it imports, and how it starts other Pythons."""
+
+import ast
+import re
+import sys
+import tomllib
+from importlib import metadata
+from pathlib import Path
+
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
+
+ROOT = Path(__file__).parent.parent
+PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+
+
+def nodes_in(*folders):
+    for path in (path for folder in folders for path in (ROOT / folder).rglob("*.py")):
+        for node in ast.walk(ast.parse(path.read_text())):
+            yield path.relative_to(ROOT), node
+
+
+def modules_used(node):
+    """Returns the modules that a node imports, or whose version it asks for."""
+    match node:
+        case ast.Import(names):
+            return [alias.name for alias in names]
+        case ast.ImportFrom(module, _, 0):
+            return [module]
+        case ast.Call(ast.Attribute(ast.Name("metadata"), "version"), [ast.Constant(str(name))]):
+            return [name]
+    return []
+
+
+def undeclared(folders, requirements):
+    """Returns each third-party module that is used in the folders, with a file that uses it, unless it is required."""
+    declared = {canonicalize_name(Requirement(requirement).name) for requirement in requirements}
+    providers = metadata.packages_distributions()
+    own = {"meshcut", *folders, *(path.stem for folder in folders for path in (ROOT / folder).rglob("*"))}
+    if folders == ["src"]:
+        own = {"meshcut"}  # The package has modules named after libraries, but imports its own by their full names.
+    return {
+        module: str(path)
+        for path, node in nodes_in(*folders)
+        for module in (name.partition(".")[0] for name in modules_used(node))
+        if module not in sys.stdlib_module_names and module not in own
+        if not declared & set(map(canonicalize_name, providers.get(module, [module])))
+    }
+
+
+def extras(*left_out):
+    return [each for name, group in PROJECT["optional-dependencies"].items() if name not in left_out for each in group]
+
+
+def test_everything_that_the_package_imports_is_declared():
+    assert undeclared(["src"], PROJECT["dependencies"] + extras("dev")) == {}
+
+
+def test_everything_that_the_tests_and_tools_import_is_declared():
+    assert undeclared(["tests", "checker", "examples", "benchmarks"], PROJECT["dependencies"] + extras()) == {}
+
+
+def test_no_child_python_imports_from_the_current_directory():
+    """Without -P, `python -m` and `python -c` put the current directory first on the module path."""
+    commands = {}
+    for path, node in nodes_in("src"):
+        if isinstance(node, ast.List | ast.Tuple | ast.Call):
+            words = " ".join(map(ast.unparse, node.args if isinstance(node, ast.Call) else node.elts))
+            if found := re.search(r"(?:^| )sys\.executable (\S+)", words):
+                commands[f"{path}:{node.lineno}"] = found[1]
+    assert len(commands) >= 3
+    assert {place: flag for place, flag in commands.items() if flag not in ("'-P'", "'-I'")} == {}
