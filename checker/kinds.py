@@ -77,6 +77,8 @@ KINDS = {
     "full-disk": _DISK_TROUBLE,
     "slow-disk": HARMLESS,
     "failing-disk": _DISK_TROUBLE,
+    "passing-read-error": _WORKER_DIES,
+    "lasting-read-errors": _WORKER_DIES,
     "stuck-disk": Kind(Abort.MAY, hides_state=True),
     "hang-save-thread": Kind(Abort.MAY),
     "power-loss": _POWER_LOSS,

@@ -39,6 +39,7 @@ BEFORE_AN_OUTAGE = ["empty-disk", "old-disk", "corrupt-disk", "power-loss", "par
 LATER_FAULTS = ["outvote-etcd", "longest-brief-pause", "block-thread", "diverge-at-step-end"]
 LAST_FAULTS = ["hang-save-thread"]
 """They are drawn last, so that a seed still gives the runs that it gave before there were these."""
+READ_FAULTS = ["passing-read-error", "lasting-read-errors"]
 LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-in-trips kill-worker pause-worker
     cut-data-link slow-link longest-brief-pause full-disk failing-disk power-loss-everywhere"""
 
@@ -61,7 +62,7 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
     """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
     draws = random.Random(seed)
     ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
-    kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS]
+    kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -74,6 +75,8 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
     scenarios += _in_runs(f"{seed}-later", _draw_singles(LATER_FAULTS, rounds, only, ordinary, draws), draws)
     scenarios += _in_runs(str(seed), _draw_singles(LAYERED_FAULTS.split(), rounds, only, layered, draws), draws)
     scenarios += _in_runs(f"{seed}-last", _draw_singles(LAST_FAULTS, rounds, only, ordinary, draws), draws)
+    own_draws = random.Random(f"{seed}-read")  # So that no other run changes.
+    scenarios += _in_runs(f"{seed}-read", _draw_singles(READ_FAULTS, rounds, only, ordinary, own_draws), own_draws)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.

@@ -1,17 +1,19 @@
 """Disks that fill, stall, fail, lose power, and come back with the wrong contents."""
 
 import contextlib
+import errno
 import time
 from collections.abc import Callable
 from pathlib import Path
-from signal import SIGSTOP
+from signal import SIGKILL, SIGSTOP
 
-from checker.faults.injection import Strike, any_machine, any_worker, fault, local_disks, on_machine, trapped
+from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, local_disks, on_machine, trapped
 from checker.lab import shim
 from checker.lab.cluster import PATIENCE_S, Cluster
 from checker.lab.disks import Disk
 from checker.lab.machines import Machine
 from checker.lab.network import cut_off
+from checker.processes import send_signal
 
 TROUBLE_S = 6.5
 """Longer than it takes Meshcut to call silence a fault."""
@@ -48,6 +50,38 @@ def failing_disk(cluster: Cluster):
     yield strike
     for machine in machines:
         machine.controls.failing_call = 0
+
+
+@fault("passing-read-error")
+def passing_read_error(cluster: Cluster):
+    """A worker dies, and the first few reads of a shard on each machine fail, as they can on NFS."""
+    yield from _restore_with_read_errors(cluster, cluster.random.randint(1, 3), hold_s=0)
+
+
+@fault("lasting-read-errors")
+def lasting_read_errors(cluster: Cluster):
+    """A worker dies, and every read of a shard fails for longer than any one attempt to restore waits."""
+    yield from _restore_with_read_errors(cluster, 2**62, hold_s=TROUBLE_S)
+
+
+def _restore_with_read_errors(cluster: Cluster, count: int, hold_s: float):
+    """The data is intact, so this is judged as a plain kill: no command may end, and no export may fail."""
+    worker, code = any_worker(cluster), cluster.random.choice([errno.ESTALE, errno.EIO])
+    strike = Strike(ranks=[worker.rank], lasts=False, details={"errno": errno.errorcode[code]})
+    send_signal([worker.pid], SIGKILL)
+    for machine in cluster.machines:
+        machine.controls.read_errno, machine.controls.read_errors_left = code, count
+    since = cluster.mark()
+    cluster.wait(lambda: any(machine.controls.read_errors_left < count for machine in cluster.machines), PATIENCE_S)
+    time.sleep(hold_s)
+    if not hold_s:
+        cluster.wait(lambda: cluster.mark() and cluster.events("commit", since), PATIENCE_S)
+    strike.details["errors"] = sum(count - machine.controls.read_errors_left for machine in cluster.machines)
+    for machine in cluster.machines:
+        machine.controls.read_errors_left = 0
+    yield strike
+    if not strike.details["errors"]:
+        raise Missed
 
 
 @fault("stuck-disk")

@@ -24,6 +24,7 @@ struct Controls {
   int64_t clock_offset_s, sync_delay_ms, failing_call, failing_only_shards;
   int64_t trap_pid, trap_call, trap_first_port, trap_last_port, trap_action, trap_countdown, trap_sprung_ns;
   int64_t blocks;
+  int64_t read_errors_left, read_errno;
 };
 
 static struct Controls idle;
@@ -48,12 +49,15 @@ __attribute__((constructor)) static void map_controls(void) {
   static typeof(name)* real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
 
-static int fails(int call, int fd) {
-  if (controls->failing_call != call) return 0;
+static int path_contains(int fd, const char* part) {
   char link[32], path[512] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  if (readlink(link, path, sizeof path - 1) < 0) return 0;
-  if (!strstr(path, controls->failing_only_shards ? "/shards/" : "/disk/")) return 0;
+  return readlink(link, path, sizeof path - 1) >= 0 && strstr(path, part);
+}
+
+static int fails(int call, int fd) {
+  if (controls->failing_call != call) return 0;
+  if (!path_contains(fd, controls->failing_only_shards ? "/shards/" : "/disk/")) return 0;
   errno = EIO;
   return 1;
 }
@@ -85,7 +89,7 @@ static int spring_trap(int call, int fd) {
 }
 
 static int before_sync(int fd) {
-  spring_trap(SYNC, fd);
+  if (!path_contains(fd, "/events.jsonl")) spring_trap(SYNC, fd);  // Traps are aimed at saves and commits.
   if (controls->sync_delay_ms) usleep(controls->sync_delay_ms * 1000);
   return fails(SYNC, fd);
 }
@@ -103,6 +107,14 @@ int fdatasync(int fd) {
 ssize_t write(int fd, const void* data, size_t size) {
   REAL(write);
   return fails(WRITE, fd) ? -1 : real(fd, data, size);
+}
+
+ssize_t read(int fd, void* data, size_t size) {
+  REAL(read);
+  if (controls->read_errors_left <= 0 || !path_contains(fd, "/shards/step-")) return real(fd, data, size);
+  __atomic_fetch_sub(&controls->read_errors_left, 1, __ATOMIC_SEQ_CST);
+  errno = controls->read_errno;
+  return -1;
 }
 
 ssize_t send(int fd, const void* data, size_t size, int flags) {

@@ -14,7 +14,8 @@ from pathlib import Path
 SYNC, WRITE, SEND = 1, 2, 3
 DROP, REPEAT = -1, -2
 _FIELDS = """clock_offset_s sync_delay_ms failing_call failing_only_shards
-    trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns blocks"""
+    trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns blocks
+    read_errors_left read_errno"""
 
 
 def build(directory: Path) -> Path:
