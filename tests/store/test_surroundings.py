@@ -136,7 +136,7 @@ def test_reading_orbax_runs_no_code_from_the_current_directory(tmp_path, monkeyp
     export(tmp_path / "run", tmp_path / "orbax", orbax=True)
     (tmp_path / "msgspec.py").write_text("raise SystemExit")
     monkeypatch.chdir(tmp_path)
-    with store.open_weights("orbax") as weights:
+    with store.open_weights("run/../orbax") as weights:
         assert "count" in weights.names
 
 

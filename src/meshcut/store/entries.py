@@ -29,8 +29,8 @@ class Epoch(msgspec.Struct, frozen=True, tag="epoch", omit_defaults=True):
     leader: str
     reason: str = ""
     back_to_step: int | None = None
-    time: float | None = None
-    """Unix seconds, for reports only. Meshcut 0.1.0 did not record it."""
+    time_ms: int | None = None
+    """Unix time, for reports only. Meshcut 0.1.0 did not record it."""
 
 
 class RunPart(msgspec.Struct, frozen=True, tag="run"):

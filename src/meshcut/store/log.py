@@ -71,7 +71,8 @@ class CommitLog:
     def started_at(self) -> float | None:
         """The Unix time at which the run was first started, if the log's first entry is intact and records it."""
         with contextlib.suppress(Damaged):
-            return self._body(0, Epoch).time if self._length else None
+            if self._length and (time_ms := self._body(0, Epoch).time_ms):
+                return time_ms / 1000
         return None
 
     @property
@@ -112,7 +113,7 @@ class CommitLog:
             head = replace(self._head, epoch=self.epoch + 1, leader=leader)
             if back_to_step is not None:
                 head = self._rolled_back(head, back_to_step)
-            return head, Epoch(leader, reason, back_to_step, time.time())
+            return head, Epoch(leader, reason, back_to_step, int(time.time() * 1000))
 
         self._append(entry, overtake=True)
         self._own_epoch = self.epoch

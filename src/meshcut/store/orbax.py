@@ -66,7 +66,7 @@ def export_orbax(reader: Reader, path: Path) -> None:
         raise BadInput(f"Orbax cannot hold {empty[0]}, which has no elements. Export to safetensors instead.")
     _check_names([leaf.name for leaf in reader.schema.leaves])
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
-        draft, tree = Path(scratch).absolute() / "draft", _Tree({}, True, True)
+        draft, tree = Path(scratch).resolve() / "draft", _Tree({}, True, True)
         try:
             draft.mkdir()
             for leaf in reader.schema.leaves:
@@ -179,7 +179,7 @@ def _item_directory(path: Path) -> Path:
     if len(found) != 1:
         choice = f"one of {', '.join(map(str, found))}" if found else "the directory of one step"
         raise BadInput(f"{path} holds neither safetensors files nor just one Orbax tree. Name {choice}.")
-    return found[0].absolute()
+    return found[0].resolve()  # TensorStore refuses a path with ".." in it.
 
 
 def _answer(helper: BlockingChannel) -> Any:
