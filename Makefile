@@ -1,22 +1,25 @@
 PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
+# These files mark that Meshcut is installed: by itself, and with the tools for development.
+INSTALLED_FOR_DEMO := $(VENV)/.installed-for-demo
 INSTALLED := $(VENV)/.installed
-CORES := $(shell nproc)
-# Tests that start real workers use several cores each.
-JOBS ?= $(shell echo $$(( $(CORES) > 2 ? $(CORES) * 3 / 4 : $(CORES) )))
-PROCESS_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+BUILD_INPUTS := pyproject.toml constraints.txt $(shell find native -type f)
+# How many tests run at once follows from the machine's cores and memory. Those that start workers need more of both.
+JOBS ?= $(word 1,$(shell $(BIN)/python -m tests.support.machine jobs))
+PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
 DEMO_RUN := runs/demo
+export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo test lint clean
+.PHONY: demo test lint system-packages clean
 
-demo: $(INSTALLED)
+demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
 	$(BIN)/meshcut train examples/demo.py --mesh data=4,model=2 --steps 300 --run-dir $(DEMO_RUN)
 	$(BIN)/meshcut export $(DEMO_RUN) $(DEMO_RUN)/weights.safetensors
 	$(BIN)/python examples/demo.py $(DEMO_RUN)/weights.safetensors
 
-test: lint
+test: lint system-packages
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "not processes"
 	$(BIN)/pytest -q -n $(PROCESS_JOBS) --dist worksteal -m processes
 
@@ -26,10 +29,19 @@ lint: $(INSTALLED)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-$(INSTALLED): pyproject.toml constraints.txt $(shell find native -type f)
-	test -x $(BIN)/python || $(PYTHON) -m venv $(VENV)
-	$(BIN)/pip install -q -c constraints.txt -e ".[dev]"
+system-packages: $(INSTALLED)
+	@$(BIN)/python -m tests.support.machine install
+
+$(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
+	$(BIN)/pip install -q -c constraints.txt -e .
 	touch $@
+
+$(INSTALLED): $(BUILD_INPUTS) | $(BIN)/pip
+	$(BIN)/pip install -q -c constraints.txt -e ".[dev]"
+	touch $@ $(INSTALLED_FOR_DEMO)
+
+$(BIN)/pip:
+	$(PYTHON) -m venv $(VENV)
 
 clean:
 	rm -rf $(VENV) build runs

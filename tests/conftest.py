@@ -9,6 +9,7 @@ VIRTUAL_DEVICES = 24
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
 pytest.register_assert_rewrite("tests.support")
+pytest_plugins = ["tests.support.needs"]
 
 
 def pytest_addoption(parser):

@@ -4,11 +4,10 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from benchmarks.peer import hlo_traffic
 from jax import lax
 from jax.sharding import Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
-
-from benchmarks.peer import hlo_traffic
 
 MESH = Mesh(np.array(jax.devices()[:8]).reshape(4, 2), ("x", "y"))
 F32 = 64 * 64 * 4  # bytes of a whole array

@@ -1,7 +1,5 @@
 """The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/promises.md."""
 
-import os
-
 import pytest
 
 from checker import report
@@ -9,6 +7,7 @@ from checker.campaign import default_lanes, run_campaign
 from checker.kinds import KINDS
 from checker.schedule import draw_scenarios
 from checker.system import System
+from tests.support.needs import needs_checker
 
 PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage abort
     no-false-abort progress exit-codes clean-stop"""
@@ -16,7 +15,7 @@ PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-step
 
 @pytest.mark.processes
 @pytest.mark.timeout(2400)
-@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+@needs_checker
 def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
     scenarios = draw_scenarios(rounds=1, seed=0, only=None, layouts=None)
     verdict = run_campaign(System(cache=str(tmp_path / "cache")), scenarios, tmp_path, default_lanes())

@@ -1,5 +1,4 @@
 import os
-import shutil
 import subprocess
 import sys
 
@@ -73,9 +72,8 @@ def test_bits_depend_neither_on_cores_nor_on_the_users_flags(monkeypatch):
     assert measure(second, cores=4)["call"]["digest"] == expected
 
 
-@pytest.mark.skipif(
-    numerics.detect()["isa"] != "avx512" or not shutil.which("objdump"), reason="needs AVX-512 and objdump"
-)
+@pytest.mark.needs("objdump")
+@pytest.mark.skipif(numerics.detect()["isa"] != "avx512", reason="needs AVX-512")
 def test_code_is_held_to_the_pinned_instruction_set(tmp_path):
     """XLA accepts this option with a program and ignores it, so look at the instructions themselves."""
 

@@ -3,7 +3,6 @@
 import functools
 import inspect
 import re
-import shutil
 import subprocess
 import sys
 
@@ -74,7 +73,7 @@ def in_browser(page, folder, script):
     return re.search(r"<body>RESULT (.*) END", shown.stdout, re.DOTALL)[1]
 
 
-needs_browser = pytest.mark.skipif(not shutil.which("chromium"), reason=".ci/run installs Chromium")
+needs_browser = pytest.mark.needs("chromium")
 
 
 @needs_browser

@@ -2,18 +2,7 @@
 
 import contextlib
 import os
-import shutil
 import subprocess
-
-import pytest
-
-
-def _can_make_namespaces() -> bool:
-    tools = all(map(shutil.which, ["unshare", "nsenter", "ip", "nft"]))
-    return tools and subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
-
-
-needs_namespaces = pytest.mark.skipif(not _can_make_namespaces(), reason="needs root, iproute2 and nftables")
 
 
 class Namespace:

@@ -11,8 +11,8 @@ import pytest
 
 from meshcut import wire
 from tests.runtime.commands import RANKS, STEPS, Command, eventually, train
-from tests.runtime.hosts import Hosts, needs_namespaces
-from tests.store.etcd_cluster import needs_etcd
+from tests.runtime.hosts import Hosts
+from tests.support.needs import needs_etcd, needs_namespaces
 
 pytestmark = [pytest.mark.processes, needs_namespaces]
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.runtime.commands import RANKS, train
-from tests.runtime.hosts import needs_namespaces
 from tests.runtime.test_cluster import Lab
+from tests.support.needs import needs_namespaces
 
 pytestmark = [pytest.mark.processes, needs_namespaces, pytest.mark.parametrize("engine", ["native", "jax"])]
 

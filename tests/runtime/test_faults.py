@@ -4,9 +4,7 @@ import contextlib
 import ctypes
 import os
 import random
-import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -138,12 +136,11 @@ def test_a_long_kernel_is_no_fault_until_its_deadline_and_does_not_delay_an_abor
         assert "took over 15 s" in run.await_event("abort", resume["time"])["reason"]
 
 
+@pytest.mark.needs("unshare", "mount", "mounts")
 def test_a_full_disk_fails_saves_and_loses_nothing(tmp_path, slowly, hurry, undisturbed):
     shards = tmp_path / "run" / "shards"
     shards.mkdir(parents=True)
     in_own_mounts = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o size=1m none "$0" && exec "$@"', str(shards)]
-    if not shutil.which("unshare") or subprocess.run([*in_own_mounts, "true"], capture_output=True).returncode:
-        pytest.skip("mounting a small disk needs root")
     with train(shards.parent, *slowly, prefix=in_own_mounts) as run:
         run.await_event("commit")
         ballast = Path(f"/proc/{run.process.pid}/root{shards}/ballast")

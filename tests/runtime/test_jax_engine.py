@@ -16,9 +16,9 @@ from meshcut.runtime import Workers
 from meshcut.runtime.processes import threads
 from meshcut.runtime.protocol import Timing
 from tests.runtime.commands import RANKS, eventually, is_gone, train
-from tests.runtime.hosts import needs_namespaces
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike
+from tests.support.needs import needs_namespaces
 
 pytestmark = pytest.mark.processes
 

@@ -10,7 +10,8 @@ import pytest
 from meshcut.runtime import read_events
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.store.support import meshcut, meshcut_json
-from tests.support.slurm import TrialSlurm, needs_slurm
+from tests.support.needs import needs_slurm
+from tests.support.slurm import TrialSlurm
 
 pytestmark = [pytest.mark.processes, needs_slurm]
 MESH = ("--mesh", "data=2,model=2", "--workers-per-machine", 2)

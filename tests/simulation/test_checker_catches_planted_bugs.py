@@ -1,6 +1,5 @@
 """Each bug is planted in a copy of the package, and the black-box checker must name a promise that it breaks."""
 
-import os
 import shutil
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +12,7 @@ from checker.campaign import run_campaign
 from checker.schedule import Scenario
 from checker.system import System
 from meshcut import _search
+from tests.support.needs import needs_checker
 
 
 class Bug(NamedTuple):
@@ -84,7 +84,7 @@ def plant(bug: Bug, source: Path) -> None:
 
 
 @pytest.mark.processes
-@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+@needs_checker
 @pytest.mark.parametrize("name", BUGS)
 def test_the_checker_catches(name, tmp_path):
     bug = BUGS[name]

@@ -2,19 +2,14 @@
 
 import contextlib
 import random
-import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from meshcut import store
 from meshcut.store.etcd import EtcdCluster
 from meshcut.store.etcd_members import Members, make_certificates
 from meshcut.wire import Address
-
-needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed (Debian: etcd-server)")
 
 
 def free_ports(count):

@@ -13,8 +13,9 @@ from safetensors.numpy import load_file
 from meshcut import store, wire
 from meshcut.store.etcd import EtcdCluster
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
-from tests.store.etcd_cluster import free_ports, needs_etcd
+from tests.store.etcd_cluster import free_ports
 from tests.store.support import flip_byte, meshcut, meshcut_json
+from tests.support.needs import needs_etcd
 
 pytestmark = pytest.mark.processes
 

@@ -9,8 +9,9 @@ from meshcut import store
 from meshcut.errors import BadInput
 from meshcut.store import etcd
 from meshcut.store.etcd_wal import log_end
-from tests.store.etcd_cluster import TrialCluster, needs_etcd
+from tests.store.etcd_cluster import TrialCluster
 from tests.store.support import assert_holds_step, save_step, small_schema, start_run
+from tests.support.needs import needs_etcd
 
 pytestmark = needs_etcd
 CHECKSUMS = [1, 2, 3, 4]

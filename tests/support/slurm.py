@@ -10,16 +10,9 @@ import tempfile
 from pathlib import Path
 
 import psutil
-import pytest
 
 from tests.runtime.commands import eventually
 from tests.store.etcd_cluster import free_ports
-
-_PATH = f"{os.environ['PATH']}:/usr/sbin"
-needs_slurm = pytest.mark.skipif(
-    not all(shutil.which(program, path=_PATH) for program in ("munged", "slurmctld", "slurmd", "sbatch")),
-    reason="Slurm is not installed (Debian: slurm-wlm)",
-)
 
 CONFIG = """\
 ClusterName=trial
@@ -58,7 +51,7 @@ class TrialSlurm(contextlib.AbstractContextManager):
     def __init__(self, nodes, cpus):
         self.root = Path(tempfile.mkdtemp(prefix="slurm"))  # Short, because it holds sockets.
         self.nodes = [f"cpu{index}" for index in range(nodes)]
-        self.environment = os.environ | {"SLURM_CONF": str(self.root / "slurm.conf"), "PATH": _PATH}
+        self.environment = os.environ | {"SLURM_CONF": str(self.root / "slurm.conf")}
         self._daemons = []
         self._configure(cpus)
         try:
