@@ -39,6 +39,11 @@ class Channel {
     return bytes;
   }
 
+  // The checksums of all the bytes that have been written, and that have been consumed or read. They are always zero
+  // on a channel that does not leave the machine.
+  virtual uint64_t sent_checksum() const { return 0; }
+  virtual uint64_t received_checksum() const { return 0; }
+
   // Whether trying again costs so little that it can beat going to sleep.
   virtual bool worth_spinning() const { return false; }
   // To sleep: prepare_wait(), try once more, poll(), and pass the result to end_wait().

@@ -53,9 +53,10 @@ void Exchange::open(Message& message, const Channels& channels, int peer, size_t
   message.channel = channel->second.get();
   message.header = stamp_;
   message.header.payload_bytes = payload_bytes;
-  message.zeros = {};
+  message.header = message.header.sealed();
+  message.trailer = {};
   message.head = Cursor(std::as_writable_bytes(std::span(&message.header, 1)));
-  message.tail = Cursor(Bytes(message.zeros).first(padding_bytes(payload_bytes)));
+  message.tail = Cursor(std::as_writable_bytes(std::span(message.trailer)).first(trailer_bytes(payload_bytes)));
   message.has_turn = message.finished = false;
 }
 
@@ -84,6 +85,7 @@ bool Exchange::is_reading(int peer) const {
 bool Exchange::push(Outgoing& message) {
   size_t bytes = 0;
   for (Cursor* part : {&message.head, &message.payload, &message.tail}) {
+    if (part == &message.tail && part->left() == part->size()) message.trailer = {message.channel->sent_checksum()};
     if (part->left() > 0) bytes += message.channel->write(*part);
     if (part->left() > 0) return bytes > 0 || blocked(message.channel, Need::kRoom);
   }
@@ -100,14 +102,20 @@ bool Exchange::pull(Incoming& message) {
     Header expected = stamp_;
     expected.sender = channel->peer();
     expected.payload_bytes = round_->incoming.at(channel->peer()).bytes;
-    if (message.header != expected) {
-      throw Fault{"diverged", describe_difference(expected, message.header, stamp_.sender), channel->peer()};
-    }
+    if (message.header != expected.sealed()) throw unexpected_header(expected, message.header, stamp_.sender);
     return message.header_checked = true;
   }
   if (!message.receives.empty()) return feed(message.receives.front(), message);
-  if (message.tail.left() > 0 && channel->read(message.tail) == 0) return blocked(channel, Need::kData);
-  if (message.tail.left() == 0) finish(message);
+  return check_trailer(message);
+}
+
+bool Exchange::check_trailer(Incoming& message) {
+  Channel* channel = message.channel;
+  if (message.tail.left() == message.tail.size()) message.expected_checksum = channel->received_checksum();
+  if (channel->read(message.tail) == 0) return blocked(channel, Need::kData);
+  if (message.tail.left() > 0) return true;
+  if (message.trailer != Trailer{message.expected_checksum}) throw corrupt_message(channel->peer(), stamp_.sender);
+  finish(message);
   return true;
 }
 

@@ -1,6 +1,8 @@
 // One round in flight: all its messages advance as far as their channels allow, in whatever order they can.
 //
 // Arrival order never shows in the result. A reduction takes a stretch of elements only once every term has it.
+// Elements are used as they arrive, but the round is not done until every checksum has matched. So damaged data is
+// never passed on in a later round, and never returned to the program.
 #pragma once
 
 #include <array>
@@ -40,7 +42,7 @@ class Exchange {
   struct Message {
     Channel* channel;
     Header header;
-    std::array<std::byte, kAlignmentBytes> zeros;
+    Trailer trailer;
     Cursor head, tail;
     bool has_turn, finished;
   };
@@ -49,6 +51,7 @@ class Exchange {
   };
   struct Incoming : Message {
     bool header_checked;
+    uint64_t expected_checksum;
     std::span<const size_t> receives;  // That are yet to be fed.
   };
   struct Filling {
@@ -58,6 +61,7 @@ class Exchange {
   void open(Message& message, const Channels& channels, int peer, size_t payload_bytes);
   bool push(Outgoing& message);
   bool pull(Incoming& message);
+  bool check_trailer(Incoming& message);
   bool feed(size_t receive, Incoming& message);
   bool combine(size_t receive);
   bool copy_local();

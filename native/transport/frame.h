@@ -1,10 +1,16 @@
-// A message is a header, a payload and padding. The receiver knows the whole header beforehand, so it never
-// acts on a field that it was sent: it only compares, and says what differs.
+// The format of a message:
+//
+//     | header: 64 bytes | payload | trailer: an 8-byte checksum, and zeros up to a multiple of 16 bytes |
+//
+// The receiver knows the whole header beforehand, so it never acts on a field that it was sent: it only compares, and
+// says what differs. The trailer's checksum covers all that the channel has carried before it.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <string>
+
+#include "fault.h"
 
 namespace meshcut {
 
@@ -24,9 +30,7 @@ struct Call {
 };
 
 struct Header {
-  static constexpr uint32_t kMagic = 0x3154'434d;  // "MCT1"
-
-  uint32_t magic = kMagic;
+  uint32_t checksum;  // Of the other fields. It tells a header that was damaged from one that a diverged peer sent.
   int32_t sender;
   Identity identity;
   uint32_t sequence;    // How many collectives the lane has begun in this invocation, this one included.
@@ -36,6 +40,9 @@ struct Header {
   uint32_t round;
   uint64_t payload_bytes;
 
+  // Returns a copy with the right checksum.
+  Header sealed() const;
+  bool is_intact() const { return checksum == sealed().checksum; }
   bool operator==(const Header&) const = default;
 };
 static_assert(sizeof(Header) == 64);
@@ -43,8 +50,16 @@ static_assert(sizeof(Header) == 64);
 // Messages start at multiples of the widest element, so that no element straddles the end of a ring.
 constexpr size_t kAlignmentBytes = 16;
 
-constexpr size_t padding_bytes(size_t payload_bytes) { return -payload_bytes % kAlignmentBytes; }
+// Room for the longest trailer. A message uses the first trailer_bytes() of it.
+using Trailer = std::array<uint64_t, 3>;
 
-std::string describe_difference(const Header& expected, const Header& found, int receiver);
+constexpr size_t trailer_bytes(size_t payload_bytes) {
+  return sizeof(uint64_t) + -(payload_bytes + sizeof(uint64_t)) % kAlignmentBytes;
+}
+
+// The fault that `receiver` raises when a message from `sender` fails a checksum.
+Fault corrupt_message(int sender, int receiver);
+// The fault that `receiver` raises when it finds another header than it expected.
+Fault unexpected_header(const Header& expected, const Header& found, int receiver);
 
 }  // namespace meshcut

@@ -191,8 +191,8 @@ void Lane::check_unexpected_messages() {
     expected.sender = peer;
     bool same_call = found.key == oldest.key && found.site == oldest.site;
     auto order = std::pair(found.invocation, found.sequence) <=> std::pair(oldest.invocation, oldest.sequence);
-    if (order < 0 || (order == 0 && !same_call)) {
-      throw Fault{"diverged", describe_difference(expected, found, options_.rank), peer};
+    if (!found.is_intact() || order < 0 || (order == 0 && !same_call)) {
+      throw unexpected_header(expected, found, options_.rank);
     }
   }
 }

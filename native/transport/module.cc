@@ -6,6 +6,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include "checksum.h"
 #include "epoch.h"
 #include "ffi.h"
 
@@ -151,6 +152,18 @@ void bind_epoch(nb::module_& module) {
       });
 }
 
+void set_hash_functions(nb::kwargs addresses) {
+  auto set = [&]<typename Function>(Function& function, const char* name) {
+    function = reinterpret_cast<Function>(nb::cast<uintptr_t>(addresses[name]));
+  };
+  set(hash_functions.hash, "hash");
+  set(hash_functions.create_state, "create_state");
+  set(hash_functions.free_state, "free_state");
+  set(hash_functions.reset, "reset");
+  set(hash_functions.update, "update");
+  set(hash_functions.digest, "digest");
+}
+
 }  // namespace
 
 NB_MODULE(_transport, module) {
@@ -161,6 +174,7 @@ NB_MODULE(_transport, module) {
       });
   bind_status(module);
   bind_epoch(module);
+  module.def("set_hash_functions", set_hash_functions);
   module.def("unbind", [](int32_t token) { bind_token(token, nullptr); });
   module.def("can_combine",
              [](std::string dtype, std::string combiner) { return find_combine(dtype, combiner) != nullptr; });

@@ -9,15 +9,20 @@
 #include <vector>
 
 #include "channel.h"
+#include "checksum.h"
 
 namespace meshcut {
 namespace {
 
 constexpr size_t kMaxBufferBytes = 128 * 1024;
+constexpr size_t kSliceBytes = 512 * 1024;
 constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
 constexpr int kMaxRetransmitMsOption = 44;  // TCP_RTO_MAX_MS, from Linux 6.15.
 constexpr int kMinRetransmitUsOption = 45;  // TCP_RTO_MIN_US, likewise.
 constexpr uint8_t kEstablished = 1;         // TCP_ESTABLISHED, whose header clashes with linux/tcp.h.
+
+// Long runs pass through the kernel in slices, so that each is still in the cache when it is checksummed.
+Bytes at_most_one_slice(Bytes run) { return run.first(std::min(run.size(), kSliceBytes)); }
 
 struct Buffer {
   explicit Buffer(size_t bytes) : memory(bytes) {}
@@ -45,15 +50,18 @@ class TcpChannel final : public Channel {
     avoid_bbr();
   }
 
-  // The buffer may be far smaller than a packet, so the kernel is told when there is more to come.
+  // The buffer may be far smaller than a packet, so the kernel is told that there is more to come.
+  // There always is, because every message ends with a trailer and a flush().
   size_t write(Cursor& from) override {
     if (from.run().size() >= out_.memory.size()) {
-      size_t bytes = drain(MSG_MORE) ? send_some(from.run(), 0) : 0;
+      size_t bytes = drain(MSG_MORE) ? send_some(at_most_one_slice(from.run()), MSG_MORE) : 0;
+      sent_.add(from.run().first(bytes));
       from.advance(bytes);
       return bytes;
     }
     if (out_.room().empty()) drain(MSG_MORE);
     size_t bytes = from.gather(out_.room());
+    sent_.add(out_.room().first(bytes));
     out_.end += bytes;
     return bytes;
   }
@@ -69,14 +77,21 @@ class TcpChannel final : public Channel {
     return in_.filled().size() < at_least ? Bytes() : in_.filled();
   }
 
-  void consume(size_t bytes) override { in_.begin += bytes; }
+  void consume(size_t bytes) override {
+    received_.add(in_.filled().first(bytes));
+    in_.begin += bytes;
+  }
 
   size_t read(Cursor& into) override {
     if (!in_.filled().empty() || into.run().size() < kDirectBytes) return Channel::read(into);
-    size_t bytes = receive_some(into.run());
+    size_t bytes = receive_some(at_most_one_slice(into.run()));
+    received_.add(into.run().first(bytes));
     into.advance(bytes);
     return bytes;
   }
+
+  uint64_t sent_checksum() const override { return sent_.value(); }
+  uint64_t received_checksum() const override { return received_.value(); }
 
   pollfd prepare_wait(Need need) override {
     return {socket_.fd(), static_cast<short>(need == Need::kData ? POLLIN : POLLOUT), 0};
@@ -129,6 +144,7 @@ class TcpChannel final : public Channel {
 
   File socket_;
   Buffer out_, in_;
+  Checksum sent_, received_;
 };
 
 }  // namespace

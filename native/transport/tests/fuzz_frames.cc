@@ -13,21 +13,25 @@ constexpr Identity kIdentity{11, 22, 33};
 constexpr Call kCall{44, 5};
 constexpr AllReduce kSum{2, 7, 3};
 constexpr size_t kPayloadBytes = kSum.rows * kSum.columns * sizeof(int32_t);
-constexpr size_t kMessageBytes = sizeof(Header) + kPayloadBytes + padding_bytes(kPayloadBytes);
+constexpr size_t kMessageBytes = sizeof(Header) + kPayloadBytes + trailer_bytes(kPayloadBytes);
 
 using Stream = std::vector<std::byte>;
 
 Stream conversation() {
   Stream stream(2 * kMessageBytes);
   for (uint32_t round : {0, 1}) {
-    Header header{Header::kMagic, 1, kIdentity, 1, 0, kCall.key, kCall.site, round, kPayloadBytes};
-    std::memcpy(&stream[round * kMessageBytes], &header, sizeof header);
+    const size_t start = round * kMessageBytes, trailer_start = start + sizeof(Header) + kPayloadBytes;
+    Header header = Header{0, 1, kIdentity, 1, 0, kCall.key, kCall.site, round, kPayloadBytes}.sealed();
+    std::memcpy(&stream[start], &header, sizeof header);
+    uint64_t checksum = hash_functions.hash(stream.data(), trailer_start);
+    std::memcpy(&stream[trailer_start], &checksum, sizeof checksum);
   }
   return stream;
 }
 
 Stream damaged(std::mt19937& random) {
   Stream stream = conversation();
+  if (random() % 8 == 0) std::ranges::rotate(stream, stream.begin() + kMessageBytes);  // A peer that has diverged.
   for (int count = random() % 3; count > 0 && !stream.empty(); --count) {
     auto at = stream.begin() + random() % stream.size();
     switch (random() % 5) {
@@ -46,9 +50,13 @@ std::string verdict(const Stream& stream) {
   Stream good = conversation();
   for (size_t start : {size_t{0}, kMessageBytes}) {
     if (stream.size() < start + sizeof(Header)) return "closed";
-    if (std::memcmp(&stream[start], &good[start], sizeof(Header)) != 0) return "diverged";
+    Header header;
+    std::memcpy(&header, &stream[start], sizeof header);
+    if (std::memcmp(&header, &good[start], sizeof header) != 0) return header.is_intact() ? "diverged" : "corrupt";
+    if (stream.size() < start + kMessageBytes) return "closed";
+    if (std::memcmp(&stream[start], &good[start], kMessageBytes) != 0) return "corrupt";
   }
-  return stream.size() < good.size() ? "closed" : "";
+  return "";
 }
 
 std::string receive(const Stream& stream, unsigned seed) {
@@ -78,6 +86,7 @@ std::string receive(const Stream& stream, unsigned seed) {
 
 int main() {
   using namespace meshcut::test;
+  install_test_hash();
   std::mt19937 random(0);
   std::map<std::string, int> outcomes;
   for (int attempt = 0; attempt < 5000; ++attempt) {
@@ -85,5 +94,5 @@ int main() {
     expect(receive(stream, random()) == verdict(stream));
     ++outcomes[verdict(stream)];
   }
-  expect(outcomes.size() == 3);
+  expect(outcomes.size() == 4);
 }

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <source_location>
 
+#include "../checksum.h"
 #include "../epoch.h"
 
 namespace meshcut::test {
@@ -16,6 +17,27 @@ inline void expect(bool condition, std::source_location where = std::source_loca
   if (condition) return;
   std::fprintf(stderr, "%s:%u: expectation failed\n", where.file_name(), where.line());
   std::abort();
+}
+
+// FNV-1a stands in for xxHash, which only a Python process can load.
+struct Fnv {
+  uint64_t value = 0xcbf29ce484222325;
+
+  Fnv& add(const void* data, size_t bytes) {
+    for (uint8_t byte : std::span(static_cast<const uint8_t*>(data), bytes)) value = (value ^ byte) * 0x100000001b3;
+    return *this;
+  }
+};
+
+inline void install_test_hash() {
+  hash_functions = {
+      .hash = [](const void* data, size_t bytes) { return Fnv().add(data, bytes).value; },
+      .create_state = []() -> void* { return new Fnv; },
+      .free_state = [](void* state) { return delete static_cast<Fnv*>(state), 0; },
+      .reset = [](void* state) { return *static_cast<Fnv*>(state) = {}, 0; },
+      .update = [](void* state, const void* data, size_t bytes) { return static_cast<Fnv*>(state)->add(data, bytes), 0; },
+      .digest = [](const void* state) { return static_cast<const Fnv*>(state)->value; },
+  };
 }
 
 inline std::pair<File, File> tcp_pair() {

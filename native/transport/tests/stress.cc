@@ -96,6 +96,7 @@ void run_epoch(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
 
 int main() {
   using namespace meshcut::test;
+  install_test_hash();
   std::mt19937 random(0);
   for (int per_machine : {1, 2, 4}) {
     for (size_t budget_bytes : {8 << 10, 20 << 10, 512 << 10}) {

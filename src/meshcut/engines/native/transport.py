@@ -20,6 +20,7 @@ import xxhash
 
 from meshcut import _transport
 from meshcut.engines.bundle import Bucket, Bundle
+from meshcut.engines.native.checksum import install_xxhash
 from meshcut.engines.native.dialing import Address, Connection, Dialer, Identity, Line, Listener
 from meshcut.engines.native.queues import limit_bytes_in_flight
 from meshcut.engines.native.schedule import bucket_key, channel_bytes, schedule, scratch_bytes
@@ -35,7 +36,7 @@ _tokens = itertools.count(1)
 class Fault(NamedTuple):
     """Why an epoch ended."""
 
-    kind: Literal["aborted", "lease", "closed", "cut", "diverged", "connect"]
+    kind: Literal["aborted", "lease", "closed", "cut", "corrupt", "diverged", "connect"]
     reason: str
     suspect: int | None
 
@@ -107,6 +108,7 @@ class Transport:
         tuning: Tuning = Tuning(),
     ):
         """Listens on the first free one of `ports`, or on any. A link counts as cut after `silence_s`."""
+        install_xxhash()
         self._secret, self._silence_s, self._tuning = secret, silence_s, tuning
         self._listener = Listener(machine, host, advertise, ports)
         self._status = _transport.Status()
