@@ -34,10 +34,10 @@ class Alone(Backend):
     def rank(self) -> jax.Array:
         return jnp.int32(0)
 
-    def compare_paths(self, token: object) -> list[jax.Array]:
+    def final_checks(self, token: object, may_diverge: bool) -> list[jax.Array]:
         return []
 
-    def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
+    def _move(self, primitives: object, transfer: Transfer, block: jax.Array) -> jax.Array:
         wanted = math.prod(transfer.target_shape)
         if block.size > wanted and block.size % wanted == 0:
             # Every element is read, or XLA would drop the arithmetic that made the rest.

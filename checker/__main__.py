@@ -16,7 +16,7 @@ def _campaign(args: argparse.Namespace) -> int:
     from checker.campaign import default_lanes, run_campaign
     from checker.schedule import draw_scenarios
 
-    scenarios = draw_scenarios(args.rounds, args.seed, args.only, args.layouts)
+    scenarios = draw_scenarios(args.rounds, args.seed, args.only, args.layouts, args.engine)
     verdict = run_campaign(_system(args), scenarios, args.out.resolve(), args.lanes or default_lanes())
     print(report.summary(verdict))
     return int(bool(verdict.violations))

@@ -2,7 +2,7 @@
 
 import random
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from checker.faults import INJECTORS
 from checker.lab.cluster import Layout
@@ -40,6 +40,13 @@ LATER_FAULTS = ["outvote-etcd", "longest-brief-pause", "block-thread", "diverge-
 LAST_FAULTS = ["hang-save-thread"]
 """They are drawn last, so that a seed still gives the runs that it gave before there were these."""
 READ_FAULTS = ["passing-read-error", "lasting-read-errors"]
+FLIPS = ["flip-bit", "flip-bit-in-gloo-header", "flip-bit-in-control"]
+"""These are drawn from a generator of their own, for the same reason."""
+NOT_ON_ENGINE = {
+    "native": {"flip-bit-in-gloo-header"},
+    "jax": {"diverge-worker", "diverge-at-step-end", "cut-data-link", "hang-spare-thread", "hang-transfer-thread"},
+}
+"""The faults that aim at ports, threads or messages which an engine does not have."""
 LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-in-trips kill-worker pause-worker
     cut-data-link slow-link longest-brief-pause full-disk failing-disk power-loss-everywhere"""
 
@@ -58,11 +65,13 @@ class Scenario:
         return WORKLOADS[LAYOUTS[self.layout].job]
 
 
-def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None) -> list[Scenario]:
+def draw_scenarios(
+    rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None, engine: str = "native"
+) -> list[Scenario]:
     """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
     draws = random.Random(seed)
     ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
-    kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS]
+    kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -77,9 +86,19 @@ def draw_scenarios(rounds: int, seed: int, only: list[str] | None, layouts: list
     scenarios += _in_runs(f"{seed}-last", _draw_singles(LAST_FAULTS, rounds, only, ordinary, draws), draws)
     own_draws = random.Random(f"{seed}-read")  # So that no other run changes.
     scenarios += _in_runs(f"{seed}-read", _draw_singles(READ_FAULTS, rounds, only, ordinary, own_draws), own_draws)
+    flips = random.Random(f"{seed}-flips")
+    scenarios += _in_runs(f"{seed}-flips", _draw_singles(FLIPS, rounds, only, ordinary, flips), flips)
+    scenarios += _in_runs(f"{seed}-flips", _draw_singles(FLIPS[:1], rounds, only, layered, flips), flips)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
+    scenarios = _for_engine(scenarios, engine)
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
+
+
+def _for_engine(scenarios: list[Scenario], engine: str) -> list[Scenario]:
+    """Leaves out the moves that cannot strike this engine, and the runs that then have none."""
+    kept = [replace(each, moves=list(filter(NOT_ON_ENGINE[engine].isdisjoint, each.moves))) for each in scenarios]
+    return [scenario for scenario in kept if scenario.moves]
 
 
 def _draw_singles(

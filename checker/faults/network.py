@@ -1,11 +1,13 @@
-"""Links that are cut or slow, and strangers at the ports."""
+"""Links that are cut, slow or flip a bit, and strangers at the ports."""
 
 import contextlib
 import socket
 import time
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine, several_machines
+from checker.lab import shim
 from checker.lab.cluster import CONTROL_PORTS, DATA_PORTS, Cluster
+from checker.lab.machines import Machine
 from checker.lab.network import cut_off, dropping, on_ports, sent_by, sent_to, throttled
 
 
@@ -54,6 +56,38 @@ def slow_link(cluster: Cluster):
     with throttled(machine, kbit_s):
         time.sleep(0 if is_light else 7)
         yield strike
+
+
+@fault("flip-bit", several_machines)
+def flip_bit(cluster: Cluster):
+    """One bit of what a worker sends to another machine: any bit on the native engine, and any of an array on Gloo."""
+    yield _flip_in_a_worker(cluster, shim.SEND if cluster.system.engine == "native" else shim.GLOO_PAYLOAD)
+
+
+@fault("flip-bit-in-gloo-header", several_machines)
+def flip_bit_in_gloo_header(cluster: Cluster):
+    """Gloo ignores some fields of its headers, so this need not abort. It must not change a result or stop the run."""
+    yield _flip_in_a_worker(cluster, shim.GLOO_HEADER)
+
+
+@fault("flip-bit-in-control", several_machines)
+def flip_bit_in_control(cluster: Cluster):
+    """One bit of what an agent sends to a coordinator. They may connect again without an abort."""
+    machine = any_worker(cluster, beside_leader=False).machine
+    yield _flip(cluster, machine, cluster.pid_of("agent", machine), shim.SEND, CONTROL_PORTS)
+
+
+def _flip_in_a_worker(cluster: Cluster, call: int) -> Strike:
+    worker = any_worker(cluster)
+    return _flip(cluster, worker.machine, worker.pid, call, DATA_PORTS)
+
+
+def _flip(cluster: Cluster, machine: Machine, pid: int, call: int, ports: range) -> Strike:
+    bit, countdown = cluster.random.randrange(2**30), cluster.random.randrange(40)
+    flipped_at = machine.controls.flip_bit(pid, call, bit, countdown, ports)
+    if flipped_at is None:
+        raise Missed
+    return Strike([machine], time=flipped_at, details={"bit": bit})
 
 
 @fault("stranger", several_machines)

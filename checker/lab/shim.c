@@ -1,5 +1,5 @@
 // Loaded into every process of a test machine with LD_PRELOAD. It stands between Meshcut and the kernel, and plays a
-// wrong clock, a slow or failing disk, or a fault that strikes at an exact system call. shim.py drives it.
+// wrong clock, a slow or failing disk, a flipped bit, or a fault that strikes at an exact system call. shim.py drives it.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -14,17 +14,19 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { SYNC = 1, WRITE = 2, SEND = 3 };
-enum { DROP = -1, REPEAT = -2 };  // Any other action is a signal.
+enum { SYNC = 1, WRITE = 2, SEND = 3, GLOO_HEADER = 4, GLOO_PAYLOAD = 5 };
+enum { DROP = -1, REPEAT = -2, FLIP = -3 };  // Any other action is a signal.
 
 struct Controls {
   int64_t clock_offset_s, sync_delay_ms, failing_call, failing_only_shards;
   int64_t trap_pid, trap_call, trap_first_port, trap_last_port, trap_action, trap_countdown, trap_sprung_ns;
   int64_t blocks;
   int64_t read_errors_left, read_errno;
+  int64_t flipped_bit;
 };
 
 static struct Controls idle;
@@ -74,15 +76,19 @@ static int is_trapped_port(int fd) {
   return 0;
 }
 
-// Returns DROP or REPEAT for the caller to carry out, and otherwise 0.
+static int64_t true_time_ns(void) {
+  struct timespec now;
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+// Returns DROP, REPEAT or FLIP for the caller to carry out, and otherwise 0.
 static int spring_trap(int call, int fd) {
   if (controls->trap_call != call || controls->trap_pid != getpid()) return 0;
   if (call == SEND && !is_trapped_port(fd)) return 0;
   if (__atomic_fetch_sub(&controls->trap_countdown, 1, __ATOMIC_SEQ_CST) != 0) return 0;
   int action = controls->trap_action;
-  struct timespec now;
-  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  controls->trap_sprung_ns = now.tv_sec * 1000000000LL + now.tv_nsec;
+  if (action != FLIP) controls->trap_sprung_ns = true_time_ns();
   if (action < 0) return action;
   raise(action);
   return 0;
@@ -117,12 +123,62 @@ ssize_t read(int fd, void* data, size_t size) {
   return -1;
 }
 
+// A copy of the data with one wrong bit, which the kernel then gives a right TCP checksum. The caller frees it.
+static void* with_flipped_bit(const void* data, size_t size) {
+  unsigned char* copy = memcpy(malloc(size), data, size);
+  copy[controls->flipped_bit / 8 % size] ^= 1 << controls->flipped_bit % 8;
+  return copy;
+}
+
+// If the socket was too full to take the wrong bit, the trap is set again for the next call.
+static void confirm_flip(ssize_t sent, size_t start, size_t size, int64_t before_ns) {
+  if (sent > (ssize_t)(start + controls->flipped_bit / 8 % size)) {
+    controls->trap_sprung_ns = before_ns;
+  } else {
+    controls->trap_countdown = 0;
+  }
+}
+
+static int is_to_another_machine(int fd) {
+  struct sockaddr_in ends[2] = {0};
+  socklen_t sizes[2] = {sizeof ends[0], sizeof ends[1]};
+  getsockname(fd, (struct sockaddr*)&ends[0], &sizes[0]);
+  getpeername(fd, (struct sockaddr*)&ends[1], &sizes[1]);
+  return ends[0].sin_family == AF_INET && ends[0].sin_addr.s_addr != ends[1].sin_addr.s_addr;
+}
+
+// Only Gloo calls this on sockets: with a header, and then a payload if the message has one.
+ssize_t writev(int fd, const struct iovec* parts, int count) {
+  REAL(writev);
+  int call = controls->trap_call, part = call == GLOO_PAYLOAD;
+  int is_aimed_at = (call == GLOO_HEADER || call == GLOO_PAYLOAD) && count > part && parts[part].iov_len > 0;
+  if (!is_aimed_at || !is_to_another_machine(fd) || spring_trap(call, fd) != FLIP) return real(fd, parts, count);
+  struct iovec damaged[count];
+  memcpy(damaged, parts, sizeof damaged);
+  damaged[part].iov_base = with_flipped_bit(parts[part].iov_base, parts[part].iov_len);
+  int64_t before_ns = true_time_ns();
+  ssize_t sent = real(fd, damaged, count);
+  int error = errno;
+  free(damaged[part].iov_base);
+  confirm_flip(sent, part ? parts[0].iov_len : 0, parts[part].iov_len, before_ns);
+  errno = error;
+  return sent;
+}
+
 ssize_t send(int fd, const void* data, size_t size, int flags) {
   REAL(send);
   int action = spring_trap(SEND, fd);
   if (action == DROP) return size;
   if (action == REPEAT) real(fd, data, size, flags);
-  return real(fd, data, size, flags);
+  if (action != FLIP) return real(fd, data, size, flags);
+  void* damaged = with_flipped_bit(data, size);
+  int64_t before_ns = true_time_ns();
+  ssize_t sent = real(fd, damaged, size, flags);
+  int error = errno;
+  free(damaged);
+  confirm_flip(sent, 0, size, before_ns);
+  errno = error;
+  return sent;
 }
 
 int clock_gettime(clockid_t clock, struct timespec* now) {

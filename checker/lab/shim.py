@@ -11,11 +11,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-SYNC, WRITE, SEND = 1, 2, 3
-DROP, REPEAT = -1, -2
+SYNC, WRITE, SEND, GLOO_HEADER, GLOO_PAYLOAD = 1, 2, 3, 4, 5
+DROP, REPEAT, FLIP = -1, -2, -3
 _FIELDS = """clock_offset_s sync_delay_ms failing_call failing_only_shards
     trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns blocks
-    read_errors_left read_errno"""
+    read_errors_left read_errno flipped_bit"""
 
 
 def build(directory: Path) -> Path:
@@ -37,6 +37,11 @@ class Controls(ctypes.Structure):
         """Let `countdown` such calls of a process pass, and act at the next. Returns when that was, if it came."""
         self._arm(pid, call, action, countdown, ports)
         return self._await_spring()
+
+    def flip_bit(self, pid: int, call: int, bit: int, countdown: int, ports: range) -> float | None:
+        """Like `trap`, but flips a bit of what is sent. It is counted modulo the size of the message."""
+        self.flipped_bit = bit
+        return self.trap(pid, call, FLIP, countdown, ports)
 
     def trap_last_of_burst(self, pid: int, call: int, action: int, ports: range) -> float | None:
         """A worker that waits for its batches sends in bursts of one step each. Learn their length first."""

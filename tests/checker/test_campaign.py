@@ -5,7 +5,7 @@ import pytest
 from checker import report
 from checker.campaign import default_lanes, run_campaign
 from checker.kinds import KINDS
-from checker.schedule import draw_scenarios
+from checker.schedule import FLIPS, NOT_ON_ENGINE, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
@@ -21,5 +21,14 @@ def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
     verdict = run_campaign(System(cache=str(tmp_path / "cache")), scenarios, tmp_path, default_lanes())
     print(report.summary(verdict))
     assert not verdict.violations, report.violations(verdict)
-    assert verdict.faults.keys() == KINDS.keys()
+    assert verdict.faults.keys() == KINDS.keys() - NOT_ON_ENGINE["native"]
     assert verdict.checked.keys() >= set(PROMISES.split())
+
+
+@pytest.mark.processes
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+def test_the_jax_engine_under_flipped_bits(tmp_path):
+    scenarios = draw_scenarios(rounds=1, seed=0, only=FLIPS, layouts=["shared"], engine="jax")
+    verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, default_lanes())
+    assert not verdict.violations, report.violations(verdict)
+    assert verdict.faults.keys() >= set(FLIPS)

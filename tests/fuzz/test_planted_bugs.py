@@ -30,7 +30,7 @@ def drop_all_reduces_from_routes(patch):
 
 
 def drop_all_reduces_in_the_engine(patch):
-    patch.setattr(collectives, "all_reduce", lambda block, *_: block)
+    patch.setattr(collectives, "all_reduce", lambda _, block, *__: block)
 
 
 def skip_padding_masks(patch):

@@ -11,6 +11,7 @@ import psutil
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from checker.lab import shim
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import Workers
 from meshcut.runtime.processes import threads
@@ -106,6 +107,21 @@ def test_a_thread_that_blocks_for_ever_inside_xla(tmp_path, slowly, hurry, on_ja
         run.await_recovery(struck_at)
         hurry.touch()
         assert run.result()["state_digest"] == on_jax["state_digest"]
+
+
+def test_the_wall_clock_may_jump_back_and_forth(tmp_path, slowly):
+    """A jump back makes JAX's heartbeats look overdue, and a jump forward ends the timeout of a wait in Gloo."""
+    controls = shim.Controls.create(tmp_path / "controls")
+    with_shim = "env", f"LD_PRELOAD={shim.build(tmp_path)}", f"CHECKER_CONTROLS={tmp_path / 'controls'}"
+    with train(tmp_path / "run", *JAX, *slowly, prefix=with_shim) as run:
+        run.await_event("commit")
+        pid = run.pid("worker_started", rank=1)
+        controls.clock_offset_s = -24 * 3600
+        strike(pid, signal.SIGSTOP)
+        time.sleep(2.5)
+        controls.clock_offset_s = 0
+        run.await_event("commit", strike(pid, signal.SIGCONT) + 1)
+        assert not run.events("abort")
 
 
 def test_a_long_kernel_is_no_deadlock(tmp_path):

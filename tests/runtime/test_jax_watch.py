@@ -29,7 +29,8 @@ class Kernel:
         monkeypatch.setattr(processes, "times_slept", lambda _: 0)
         monkeypatch.setattr(jax_sockets, "links", lambda: [jax_sockets.Link(1, PEER, 0, self.received_bytes, 0)])
 
-    def stuck_s_after(self, seconds: float, share_of_a_core: float) -> float:
+    def stuck_s_after(self, seconds: float, share_of_a_core: float, runnable: bool = True) -> float:
+        self._thread = self._thread._replace(runnable=runnable)
         for _ in range(round(seconds / TIMING.heartbeat_s)):
             self._thread = self._thread._replace(cpu_s=self._thread.cpu_s + share_of_a_core * TIMING.heartbeat_s)
             waits = self._watch.look(next(self._clock), is_calling=True)
@@ -52,6 +53,14 @@ def test_a_thread_that_spun_is_waited_for_again_once_it_has_new_bytes_to_read(mo
     assert kernel.stuck_s_after(3, share_of_a_core=1) > 0
     kernel.received_bytes += 1
     assert kernel.stuck_s_after(20, share_of_a_core=0) == 0
+
+
+@pytest.mark.parametrize("name", ["python", "tf_XLAEigen"])
+def test_a_thread_that_waited_for_a_core_and_found_nothing_to_do_does_not_restart_the_count(monkeypatch, name):
+    kernel = Kernel(monkeypatch, name)
+    kernel.stuck_s_after(3, share_of_a_core=0, runnable=False)
+    assert kernel.stuck_s_after(2, share_of_a_core=0.005) == 0
+    assert kernel.stuck_s_after(2.5, share_of_a_core=0, runnable=False) >= TIMING.deadlock_s
 
 
 def test_xla_may_compute_for_any_time(monkeypatch):

@@ -75,13 +75,15 @@ def _regions(transfer: Transfer, devices: np.ndarray) -> list[tuple[tuple[slice,
     return regions
 
 
-def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh) -> None:
-    check_routes_on_jax([(transfer, [transfer], dtype) for transfer, dtype in moves], mesh)
+def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh, checksums: bool = False) -> None:
+    check_routes_on_jax([(transfer, [transfer], dtype) for transfer, dtype in moves], mesh, checksums)
 
 
-def check_routes_on_jax(routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]], mesh: Mesh) -> None:
+def check_routes_on_jax(
+    routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]], mesh: Mesh, checksums: bool = False
+) -> None:
     """Each route's steps must add up to its transfer. All of them run in one compiled program."""
-    rng, backend = np.random.default_rng(0), Backend(mesh)
+    rng, backend = np.random.default_rng(0), Backend(mesh, checksums)
     terms = [draw_terms(transfer, dtype, rng) for transfer, _, dtype in routes]
 
     def follow_all(*held):
@@ -90,12 +92,13 @@ def check_routes_on_jax(routes: list[tuple[Transfer, Sequence[Transfer], np.dtyp
             for step in steps:
                 token, (block,) = backend.transfer(token, [(step, block)])
             arrived.append(block)
-        return arrived
+        return [*arrived, token.intact]
 
     sharding = axes.stacked(mesh, jax.devices()[: mesh.size])
     stacks = [source_blocks(transfer, term, mesh) for (transfer, _, _), term in zip(routes, terms, strict=True)]
     function = jax.jit(axes.on_stacks(follow_all, sharding), compiler_options=QUICK_COMPILE)
-    results = jax.device_get(function(*jax.device_put(stacks, sharding)))
+    *results, intact = jax.device_get(function(*jax.device_put(stacks, sharding)))
+    assert intact.all()
     for (transfer, _, _), term, got in zip(routes, terms, results, strict=True):
         assert_delivered(transfer, term, got, mesh)
 

@@ -56,8 +56,8 @@ class Backend(Protocol):
 
     def finish(self, token: Any, pending: Any, after: list[Block]) -> tuple[Any, list[Block]]: ...
 
-    def compare_paths(self, token: Any) -> list[Block]:
-        """Further results, from which the engine's worker learns whether all devices issued the same collectives."""
+    def final_checks(self, token: Any, may_diverge: bool) -> list[Block]:
+        """Returns further results, from which the engine's worker learns whether the collectives went wrong."""
 
     def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
 
@@ -68,7 +68,7 @@ def emit(program: Program, backend: Backend, observe: Observer | None = None) ->
     def function(*blocks: Block) -> list[Block]:
         typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
         token, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
-        return [*map(to_stored, results), *(backend.compare_paths(token) if _may_diverge(program) else [])]
+        return [*map(to_stored, results), *backend.final_checks(token, _may_diverge(program))]
 
     return function
 

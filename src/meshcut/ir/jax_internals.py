@@ -1,6 +1,7 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
 
 import inspect
+import os
 from functools import partial
 from typing import Any
 
@@ -61,19 +62,28 @@ class CpuRuntime:
             return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
 
 
-_NEVER_S = 30 * 24 * 3600
-"""Meshcut's leases judge who is alive. When JAX's own timeouts expire, it kills the process without a report."""
+_NEVER_S = 2**31 - 1
+"""The longest timeout that JAX and XLA accept, which is 68 years.
+
+Meshcut's leases judge who is alive. JAX's and Gloo's own timeouts go by the wall clock, which can jump.
+"""
 
 
 def start_coordination_service(address: str, size: int) -> Any:
-    """What `jax.distributed.initialize` starts on rank 0. It runs for as long as the result is kept."""
-    return _jax.get_distributed_runtime_service(address, size, heartbeat_timeout=_NEVER_S)
+    """What `jax.distributed.initialize` starts on rank 0. It runs for as long as the result is kept.
+
+    After the wall clock jumps back, the service finds every heartbeat overdue, whatever the timeout. Only because the
+    workers are marked as recoverable does it then leave them running.
+    """
+    return _jax.get_distributed_runtime_service(address, size, heartbeat_timeout=_NEVER_S, recoverable=True)
 
 
 class GlooRuntime(CpuRuntime):
     """One device of a `jax.distributed` group. Unlike `initialize`, it can say which address Gloo listens on."""
 
     def __init__(self, service_address: str, rank: int, size: int, own_host: str) -> None:
+        # XLA reads its flags once, when the process makes its first client.
+        os.environ["XLA_FLAGS"] = f"{os.environ.get('XLA_FLAGS', '')} --xla_cpu_collective_timeout_seconds={_NEVER_S}"
         self._group = _jax.get_distributed_runtime_client(
             service_address, rank, init_timeout=_NEVER_S, heartbeat_timeout=_NEVER_S, shutdown_on_destruction=False
         )

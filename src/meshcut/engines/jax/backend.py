@@ -13,6 +13,7 @@ from jax import lax
 
 from meshcut.engines.jax import axes, collectives
 from meshcut.engines.jax.exchange import exchange
+from meshcut.engines.jax.primitives import CheckedPrimitives, Primitives
 from meshcut.layout import Kind, Mesh, Transfer
 
 SPARE_ELEMENTS = 1 << 12
@@ -30,17 +31,21 @@ class Token(NamedTuple):
     """
     path: jax.Array
     """A hash of the buckets that this device has issued so far."""
+    intact: jax.Array
+    """Whether every message that this device has received so far matched its checksum."""
 
 
 class Backend:
     streams = None
 
-    def __init__(self, mesh: Mesh) -> None:
+    def __init__(self, mesh: Mesh, checksums: bool = False) -> None:
+        """With `checksums`, every message between devices carries one."""
+        self._primitives = CheckedPrimitives if checksums else Primitives
         self.mesh = mesh
         self._sites = itertools.count(1)
 
     def start(self) -> Token:
-        return Token(jnp.ones((), bool), jnp.ones((), jnp.uint32))
+        return Token(jnp.ones((), bool), jnp.ones((), jnp.uint32), jnp.ones((), bool))
 
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
@@ -56,9 +61,11 @@ class Backend:
         when: jax.Array | bool = True,
     ) -> tuple[Token, list[jax.Array]]:
         ready = functools.reduce(_once_made, after, token.ready)
-        moved = [self._move(transfer, _once_true(ready, block)) for transfer, block in moves]
+        primitives = self._primitives(self.mesh)
+        moved = [self._move(primitives, transfer, _once_true(ready, block)) for transfer, block in moves]
         path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
-        return Token(functools.reduce(_once_made, moved, ready), path), moved
+        intact = functools.reduce(jnp.logical_and, primitives.intact, token.intact)
+        return Token(functools.reduce(_once_made, moved, ready), path, intact), moved
 
     begin = transfer
     """Only later collectives wait for it, so XLA is free to run it beside arithmetic."""
@@ -68,29 +75,36 @@ class Backend:
     ) -> tuple[Token, list[jax.Array]]:
         return token, pending
 
-    def compare_paths(self, token: Token) -> list[jax.Array]:
-        """Whether all paths are equal. JAX's collectives pair up by their order alone, and would mix up the steps."""
-        total = lax.psum(_once_true(token.ready, token.path), axes.all_names(self.mesh))
-        return [total == token.path * self.mesh.size]
+    def final_checks(self, token: Token, may_diverge: bool) -> list[jax.Array]:
+        """Returns whether all devices issued the same collectives, and whether all their messages were intact.
 
-    def _move(self, transfer: Transfer, block: jax.Array) -> jax.Array:
+        JAX's collectives pair up by their order alone, so devices that diverged would mix up their steps. Every device
+        learns of damage anywhere, since it may have been passed on. Damage to this last sum fails a check too.
+        """
+        if not (may_diverge or self._primitives.is_checked):
+            return []
+        own = jnp.stack([token.path, (~token.intact).astype(jnp.uint32)])
+        paths, damaged = lax.psum(_once_true(token.ready, own), axes.all_names(self.mesh))
+        return [paths == token.path * self.mesh.size, damaged == 0]
+
+    def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.target_shape:
             return jnp.zeros(transfer.target_shape, block.dtype)
         kind = Kind.EXCHANGE if _is_mostly_padding(transfer) else transfer.kind
         if kind is Kind.REDUCE_SCATTER:
-            return collectives.reduce_scatter(transfer, block)
+            return collectives.reduce_scatter(primitives, transfer, block)
         if transfer.reduced:
             # Combining first gives every replica the same bits, which terms that arrive in rounds would not.
-            block = collectives.all_reduce(block, transfer.reduced, transfer.source.combiner)
+            block = collectives.all_reduce(primitives, block, transfer.reduced, transfer.source.combiner)
             rest = replace(transfer, source=replace(transfer.source, partial=transfer.target.partial))
-            return block if kind is Kind.ALL_REDUCE else self._move(rest, block)
+            return block if kind is Kind.ALL_REDUCE else self._move(primitives, rest, block)
         if kind is Kind.ALL_GATHER:
-            return collectives.all_gather(transfer, block)
+            return collectives.all_gather(primitives, transfer, block)
         if kind is Kind.ALL_TO_ALL:
-            return collectives.all_to_all(transfer, block)
+            return collectives.all_to_all(primitives, transfer, block)
         if kind is Kind.PERMUTE:
-            return collectives.permute(transfer, block, self.mesh)
-        return exchange(transfer, block, self.mesh, self.rank())
+            return collectives.permute(primitives, transfer, block)
+        return exchange(primitives, transfer, block, self.rank())
 
 
 def _once_made(ready: jax.Array, block: jax.Array) -> jax.Array:

@@ -60,7 +60,7 @@ def lower(
 ) -> ir.Module:
     """Every argument and result is a stack of blocks, of which a device has one. XLA has nothing left to partition."""
     sharding = axes.stacked(mesh)
-    function = axes.on_stacks(trace(Backend(mesh)), sharding)
+    function = axes.on_stacks(trace(Backend(mesh, checksums=platform == "cpu")), sharding)
     stacks = [
         jax.ShapeDtypeStruct((mesh.size, *leaf.block_shape), np.dtype(leaf.dtype), sharding=sharding) for leaf in inputs
     ]

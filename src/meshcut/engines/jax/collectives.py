@@ -11,7 +11,8 @@ import numpy as np
 from jax import lax
 
 from meshcut.engines.jax import axes
-from meshcut.layout import Combiner, Layout, Mesh, Parts, Transfer, block_index, ways
+from meshcut.engines.jax.primitives import Primitives, is_narrow_float
+from meshcut.layout import Combiner, Layout, Parts, Transfer, block_index, ways
 
 _ARITHMETIC = {Combiner.PROD: lax.mul, Combiner.MAX: lax.max, Combiner.MIN: lax.min}
 _BITWISE = {Combiner.AND: lax.bitwise_and, Combiner.OR: lax.bitwise_or, Combiner.XOR: lax.bitwise_xor}
@@ -23,34 +24,34 @@ _ON_BOOLEANS = {
 }
 
 
-def all_gather(transfer: Transfer, block: jax.Array) -> jax.Array:
+def all_gather(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     removed = _flat(_beyond(transfer.source, transfer.target))
-    return _join(transfer, as_bits(lambda bits: lax.all_gather(bits, axes.names(removed)), block), removed)
+    return _join(transfer, primitives.all_gather(block, removed), removed)
 
 
-def all_to_all(transfer: Transfer, block: jax.Array) -> jax.Array:
+def all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     added = _flat(_beyond(transfer.target, transfer.source))
-    return _join(transfer, _trade(_cut(transfer, block), added), added)
+    return _join(transfer, primitives.all_to_all(_cut(transfer, block), added), added)
 
 
-def reduce_scatter(transfer: Transfer, block: jax.Array) -> jax.Array:
+def reduce_scatter(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     added = _flat(_beyond(transfer.target, transfer.source))
-    return _combine_pieces(_cut(transfer, block), added, transfer.source.combiner)
+    return _combine_pieces(primitives, _cut(transfer, block), added, transfer.source.combiner)
 
 
-def all_reduce(block: jax.Array, parts: Parts, combiner: Combiner) -> jax.Array:
-    if combiner is Combiner.SUM and block.dtype != np.bool_:
+def all_reduce(primitives: Primitives, block: jax.Array, parts: Parts, combiner: Combiner) -> jax.Array:
+    if combiner is Combiner.SUM and block.dtype != np.bool_ and not primitives.is_checked:
         return lax.psum(_widened(block), axes.names(parts)).astype(block.dtype)
     padded = jnp.pad(block.ravel(), (0, -block.size % ways(parts)))
-    share = _combine_pieces(padded.reshape(ways(parts), -1), parts, combiner)
-    whole = as_bits(lambda bits: lax.all_gather(bits, axes.names(parts), tiled=True), share)
+    share = _combine_pieces(primitives, padded.reshape(ways(parts), -1), parts, combiner)
+    whole = primitives.all_gather(share, parts).ravel()
     return whole[: block.size].reshape(block.shape)
 
 
-def permute(transfer: Transfer, block: jax.Array, mesh: Mesh) -> jax.Array:
+def permute(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     """Pairs the holders of each block with the devices that want it. One that is both keeps its own."""
     holders, wanters = defaultdict(set), defaultdict(set)
-    for device in range(mesh.size):
+    for device in range(primitives.mesh.size):
         holders[block_index(transfer.source.split_parts + transfer.source.partial, device)].add(device)
         wanters[block_index(transfer.target.split_parts + transfer.target.partial, device)].add(device)
     pairs: list[tuple[int, int]] = []
@@ -58,7 +59,7 @@ def permute(transfer: Transfer, block: jax.Array, mesh: Mesh) -> jax.Array:
         want = wanters[index]
         pairs += [(device, device) for device in sorted(have & want)]
         pairs += zip(sorted(have - want), sorted(want - have), strict=True)
-    return as_bits(lambda bits: lax.ppermute(bits, axes.all_names(mesh), pairs), block)
+    return primitives.permute(block, pairs)
 
 
 def staged_elements(transfer: Transfer) -> int:
@@ -67,32 +68,30 @@ def staged_elements(transfer: Transfer) -> int:
     return ways(changed) * math.prod(_piece_shape(transfer))
 
 
-def as_bits(move: Callable[[jax.Array], jax.Array], block: jax.Array) -> jax.Array:
-    """Moves narrow floats as integers. XLA's CPU backend would widen them, and send twice the bytes."""
-    if not _is_narrow_float(block):
-        return move(block)
-    return move(block.view(f"uint{8 * block.dtype.itemsize}")).view(block.dtype)
-
-
-def _combine_pieces(pieces: jax.Array, parts: Parts, combiner: Combiner) -> jax.Array:
+def _combine_pieces(primitives: Primitives, pieces: jax.Array, parts: Parts, combiner: Combiner) -> jax.Array:
     """Device i of the group ends with all the i-th pieces combined. JAX's `pmax` would lose NaNs on CPUs."""
     dtype = pieces.dtype
     if dtype == np.bool_:
         combiner = _ON_BOOLEANS.get(combiner, combiner)
     if combiner is Combiner.SUM:
-        return _sum_pieces(pieces, parts)
-    terms = _trade(pieces, parts)
+        return _sum_pieces(primitives, pieces, parts)
+    terms = primitives.all_to_all(pieces, parts)
     if combiner in _ARITHMETIC:
         return functools.reduce(_ARITHMETIC[combiner], _widened(terms)).astype(dtype)
     return _combine_bits(terms, _BITWISE[combiner])
 
 
-def _sum_pieces(pieces: jax.Array, parts: Parts) -> jax.Array:
+def _sum_pieces(primitives: Primitives, pieces: jax.Array, parts: Parts) -> jax.Array:
     """Gloo's reduce-scatter overwrites data that it is still sending (JAX's issue 40830), so CPUs do without it."""
-    return lax.platform_dependent(
-        cpu=lambda: _widened(_trade(pieces, parts)).sum(0, promote_integers=False),
-        default=lambda: lax.psum_scatter(_widened(pieces), axes.names(parts)),
-    ).astype(pieces.dtype)
+
+    def add_locally() -> jax.Array:
+        return _widened(primitives.all_to_all(pieces, parts)).sum(0, promote_integers=False)
+
+    def add_on_the_way() -> jax.Array:
+        return lax.psum_scatter(_widened(pieces), axes.names(parts))
+
+    total = add_locally() if primitives.is_checked else lax.platform_dependent(cpu=add_locally, default=add_on_the_way)
+    return total.astype(pieces.dtype)
 
 
 def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], jax.Array]) -> jax.Array:
@@ -101,10 +100,6 @@ def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], ja
     if jnp.issubdtype(terms.dtype, jnp.floating):
         return _combine_bits(terms.view(f"uint{8 * terms.dtype.itemsize}"), combine).view(terms.dtype)
     return functools.reduce(combine, terms)
-
-
-def _trade(pieces: jax.Array, parts: Parts) -> jax.Array:
-    return as_bits(lambda bits: lax.all_to_all(bits, axes.names(parts), 0, 0), pieces)
 
 
 def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
@@ -140,9 +135,5 @@ def _flat(dims: list[Parts]) -> Parts:
     return tuple(part for parts in dims for part in parts)
 
 
-def _is_narrow_float(block: jax.Array) -> bool:
-    return jnp.issubdtype(block.dtype, jnp.floating) and block.dtype.itemsize < 4
-
-
 def _widened(block: jax.Array) -> jax.Array:
-    return block.astype(np.float32) if _is_narrow_float(block) else block
+    return block.astype(np.float32) if is_narrow_float(block) else block

@@ -12,7 +12,11 @@ from meshcut.ir.jax_internals import GlooRuntime
 
 
 class Diverged(MeshcutError):
-    pass
+    """The workers did not all issue the same collectives."""
+
+
+class Corrupted(MeshcutError):
+    """A message between two workers did not match its checksum."""
 
 
 class Device:
@@ -29,8 +33,13 @@ class Device:
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """It cannot be interrupted."""
         results, count = self._runtime.execute(self._functions[name], list(blocks)), self._output_counts[name]
-        if not all(self.view(agreed) for agreed in results[count:]):  # See Backend.compare_paths.
+        agreed, intact = map(self.view, results[count:])  # See Backend.final_checks.
+        if not agreed:
             raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
+        if not intact:
+            raise Corrupted(
+                f"a message between workers was damaged on the way in {name!r}: its checksum does not match"
+            )
         return results[:count]
 
     def put(self, array: np.ndarray) -> jax.Array:

@@ -13,29 +13,20 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.engines.jax import axes
-from meshcut.engines.jax.collectives import as_bits
+from meshcut.engines.jax.primitives import Primitives, as_bits
 from meshcut.layout import Mesh, Transfer, block_index, flows, ways
 
 
-def exchange(transfer: Transfer, block: jax.Array, mesh: Mesh, rank: jax.Array) -> jax.Array:
+def exchange(primitives: Primitives, transfer: Transfer, block: jax.Array, rank: jax.Array) -> jax.Array:
     """`transfer` must have nothing left to combine."""
-    has_replicas = ways(transfer.target.split_parts + transfer.target.partial) < mesh.size
+    has_replicas = ways(transfer.target.split_parts + transfer.target.partial) < primitives.mesh.size
     if jnp.issubdtype(block.dtype, jnp.inexact) and (has_replicas or any(transfer.windows)):
-        block = _stored(block, mesh)
-    return as_bits(functools.partial(_exchange, transfer, mesh, rank), block)
+        block = primitives.materialize(block)  # Or each round could round it differently, and replicas would differ.
+    return as_bits(functools.partial(_exchange, primitives, transfer, rank), block)
 
 
-def _stored(block: jax.Array, mesh: Mesh) -> jax.Array:
-    """Otherwise XLA computes the block afresh for each round, may round it differently, and so makes replicas differ.
-
-    It does not fuse through a collective, even one in which nothing leaves its device.
-    """
-    in_place = [(device, device) for device in range(mesh.size)]
-    return as_bits(lambda bits: lax.ppermute(bits, axes.all_names(mesh), in_place), block)
-
-
-def _exchange(transfer: Transfer, mesh: Mesh, rank: jax.Array, block: jax.Array) -> jax.Array:
+def _exchange(primitives: Primitives, transfer: Transfer, rank: jax.Array, block: jax.Array) -> jax.Array:
+    mesh = primitives.mesh
     result = lax.full(transfer.target_shape, 0, block.dtype)
     source_starts = _starts(Transfer(transfer.shape, transfer.source, transfer.source), mesh)
     target_starts = _starts(transfer, mesh)
@@ -50,7 +41,7 @@ def _exchange(transfer: Transfer, mesh: Mesh, rank: jax.Array, block: jax.Array)
         message = lax.dynamic_slice(block, sender.row(read_at), shape.tolist(), allow_negative_indices=False)
         if (pieces.holder != pieces.owner).any():
             pairs = list(zip(pieces.holder.tolist(), pieces.owner.tolist(), strict=True))
-            message = lax.ppermute(message, axes.all_names(mesh), pairs)
+            message = primitives.permute(message, pairs)
         message = _rotated(message, (in_source - read_at - first) % shape, receiver)
         result = _written(result, message, receiver.row(write_at), first, pieces.extent, receiver)
     return result

@@ -44,7 +44,7 @@ class Backend(Collectives):
     ) -> tuple[jax.Array, list[jax.Array]]:
         return super().finish(token, pending, [placeholder()])
 
-    def compare_paths(self, token: jax.Array) -> list[jax.Array]:
+    def final_checks(self, token: jax.Array, may_diverge: bool) -> list[jax.Array]:
         """None are needed, since the transport checks every message against the collective that it arrives in."""
         return []
 

@@ -17,7 +17,7 @@ from typing import TypeVar
 import numpy as np
 
 from meshcut.engines.bundle import Bundle
-from meshcut.engines.jax.device import Device, Diverged
+from meshcut.engines.jax.device import Corrupted, Device, Diverged
 from meshcut.engines.native import numerics
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
@@ -46,7 +46,7 @@ class JaxEngine:
         self._changed = threading.Condition()
         self._halted: str | None = None
         self._fault: Fault | None = None
-        self._pulse = 0
+        self._pulse = self._calls = 0
         self._watch: Watch | None = None
         self._is_calling = False
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
@@ -67,10 +67,11 @@ class JaxEngine:
         self._device = self._run(lambda: Device(self._bundle, rank, relay, self._network.advertise), CONNECT_TIMEOUT_S)
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        self._calls += 1
         try:
             return self._run(lambda: self._device.call(function, blocks), float("inf"))
-        except Diverged as error:
-            self._fault = Fault(Cause.DIVERGENCE, str(error))
+        except (Diverged, Corrupted) as error:
+            self._fault = Fault(Cause.DIVERGENCE if isinstance(error, Diverged) else Cause.LINK, str(error))
             raise
 
     def put(self, array: np.ndarray) -> Block:
@@ -104,7 +105,9 @@ class JaxEngine:
         return self._fault or (self._watch.fault if self._watch else None)
 
     def look(self, epoch: int) -> Waits:
-        return self._watch.look(time.monotonic(), self._is_calling) if self._watch else Waits()
+        if self._watch is None:
+            return Waits()
+        return self._watch.look(time.monotonic(), self._is_calling, self._calls)
 
     def pulse(self) -> int:
         return self._pulse

@@ -31,20 +31,25 @@ class Watch:
         """By inode, with the seconds for which each has been silent."""
         self._sleeps: dict[int, int] = {}
         """Of each thread that was waiting for its turn."""
-        self._work_done: object = None
+        self._counts = (-1, -1)
+        self._was_in_doubt = False
         self._cpu_s_at_work: dict[int, float] = {}
         """Of each thread, at the last look that found work done."""
-        self._paused_s = self._stuck_s = 0.0
+        self._paused_s = self._idle_s = 0.0
 
-    def look(self, now: float, is_calling: bool) -> Waits:
+    def look(self, now: float, is_calling: bool, calls: int = 0) -> Waits:
+        """A thread that lacks a core only postpones the report of a stall. It does not start the count afresh."""
         passed_s, self._looked_at = min(now - self._looked_at, 2 * self._timing.heartbeat_s), now
         links = [link for link in jax_sockets.links() if link.peer_ip in self._ranks_by_ip]
         threads = list(processes.threads(os.getpid()))
         self._judge_pause(passed_s, threads)
-        is_working = self._is_working(threads, links)
-        self._stuck_s = self._stuck_s + passed_s if is_calling and not is_working else 0.0
+        has_worked = self._has_worked(threads, links, calls)
+        self._idle_s = self._idle_s + passed_s if is_calling and not has_worked else 0.0
+        # A thread that has just had its turn gets one more look, by which the bytes that it sent will have shown.
+        was_in_doubt, self._was_in_doubt = self._was_in_doubt, self._may_have_work(threads)
+        stuck_s = 0.0 if was_in_doubt or self._was_in_doubt else self._idle_s
         # The last sign of life may have come at any time since the look before the one that saw it.
-        return Waits(self._judge_links(passed_s, links) + self._timing.heartbeat_s, self._stuck_s)
+        return Waits(self._judge_links(passed_s, links) + self._timing.heartbeat_s, stuck_s)
 
     def _judge_links(self, passed_s: float, links: list[jax_sockets.Link]) -> float:
         """For how long the quietest has been silent. Gloo alone would wait for half an hour."""
@@ -64,29 +69,34 @@ class Watch:
         if self._paused_s > self._timing.silence_s:
             self.fault = Fault(Cause.HANG, f"a thread of worker {self._rank} is paused", self._rank)
 
-    def _is_working(self, threads: list[processes.ThreadState], links: list[jax_sockets.Link]) -> bool:
-        """Whether it has computed, moved a byte, or been kept from either by the lack of a core."""
-        computing = [one for one in threads if one.id == self._calling_thread or one.name.startswith(XLA_THREADS)]
-        moved_bytes = sum(link.acked_bytes + link.received_bytes for link in links)
-        work_before, self._work_done = self._work_done, (moved_bytes, sum(thread.cpu_s for thread in computing))
-        has_worked = self._work_done != work_before or any(thread.runnable for thread in computing)
+    def _has_worked(self, threads: list[processes.ThreadState], links: list[jax_sockets.Link], calls: int) -> bool:
+        """Returns whether the worker has begun a call, moved a byte or computed since it last did one of these."""
+        counts_before, self._counts = self._counts, (calls, sum(one.acked_bytes + one.received_bytes for one in links))
+        computed_s = sum(self._cpu_s_since_work(thread) for thread in threads if self._computes(thread))
+        has_worked = self._counts != counts_before or computed_s >= TURN_CPU_S
         if has_worked:
             self._cpu_s_at_work = {thread.id: thread.cpu_s for thread in threads}
-        is_starved = self._is_one_starved(threads)
-        return has_worked or is_starved
+        return has_worked
 
-    def _is_one_starved(self, threads: list[processes.ThreadState]) -> bool:
-        """Whether a thread has wanted a core since the last look, and has not had its turn since the last work.
+    def _may_have_work(self, threads: list[processes.ThreadState]) -> bool:
+        """Returns whether a thread may be kept from working by the lack of a core.
 
-        One that has had its turn is only spinning, as Gloo's does while bytes wait for a receive to be posted.
+        That is so if one of XLA's is runnable, or if another has wanted a core since the last look and has not had
+        its turn. One that has had its turn is only spinning, as Gloo's does while bytes wait for a receive.
         """
         sleeps_before, self._sleeps = self._sleeps, {}
-        for thread in threads:
-            had_its_turn = thread.cpu_s - self._cpu_s_at_work.get(thread.id, 0.0) >= TURN_CPU_S
-            if thread.runnable and not had_its_turn and not thread.name.startswith(processes.HELPER_PREFIX):
+        runnable = [one for one in threads if one.runnable and not one.name.startswith(processes.HELPER_PREFIX)]
+        for thread in runnable:
+            if self._cpu_s_since_work(thread) < TURN_CPU_S:
                 with contextlib.suppress(OSError):
                     self._sleeps[thread.id] = processes.times_slept(thread.id)
-        return bool(self._sleeps.items() & sleeps_before.items())
+        return any(map(self._computes, runnable)) or bool(self._sleeps.items() & sleeps_before.items())
+
+    def _computes(self, thread: processes.ThreadState) -> bool:
+        return thread.id == self._calling_thread or thread.name.startswith(XLA_THREADS)
+
+    def _cpu_s_since_work(self, thread: processes.ThreadState) -> float:
+        return thread.cpu_s - self._cpu_s_at_work.get(thread.id, 0.0)
 
 
 def _ranks_by_ip(hosts: Sequence[str]) -> dict[str, int]:
