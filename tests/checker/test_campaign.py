@@ -26,7 +26,7 @@ def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
 
 
 @pytest.mark.processes
-@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
+@needs_checker
 def test_the_jax_engine_under_flipped_bits(tmp_path):
     scenarios = draw_scenarios(rounds=1, seed=0, only=FLIPS, layouts=["shared"], engine="jax")
     verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, default_lanes())

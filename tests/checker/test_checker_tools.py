@@ -4,19 +4,23 @@ import ast
 import re
 from collections import Counter
 
+import pytest
+
 from checker.faults import INJECTORS
 from checker.kinds import KINDS
 from checker.recorder import EventFile
-from checker.schedule import draw_scenarios
+from checker.schedule import NOT_ON_ENGINE, draw_scenarios
 from checker.system import REPOSITORY
 
 
-def test_every_kind_of_fault_can_be_injected_and_is_scheduled_in_every_round():
+@pytest.mark.parametrize("engine", NOT_ON_ENGINE)
+def test_every_kind_of_fault_can_be_injected_and_is_scheduled_in_every_round(engine):
+    assert not set.intersection(*NOT_ON_ENGINE.values())
     assert INJECTORS.keys() == KINDS.keys()
-    scenarios = draw_scenarios(rounds=10, seed=3, only=None, layouts=None)
+    scenarios = draw_scenarios(rounds=10, seed=3, only=None, layouts=None, engine=engine)
     alone = Counter(move[0] for scenario in scenarios for move in scenario.moves if len(move) == 1)
-    assert min(alone[kind] for kind in KINDS) >= 10
-    assert scenarios == draw_scenarios(rounds=10, seed=3, only=None, layouts=None)
+    assert min(alone[kind] for kind in KINDS.keys() - NOT_ON_ENGINE[engine]) >= 10
+    assert scenarios == draw_scenarios(rounds=10, seed=3, only=None, layouts=None, engine=engine)
 
 
 def test_events_are_followed_through_half_lines_and_a_replaced_disk(tmp_path):
