@@ -19,9 +19,19 @@ _ELEMENTWISE: dict[str, Callable[..., Any]] = {
     "max": np.maximum,
     "min": np.minimum,
     "lt": np.less,
-    "select_n": lambda which, *cases: np.choose(which.astype(int), cases, mode="clip"),
     "convert_element_type": np.asarray,
 }
+
+_UNDERSTOOD_PARAMS = {
+    "broadcast_in_dim": {"shape", "broadcast_dimensions"},
+    "concatenate": {"dimension"},
+    "convert_element_type": {"new_dtype", "weak_type"},
+    "mul": {"out_dtype"},
+    "reshape": {"new_sizes", "dimensions"},
+    "slice": {"start_indices", "limit_indices", "strides"},
+    "squeeze": {"dimensions"},
+}
+"""An operation with any other parameter set is not folded, so a parameter that JAX adds cannot be overlooked."""
 
 
 class Known:
@@ -54,12 +64,21 @@ def _is_small_integer(value: Value) -> bool:
 
 def _evaluate(op: Op, operands: list[np.ndarray]) -> Any:
     params, shape = op.params, op.results[0].shape
+    if {key for key, value in params.items() if value is not None} - _UNDERSTOOD_PARAMS.get(op.name, set()):
+        return None
     match op.name:
-        case "squeeze" | "reshape":
+        case "squeeze":
             return operands[0]
+        case "reshape":
+            return operands[0] if params["dimensions"] is None else operands[0].transpose(params["dimensions"])
         case "broadcast_in_dim":
-            sizes = dict(zip(params["broadcast_dimensions"], operands[0].shape, strict=True))
-            return np.broadcast_to(operands[0].reshape([sizes.get(dim, 1) for dim in range(len(shape))]), shape)
+            targets = params["broadcast_dimensions"]
+            added = [dim for dim in range(len(shape)) if dim not in targets]
+            return np.broadcast_to(np.expand_dims(operands[0].transpose(np.argsort(targets)), added), shape)
+        case "select_n":
+            which, cases = operands[0].astype(np.int64), operands[1:]
+            # JAX leaves the result for an index out of range to the backend.
+            return np.choose(which, cases) if ((which >= 0) & (which < len(cases))).all() else None
         case "mul":
             return np.multiply(*(operand.astype(op.results[0].dtype) for operand in operands))  # It may widen.
         case "concatenate":
