@@ -17,3 +17,7 @@ class DoesNotFit(MeshcutError):
     """No plan was found that stays under the memory cap. No worker was started."""
 
     exit_code = 3
+
+
+class IgnoredAnnotation(UserWarning):
+    """The job asks for something that changes no value and that Meshcut does not do, such as offloading to the host."""

@@ -9,7 +9,9 @@ import numpy as np
 
 from meshcut.api.arguments import sizes_of
 from meshcut.compiler import Options, compile_function
+from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
+from meshcut.job.jaxprs import shape_of, weakly_typed
 from meshcut.layout import Links
 from meshcut.layout.units import parse_cap
 from meshcut.report.plan import Plan
@@ -32,8 +34,8 @@ class Partitioned:
 
     def plan(self, *arguments: Any) -> Plan:
         """Compiles for arrays or `jax.ShapeDtypeStruct`s like these, and runs nothing."""
-        leaves, structure = jax.tree.flatten(arguments)
-        key = (structure, *((np.shape(leaf), getattr(leaf, "dtype", type(leaf))) for leaf in leaves))
+        leaves, structure = jax.tree.flatten(jax.tree.map(shape_of, arguments))
+        key = (structure, *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
         if key not in self._plans:
             compiled = compile_function(self._function, arguments, self._mesh, *self._layouts, self._options)
             self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
@@ -55,10 +57,8 @@ class Partitioned:
             np.asarray(to_stored(given), leaf.dtype)
             for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
         ]
-        outputs = zip(self._workers.call(inputs), function.outputs, strict=True)
-        return jax.tree.unflatten(
-            jax.tree.structure(function.result_shapes), [from_stored(data, each.type) for data, each in outputs]
-        )
+        shapes, structure = jax.tree.flatten(function.result_shapes)
+        return jax.tree.unflatten(structure, map(_result, self._workers.call(inputs), shapes))
 
     def close(self) -> None:
         if self._workers:
@@ -70,6 +70,13 @@ class Partitioned:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:
+    """NumPy has no typed keys and no weak types, so those results are JAX arrays."""
+    if shape.weak_type:
+        return weakly_typed(data)
+    return from_stored(data, ArrayType(shape.shape, shape.dtype))
 
 
 def jit(

@@ -14,6 +14,7 @@ from meshcut.ir.annotate import Spec
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
 from meshcut.ir.jax_internals import to_plain_jaxpr
 from meshcut.ir.known import Known
+from meshcut.ir.placement import ignored_request, is_constraint
 from meshcut.ir.sources import source_of
 from meshcut.ir.trips import counted_trips
 
@@ -37,20 +38,22 @@ IDENTITIES = {
     "stop_gradient",
     "copy",
     "name",
-    "device_put",
     "layout_constraint",
     "pvary",
     "shard_alike",
     "xla_metadata_value",
 }
 HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
-STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index"}
+STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index", "device_put"}
 SIMPLER_IF_KNOWN = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
 CONSTRAINTS = {"constrain": "layout", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
 
 
-def import_jaxpr(jaxpr: ClosedJaxpr, expander: Expander) -> Region:
-    return _Importer(expander, Known()).region(to_plain_jaxpr(jaxpr), Source())
+def import_jaxpr(
+    jaxpr: ClosedJaxpr, expander: Expander, platform: str = "cpu", warn: Callable[[str], None] = lambda message: None
+) -> Region:
+    """`platform` chooses the branches of `lax.platform_dependent`. `warn` hears of each request that is ignored."""
+    return _Importer(expander, Known(), platform, warn).region(to_plain_jaxpr(jaxpr), Source())
 
 
 def _new_value(aval: Any) -> Value:
@@ -66,13 +69,13 @@ def _constant(array: Any, aval: Any) -> Value:
 
 
 class _Importer:
-    def __init__(self, expander: Expander, known: Known):
-        self.expander, self.known = expander, known
+    def __init__(self, expander: Expander, known: Known, platform: str, warn: Callable[[str], None]):
+        self.expander, self.known, self.platform, self.warn = expander, known, platform, warn
         self.ops: list[Op] = []
 
     def region(self, jaxpr: ClosedJaxpr, caller: Source, unchanged: Sequence[Value] = ()) -> Region:
         """Its leading parameters always equal `unchanged`."""
-        inner = _Importer(self.expander, self.known)
+        inner = _Importer(self.expander, self.known, self.platform, self.warn)
         params = [_new_value(var.aval) for var in jaxpr.jaxpr.invars]
         self.known.pass_on(unchanged, params)
         return Region(params, inner.ops, inner.inline(jaxpr, params, caller))
@@ -94,8 +97,15 @@ class _Importer:
                 source_of(equation, caller),
                 equation.primitive,
             )
+            if request := ignored_request(op, equation.ctx.compute_type):
+                self.warn(f"{self.blame(op)} {request}")
             values.update(zip(equation.outvars, self.add(op), strict=True))
         return [read(atom) for atom in jaxpr.outvars]
+
+    def blame(self, op: Op) -> Source:
+        """Returns the operation's line or, if JAX added it and recorded none, the line that made its operand."""
+        makers = (maker for maker in reversed(self.ops) if set(maker.results) & set(op.operands))
+        return op.source if op.source.file else next(makers, op).source
 
     def add(self, op: Op) -> list[Value]:
         if op.name in SIMPLER_IF_KNOWN:
@@ -193,12 +203,27 @@ class _Importer:
             chosen = min(max(int(index.constant), 0), len(branches) - 1)
             return self.inline(branches[chosen], op.operands[1:], op.source)
         if platforms := op.params.get("branches_platforms"):
-            return self.inline(branches[_portable_branch(platforms)], op.operands[1:], op.source)
+            return self.inline(branches[self.platform_branch(platforms, op)], op.operands[1:], op.source)
         regions = (self.region(branch, op.source, op.operands[1:]) for branch in branches)
         return self.emit("cond", op.operands, op.results, {}, op.source, *regions)
 
     def add_platform_index(self, op: Op) -> list[Value]:
-        return [_constant(_portable_branch(op.params["platforms"]), op.results[0].type)]
+        return [_constant(self.platform_branch(op.params["platforms"], op), op.results[0].type)]
+
+    def platform_branch(self, platforms: Sequence[Sequence[str] | None], op: Op) -> int:
+        """Returns the branch that JAX takes on this platform: the one that names it, or else the default."""
+        for index, names in enumerate(platforms):
+            if names is None or self.platform in names:  # The default comes last.
+                return index
+        raise BadInput(
+            f'{op.source} uses platform_dependent with no branch for "{self.platform}". Add one, or a default.'
+        )
+
+    def add_device_put(self, op: Op) -> list[Value]:
+        return [
+            self.constrain(value, destination, op.source) if is_constraint(destination) else value
+            for value, destination in zip(op.operands, op.params["devices"], strict=True)
+        ]
 
 
 def _local_params(equation: Any) -> dict[str, Any]:
@@ -206,13 +231,6 @@ def _local_params(equation: Any) -> dict[str, Any]:
     if equation.primitive.name in CONSTRAINTS:
         return equation.params
     return {key: None if key in ("sharding", "out_sharding") else value for key, value in equation.params.items()}
-
-
-def _portable_branch(platforms: Sequence[Sequence[str] | None]) -> int:
-    """One program serves every engine, so the default branch is preferred to the CPU's own."""
-    if None in platforms:
-        return list(platforms).index(None)
-    return next((index for index, names in enumerate(platforms) if names and "cpu" in names), 0)
 
 
 def _while_any(params: dict[str, Any]) -> Callable[..., Any]:

@@ -1,6 +1,7 @@
 """Traces the user's functions into graphs, from shapes alone, and attaches their annotations."""
 
 import re
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import wraps
@@ -8,14 +9,16 @@ from typing import Any, NamedTuple
 
 import jax
 import numpy as np
-from jax.sharding import AbstractMesh, NamedSharding, PartitionSpec
+from jax.sharding import NamedSharding, PartitionSpec
 
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.ir import ArrayType, Region, Spec
 from meshcut.ir.importer import import_jaxpr
 from meshcut.ir.printer import fingerprint
 from meshcut.ir.simplify import simplify
-from meshcut.job.job import Job, leaf_name, named_leaves
+from meshcut.job.jaxprs import make_jaxpr, shape_of
+from meshcut.job.job import Job, named_leaves
+from meshcut.job.retracing import require_one_program
 from meshcut.job.user_code import user_code
 from meshcut.layout import Mesh
 from meshcut.planner import Boundary, Pin, Problem, add_shares
@@ -45,6 +48,8 @@ class Function:
     outputs: list[Annotated]
     result_shapes: Any
     carried: int = 0
+    warnings: tuple[str, ...] = ()
+    """What the user asked for that Meshcut ignores."""
 
     def boundary(self, mesh: Mesh) -> Boundary:
         return Boundary(
@@ -63,21 +68,23 @@ def trace_job(job: Job) -> dict[str, Function]:
     """The functions that engines/bundle.py describes."""
     key = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
     from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
-    init, state = _trace(from_key_data, [key], job.mesh, "init")
+    init, state = make_jaxpr(from_key_data, [key], job.mesh, "init")
     leaves = _by_rules(state, job.state_rules, "state_rules")
     functions = {"init": _function(init, _replicated({"key": key}), leaves, state)}
 
     batch = _batch_shapes(job.batch, "batch")
-    step, result = _trace(job.step, [state, batch], job.mesh, "step")
+    step, result = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _check_state_is_kept(state, result)
     inputs = leaves + _by_rules(batch, job.batch_rules, "batch_rules")
     functions["step"] = _function(step, inputs, leaves + _replicated(result[1]), result, carried=len(leaves))
 
+    eval_batch = None
     if job.evaluate and job.eval_batch:
-        batch = _batch_shapes(job.eval_batch, "eval_batch")
-        evaluate, metrics = _trace(job.evaluate, [state, batch], job.mesh, "evaluate")
-        inputs = leaves + _by_rules(batch, job.batch_rules, "batch_rules", all_must_match=False)
+        eval_batch = _batch_shapes(job.eval_batch, "eval_batch")
+        evaluate, metrics = make_jaxpr(job.evaluate, [state, eval_batch], job.mesh, "evaluate")
+        inputs = leaves + _by_rules(eval_batch, job.batch_rules, "batch_rules", all_must_match=False)
         functions["evaluate"] = _function(evaluate, inputs, _replicated(metrics), metrics)
+    require_one_program(job, state, result[0], batch, eval_batch)
     return functions
 
 
@@ -85,8 +92,8 @@ def trace_function(
     function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], in_layouts: Any, out_layouts: Any
 ) -> Function:
     """Layouts are prefixes of their pytrees, as for `jax.jit`. None leaves the choice to the compiler."""
-    shapes = tuple(jax.tree.map(_shape_of, list(arguments)))
-    jaxpr, result = _trace(function, shapes, mesh, getattr(function, "__name__", "the function"))
+    shapes = tuple(jax.tree.map(shape_of, list(arguments)))
+    jaxpr, result = make_jaxpr(function, shapes, mesh, getattr(function, "__name__", "the function"))
     in_layouts = tuple(in_layouts) if isinstance(in_layouts, list) else in_layouts
     return _function(
         jaxpr, _by_prefix(shapes, in_layouts, "in_layouts"), _by_prefix(result, out_layouts, "out_layouts"), result
@@ -96,50 +103,15 @@ def trace_function(
 def _function(
     jaxpr: Any, inputs: list[Annotated], outputs: list[Annotated], result_shapes: Any, carried: int = 0
 ) -> Function:
-    graph = import_jaxpr(jaxpr, expand)
+    ignored: list[str] = []
+    graph = import_jaxpr(jaxpr, expand, warn=ignored.append)
+    messages = tuple(dict.fromkeys(ignored))
+    for message in messages:
+        warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     for param, annotated in zip(graph.params, inputs, strict=True):
         param.name = annotated.name
     simplify(graph)
-    return Function(graph, fingerprint(graph), inputs, outputs, result_shapes, carried)
-
-
-def _trace(
-    function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
-) -> tuple[Any, Any]:
-    @wraps(function)  # So that JAX's errors name the user's function and arguments, and not these.
-    def checked(*traced: Any) -> Any:
-        result = function(*traced)
-        _check_all_are_arrays(result, name)
-        return result
-
-    with user_code(f"tracing {name}"):
-        try:
-            return jax.make_jaxpr(checked, return_shape=True)(*arguments)
-        except (RuntimeError, ValueError) as error:
-            if "mesh" not in str(error).lower():
-                raise
-        # `with_sharding_constraint` needs a mesh. Other code is traced without, as it would be on one device.
-        with jax.sharding.use_abstract_mesh(AbstractMesh(tuple(mesh.values()), tuple(mesh))):
-            return jax.make_jaxpr(checked, return_shape=True)(*arguments)
-
-
-def _check_all_are_arrays(result: Any, name: str) -> None:
-    for path, leaf in jax.tree.leaves_with_path(result):
-        try:
-            jax.typeof(leaf)
-        except TypeError:
-            raise BadInput(
-                f'{name} returns a {type(leaf).__name__} at "{leaf_name(path)}", which is not an array.\n'
-                "Return only arrays, and close over the rest. Equinox's partition and Flax's split take a model apart."
-            ) from None
-
-
-def _shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
-    if hasattr(leaf, "shape") and isinstance(getattr(leaf, "dtype", None), np.dtype) and leaf.shape:
-        return jax.ShapeDtypeStruct(leaf.shape, jax.dtypes.canonicalize_dtype(leaf.dtype))  # It may be loaded lazily.
-    with user_code(f"reading an argument of type {type(leaf).__name__}"):
-        aval = jax.typeof(leaf)
-    return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
+    return Function(graph, fingerprint(graph), inputs, outputs, result_shapes, carried, messages)
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
@@ -152,7 +124,7 @@ def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
             raise BadInput(
                 f'{name}(0) has {found} at "{path}". A batch may hold only arrays and numbers in JAX\'s types.'
             )
-    return jax.tree.map(_shape_of, batch)
+    return jax.tree.map(shape_of, batch)
 
 
 def _type_of(leaf: Any) -> ArrayType:

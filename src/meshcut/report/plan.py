@@ -29,7 +29,9 @@ class Plan:
 
     @cached_property
     def warnings(self) -> list[str]:
-        return [*captured_warnings(self.compiled.functions), *advice.warnings(self.compiled.explanation)]
+        functions = self.compiled.functions
+        ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
+        return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
 
     @cached_property
     def transfers(self) -> list[facts.Collective]:

@@ -20,6 +20,7 @@ from meshcut.engines.bundle import Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.keys import to_stored
 from meshcut.job import JobSpec, load_job, named_leaves, user_code
+from meshcut.job.retracing import with_checked_batches
 from meshcut.runtime import processes
 from meshcut.runtime.feeding.batches import BatchRing, eval_leaves
 from meshcut.runtime.feeding.live_job import RemoteJob
@@ -77,7 +78,8 @@ class Feeder:
             if source.served_at:
                 self._built = source, RemoteJob(source.served_at, self._setup.secret)
             else:
-                self._built = source, load_job(JobSpec(source.path, source.settings), source.mesh)
+                job = load_job(JobSpec(source.path, source.settings), source.mesh)
+                self._built = source, with_checked_batches(job)
         return self._built[1]
 
     def _feed(self, program: Program, feed: Feed) -> None:

@@ -14,6 +14,7 @@ from meshcut import wire
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
+from meshcut.job.retracing import with_checked_batches
 
 BATCH_TIMEOUT_S = 24 * 3600.0
 """The step's deadline is what limits a slow batch."""
@@ -53,6 +54,7 @@ class RemoteJob:
 def serve_batches(job: Job, secret: wire.Secret) -> Iterator[wire.Address]:
     """On loopback, from another thread."""
     started: Future[tuple[wire.Address, Any]] = Future()
+    job = with_checked_batches(job)
 
     async def answer(channel: wire.Channel) -> None:
         async for request in channel:
