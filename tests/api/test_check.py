@@ -14,7 +14,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.api.check import check_job
-from meshcut.api.comparison import compare, default_rtol
+from meshcut.api.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
 from meshcut.ir import importer
 from tests.runtime.commands import JOB
@@ -141,7 +141,7 @@ def test_a_job_too_large_for_this_machine():
     ],
 )
 def test_error(got, want, error):
-    comparison = compare("step 1", "leaf", np.array(got), np.array(want), rtol=0.1)
+    comparison = Expectation("step 1", "leaf", np.array(want), default_rtol=0.1).compare(np.array(got))
     assert comparison.error == pytest.approx(error)
     assert comparison.passed == (error == 0)
 

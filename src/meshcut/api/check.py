@@ -3,27 +3,23 @@
 import contextlib
 import math
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import asdict, dataclass, replace
 from typing import Any
 
-import jax
 import numpy as np
 
 from meshcut.api.arguments import job_from
-from meshcut.api.comparison import Comparison, compare, default_rtol
-from meshcut.api.reference import Reference
+from meshcut.api.comparison import Comparison
+from meshcut.api.lockstep import MeshCall, compare_run
 from meshcut.compiler import Compiled, Options, compile_job
-from meshcut.engines.bundle import Bundle, Leaf
+from meshcut.engines.bundle import Bundle
 from meshcut.engines.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.errors import BadInput
-from meshcut.ir.keys import to_stored
-from meshcut.job import Job, named_leaves, user_code
+from meshcut.job import Job
 from meshcut.layout import Links
 from meshcut.layout.units import parse_cap
 from meshcut.runtime import Workers
-
-Call = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
 
 STATE_COPIES = 4
 """The least that a check holds: the state before a step, and after it on one device, on the workers and assembled."""
@@ -51,21 +47,36 @@ class CheckResult:
         if not self.passed:
             lines = [
                 f"Failed: on {mesh}, {len(self.failures)} of {total} comparisons disagree with one device.",
-                "A leaf that is nearly zero, or that follows a comparison of floats, can magnify rounding.",
-                "docs/tolerances.md says how to tell that from a fault, and when to raise the job's rtol.",
+                "docs/tolerances.md says what is allowed, and how to find the cause.",
             ]
+        return "\n".join([*lines, *self._notes()])
+
+    def _notes(self) -> Iterator[str]:
+        """Yields what limits the verdict."""
+        passed = [each for each in self.comparisons if each.passed]
+        if noisy := [each for each in passed if each.noise and not each.inconclusive]:
+            yield f"Note: {_some(noisy)} missed the tolerance, but rounding alone moves them as far on one device."
+        judged = {each.leaf for each in self.comparisons if each.stage != "init" and not each.inconclusive}
+        if inconclusive := [each for each in passed if each.inconclusive and each.leaf not in judged]:
+            yield f"Note: {_some(inconclusive)} changed by no more than rounding, so a fault in them would not be seen."
         if spoilt := next((each for each in self.comparisons if each.not_finite), None):
-            lines.append(f'Note: "{spoilt.leaf}" holds NaN or infinity after {spoilt.stage}, on one device too.')
-        return "\n".join(lines)
+            yield f'Note: "{spoilt.leaf}" holds NaN or infinity after {spoilt.stage}, on one device too.'
 
     @property
     def figures(self) -> dict[str, Any]:
         """What `--json` prints. JSON has no infinity, so such an error is null."""
         leaves = [
-            asdict(each) | {"error": each.error if math.isfinite(each.error) else None, "passed": each.passed}
+            asdict(each)
+            | {"error": each.error if math.isfinite(each.error) else None}
+            | {"allowed": each.allowed, "passed": each.passed}
             for each in self.comparisons
         ]
         return self.bundle.figures | {"passed": self.passed, "leaves": leaves}
+
+
+def _some(comparisons: list[Comparison]) -> str:
+    first, *others = dict.fromkeys(each.leaf for each in comparisons)
+    return f'"{first}"' + (f" and {len(others)} more" if others else "")
 
 
 def check(
@@ -90,7 +101,7 @@ def check(
 
 
 def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) -> CheckResult:
-    """Both sides start each step from the same state, so a tolerance is always for one step's error."""
+    """Compiles a job that is built already, and compares it with one device."""
     if steps < 0:
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
     if virtual:
@@ -99,48 +110,18 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
     compiled = compile_job(job, options)
     _require_room(compiled.bundle)
     with (_on_virtual_devices if virtual else _on_workers)(compiled) as call:
-        return CheckResult(compiled.bundle, _compare_all(job, compiled.bundle, call, steps, seed))
-
-
-def _compare_all(job: Job, bundle: Bundle, call: Call, steps: int, seed: int) -> list[Comparison]:
-    reference, comparisons = Reference(job), []
-
-    def run(stage: str, function: str, inputs: list[np.ndarray]) -> list[np.ndarray]:
-        got, wanted = call(inputs, function), reference.call(inputs, function)
-        for index, (leaf, one, other) in enumerate(zip(bundle.functions[function].outputs, got, wanted, strict=True)):
-            is_state = function != "evaluate" and index < len(bundle.state)
-            name = (leaf.name or "state") if is_state else f"metrics/{leaf.name}".rstrip("/")
-            rtol = default_rtol({other.dtype, *reference.float_dtypes[function]}) if job.rtol is None else job.rtol
-            comparisons.append(compare(stage, name, one, other, rtol))
-        return got[: len(bundle.state)]
-
-    state = run("init", "init", [np.asarray(jax.random.key_data(jax.random.key(seed)))])
-    for step in range(1, steps + 1):
-        state = run(f"step {step}", "step", state + _batch(job.batch, step - 1, bundle.batch))
-    if job.evaluate and job.eval_batch:
-        leaves = bundle.functions["evaluate"].inputs[len(state) :]
-        run("evaluate", "evaluate", state + _batch(job.eval_batch, steps, leaves))
-    return comparisons
-
-
-def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) -> list[np.ndarray]:
-    with user_code(f"making batch {step}"):
-        arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make_batch(step)).items()}
-    found = {name: (array.shape, jax.dtypes.canonicalize_dtype(array.dtype).name) for name, array in arrays.items()}
-    if found != (expected := {leaf.name: (leaf.shape, leaf.dtype) for leaf in leaves}):
-        raise BadInput(f"Batch {step} has {found}, but batch 0 has {expected}. Give every batch the same arrays.")
-    return [arrays[leaf.name].astype(leaf.dtype, copy=False) for leaf in leaves]
+        return CheckResult(compiled.bundle, compare_run(job, compiled.bundle, call, steps, seed))
 
 
 @contextlib.contextmanager
-def _on_workers(compiled: Compiled) -> Iterator[Call]:
+def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
     with Workers(compiled.bundle.engine) as workers:
         workers.load(compiled.bundle)
         yield workers.call
 
 
 @contextlib.contextmanager
-def _on_virtual_devices(compiled: Compiled) -> Iterator[Call]:
+def _on_virtual_devices(compiled: Compiled) -> Iterator[MeshCall]:
     meshes = {name: VirtualMesh(lowered.program, poison_padding) for name, lowered in compiled.functions.items()}
     yield lambda inputs, function: meshes[function](*inputs)
 

@@ -16,9 +16,9 @@ FAILURES_SHOWN = 20
 def print_check(result: CheckResult, every_leaf: bool = False) -> None:
     """For each stage, the leaves that failed, or else those that came closest."""
     figures = [Column(name, justify="right", no_wrap=True) for name in ("Error", "Allowed")]
-    table = Table("", Column("Leaf", overflow="fold"), Column("Type", overflow="fold"), *figures, "", box=None)
+    table = Table("", Column("Leaf", overflow="fold"), Column("Type", overflow="fold"), *figures, "", "", box=None)
     for stage, group in itertools.groupby(result.comparisons, lambda each: each.stage):
-        leaves = sorted(group, key=lambda each: (each.passed, -each.error / (each.rtol or 1)))
+        leaves = sorted(group, key=lambda each: (each.passed, -each.severity))
         failed = sum(not each.passed for each in leaves)
         shown = leaves if every_leaf else leaves[: min(max(failed, WORST_SHOWN), FAILURES_SHOWN)]
         for index, each in enumerate(shown):
@@ -31,7 +31,9 @@ def print_check(result: CheckResult, every_leaf: bool = False) -> None:
     console.print(str(result), markup=False, soft_wrap=True)
 
 
-def _figures(each: Comparison) -> tuple[str, str, Text]:
-    error = f"{each.error:.2%} differ" if each.rtol is None else f"{each.error:.1e}"
+def _figures(each: Comparison) -> tuple[str, str, Text, str]:
+    is_exact = each.rtol is None and not each.noise
+    error = f"{each.error:.2%} differ" if is_exact else f"{each.error:.1e}"
     outcome = Text("ok", "green") if each.passed else Text("FAILED", "bold red")
-    return error if each.error else "0", "exact" if each.rtol is None else f"{each.rtol:.1e}", outcome
+    remarks = ["of the update"] * (each.quantity == "update") + ["noisy"] * bool(each.noise)
+    return error if each.error else "0", "exact" if is_exact else f"{each.allowed:.1e}", outcome, ", ".join(remarks)

@@ -1,92 +1,50 @@
-"""A job on one device: plain `jax.jit` of the user's own functions. None of Meshcut's compiler is involved."""
+"""The job on one device: `jax.jit` of the user's own functions, called on their own pytrees.
 
-import contextlib
-from collections.abc import Callable, Iterator, Sequence
+Nothing here is flattened, retyped or patched, so the reference shares no assumption with Meshcut's compiler.
+"""
+
+from collections.abc import Callable, Iterator
 from typing import Any
-from unittest import mock
 
 import jax
 import jax.numpy as jnp
 import numpy as np
-from jax.extend.core import jaxprs_in_params
-from jax.extend.core.primitives import sharding_constraint_p
+from jax.extend.core import Jaxpr, jaxprs_in_params
+from jax.sharding import Mesh
 
-from meshcut.ir import ArrayType
-from meshcut.ir.keys import from_stored, to_stored
-from meshcut.job import Job, user_code
+from meshcut.job import user_code
 
 
 class Reference:
-    """Its functions are those of a bundle: they take and return flat lists of NumPy arrays, with keys as key data."""
+    """One of a job's functions under `jax.jit`.
 
-    def __init__(self, job: Job):
-        self._axes = list(job.mesh)
-        self._functions: dict[str, Callable[..., Any]] = {}
-        self.float_dtypes: dict[str, set[np.dtype]] = {}
-        """Those that each function computes with."""
-        with _constraints_stripped():
-            key = jax.eval_shape(jax.random.key, 0)
-            state = self._add("init", job.init, key)
-            self._add("step", job.step, state, _shapes(job.batch(0)))
-            if job.evaluate and job.eval_batch:
-                self._add("evaluate", job.evaluate, state, _shapes(job.eval_batch(0)))
+    It runs with no mesh in context if it can. A sharding constraint with a bare `PartitionSpec` needs a mesh that has
+    the axes it names, so otherwise it runs under a mesh with the job's axes and a single device.
+    """
 
-    def call(self, inputs: Sequence[np.ndarray], function: str) -> list[np.ndarray]:
-        with user_code(f"running {function} on one device"):
-            return jax.device_get(self._functions[function](*inputs))
+    def __init__(self, function: Callable[..., Any], name: str, axes: list[str]):
+        self._jitted, self._name, self._axes = jax.jit(function), name, axes
+        self._mesh: Mesh | None = None
 
-    def _add(self, name: str, function: Callable[..., Any], *arguments: Any) -> Any:
-        leaves, structure = jax.tree.flatten(arguments)
-        result_shapes = []
+    def __call__(self, *arguments: Any) -> Any:
+        return self._attempt(lambda: jax.block_until_ready(self._jitted(*arguments)))
 
-        def flat(*stored: jax.Array) -> list[jax.Array]:
-            typed = [
-                from_stored(data, ArrayType(leaf.shape, leaf.dtype)) for data, leaf in zip(stored, leaves, strict=True)
-            ]
-            results = function(*jax.tree.unflatten(structure, typed))
-            result_shapes.append(_shapes(results))
-            return [to_stored(result) for result in jax.tree.leaves(results)]
+    def float_dtypes(self, *arguments: Any) -> set[np.dtype]:
+        """Returns the floating-point and complex types that the function computes with."""
+        return set(_float_dtypes(self._attempt(lambda: self._jitted.trace(*arguments)).jaxpr.jaxpr))
 
-        with user_code(f"compiling {name} for one device"):
-            traced, compiled = self._compile(flat, [jax.eval_shape(to_stored, leaf) for leaf in leaves])
-        self._functions[name], self.float_dtypes[name] = compiled, set(_float_dtypes(traced.jaxpr.jaxpr))
-        return result_shapes[-1]
-
-    def _compile(self, function: Callable[..., Any], shapes: list[Any]) -> tuple[Any, Any]:
-        def attempt() -> tuple[Any, Any]:
-            traced = jax.jit(function).trace(*shapes)
-            return traced, traced.lower().compile()
-
-        try:
-            return attempt()
-        except (RuntimeError, ValueError) as error:
-            if "mesh" not in str(error).lower():
-                raise
-        # A constraint that names axes needs a mesh that has them, even though it then does nothing.
-        with jax.set_mesh(jax.sharding.Mesh(np.reshape(jax.devices()[:1], [1] * len(self._axes)), self._axes)):
-            return attempt()
+    def _attempt(self, action: Callable[[], Any]) -> Any:
+        with user_code(f"running {self._name} on one device"):
+            if self._mesh is None:
+                try:
+                    return action()
+                except (RuntimeError, ValueError):
+                    self._mesh = Mesh(np.reshape(jax.devices()[:1], [1] * len(self._axes)), self._axes)
+            with jax.set_mesh(self._mesh):
+                return action()
 
 
-@contextlib.contextmanager
-def _constraints_stripped() -> Iterator[None]:
-    """JAX caches what it has traced, and traces with and without the constraints must not be mixed up."""
-    jax.clear_caches()
-    try:
-        with mock.patch.object(sharding_constraint_p, "bind", lambda x, **_: x):
-            yield
-    finally:
-        jax.clear_caches()
-
-
-def _shapes(tree: Any) -> Any:
-    def shape(leaf: Any) -> jax.ShapeDtypeStruct:
-        aval = jax.typeof(leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf))
-        return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
-
-    return jax.tree.map(shape, tree)
-
-
-def _float_dtypes(jaxpr: Any) -> Iterator[np.dtype]:
+def _float_dtypes(jaxpr: Jaxpr) -> Iterator[np.dtype]:
     for equation in jaxpr.eqns:
         for var in equation.outvars:
             if hasattr(var.aval, "dtype") and jax.dtypes.issubdtype(var.aval.dtype, jnp.inexact):

@@ -1,0 +1,116 @@
+"""Runs a job on one device, and makes each of the same calls on the mesh.
+
+The reference is the loop that defines what a job means:
+
+    state = jax.jit(init)(jax.random.key(seed))
+    for n in range(steps):
+        state, metrics = jax.jit(step)(state, batch(n))
+
+Each call on the mesh gets the reference's inputs. Errors therefore do not pile up, and a tolerance is for one step.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.api import rounding
+from meshcut.api.comparison import Comparison, Expectation, default_rtol
+from meshcut.api.reference import Reference
+from meshcut.engines.bundle import Bundle, Leaf
+from meshcut.errors import BadInput
+from meshcut.ir.keys import to_stored
+from meshcut.job import Job, named_leaves, user_code
+from meshcut.job.retracing import with_checked_batches
+
+logger = logging.getLogger(__name__)
+
+MeshCall = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
+"""Calls the compiled function of that name on the mesh. It takes and returns whole arrays, with keys as key data."""
+
+MOST_NOISE_SAMPLES = 16
+"""Some noise comes as rare jumps, such as a value that falls into the next int8 step, so one sample is not enough."""
+
+
+def compare_run(job: Job, bundle: Bundle, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
+    """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if the job has one."""
+    job = with_checked_batches(job)
+    lockstep = _Lockstep(job, bundle, on_mesh)
+    state = lockstep.call("init", "init", jax.random.key(seed))
+    for step in range(steps):
+        state, _ = lockstep.call(f"step {step + 1}", "step", state, _batch(job.batch, step, bundle.batch))
+    if job.evaluate and job.eval_batch:
+        leaves = bundle.functions["evaluate"].inputs[len(bundle.state) :]
+        lockstep.call("evaluate", "evaluate", state, _batch(job.eval_batch, steps, leaves))
+    return lockstep.comparisons
+
+
+class _Lockstep:
+    """Makes each call on both sides, and collects the comparisons."""
+
+    def __init__(self, job: Job, bundle: Bundle, on_mesh: MeshCall):
+        self._job, self._bundle, self._on_mesh = job, bundle, on_mesh
+        self._references = {name: Reference(getattr(job, name), name, list(job.mesh)) for name in bundle.functions}
+        self.comparisons: list[Comparison] = []
+
+    def call(self, stage: str, function: str, *arguments: Any) -> Any:
+        """Compares one call, and returns the reference's result."""
+        logger.debug("Comparing %s", stage)
+        reference = self._references[function]
+        result, dtypes = reference(*arguments), reference.float_dtypes(*arguments)
+        got = self._on_mesh(_arrays(arguments), function)
+        wanted, before = _arrays(result), self._state_before(function, arguments)
+        expected = [
+            Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)
+            for name, want, old in zip(self._names(function), wanted, before, strict=True)
+        ]
+        comparisons = [each.compare(array) for each, array in zip(expected, got, strict=True)]
+
+        # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
+        noise, amount = [0.0] * len(got), rounding.perturbation_for(dtypes)
+        for seed in range(MOST_NOISE_SAMPLES if amount and function != "init" else 0):
+            if not (failing := [index for index, each in enumerate(comparisons) if not each.passed]):
+                break
+            logger.debug("Measuring the rounding noise of %d leaves, sample %d", len(failing), seed + 1)
+            moved_arguments = rounding.perturbed(arguments, amount, seed)
+            moved, moved_before = _arrays(reference(*moved_arguments)), self._state_before(function, moved_arguments)
+            for index in failing:
+                sample = rounding.movement(wanted[index], moved[index], before[index], moved_before[index])
+                noise[index] = max(noise[index], sample)
+                comparisons[index] = expected[index].compare(got[index], noise[index])
+        self.comparisons += comparisons
+        return result
+
+    def _names(self, function: str) -> list[str]:
+        outputs = self._bundle.functions[function].outputs
+        in_state = 0 if function == "evaluate" else len(self._bundle.state)
+        metrics = [f"metrics/{leaf.name}".rstrip("/") for leaf in outputs[in_state:]]
+        return [leaf.name or "state" for leaf in outputs[:in_state]] + metrics
+
+    def _state_before(self, function: str, arguments: Sequence[Any]) -> list[np.ndarray | None]:
+        """Returns for each of the function's outputs the array that it updates, or None."""
+        state = _arrays(arguments[0]) if function == "step" else []
+        return [*state, *[None] * (len(self._bundle.functions[function].outputs) - len(state))]
+
+
+def _arrays(tree: Any) -> list[np.ndarray]:
+    """Returns the leaves as the mesh takes them: NumPy arrays in JAX's dtypes, with keys as key data."""
+    arrays = [np.asarray(to_stored(leaf)) for leaf in jax.tree.leaves(tree)]
+    return [array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False) for array in arrays]
+
+
+def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) -> Any:
+    """Returns a batch with its lazily loaded arrays read in, after checking it against the compiled `leaves`."""
+
+    def loaded(leaf: Any) -> Any:
+        return leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf).copy()
+
+    with user_code(f"making batch {step}"):
+        batch = jax.tree.map(loaded, make_batch(step))
+    arrays = zip(named_leaves(batch), _arrays(batch), strict=True)
+    found = {name: (array.shape, array.dtype.name) for name, array in arrays}
+    if found != (expected := {leaf.name: (leaf.shape, leaf.dtype) for leaf in leaves}):
+        raise BadInput(f"Batch {step} has {found}, but batch 0 has {expected}. Give every batch the same arrays.")
+    return batch
