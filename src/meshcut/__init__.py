@@ -6,7 +6,11 @@ Names are imported on first use, because agents and workers must start quickly a
 import importlib
 from typing import Any
 
+from meshcut.logs import show_logs_if_asked
+
 __version__ = "0.1.0"
+
+show_logs_if_asked()
 
 _HOMES = {
     "meshcut.errors": ["BadInput", "DoesNotFit", "MeshcutError"],

@@ -1,16 +1,22 @@
 """The `meshcut` command. Each subcommand imports what it needs when it runs, so that all of them start quickly."""
 
+import functools
 import gc
 import importlib
+import inspect
 import json
 import os
 import sys
-from typing import Annotated
+import warnings
+from collections.abc import Callable
+from typing import Annotated, Any
 
 import typer
 
 from meshcut import __version__
-from meshcut.errors import DoesNotFit, MeshcutError
+from meshcut.cli.flag_groups import set_parameters
+from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError
+from meshcut.logs import show_logs
 from meshcut.runtime.processes import open_standard_streams
 
 COMMANDS = {
@@ -40,17 +46,45 @@ def _meshcut(
     """Run a single-device JAX training step across many machines."""
 
 
+def _with_verbose_flag(command: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(command)
+    def run(verbose: bool, **given: Any) -> Any:
+        if verbose:
+            show_logs()
+        return command(**given)
+
+    flag = typer.Option("--verbose", "-v", help="Log what Meshcut is doing to standard error.")
+    verbose = inspect.Parameter(
+        "verbose", inspect.Parameter.KEYWORD_ONLY, default=False, annotation=Annotated[bool, flag]
+    )
+    return set_parameters(run, [*inspect.signature(command).parameters.values(), verbose])
+
+
+def _shorten_own_warnings() -> None:
+    """Meshcut's warnings name the user's line themselves, so they are shown without the line that raised them."""
+    standard = warnings.formatwarning
+
+    def format_warning(message: Any, category: type[Warning], *place: Any, **more: Any) -> str:
+        is_own = issubclass(category, IgnoredAnnotation)
+        return f"warning: {message}\n" if is_own else standard(message, category, *place, **more)
+
+    warnings.formatwarning = format_warning  # type: ignore[assignment]
+
+
 def main() -> None:
     open_standard_streams()
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing NumPy spins a thread on every core.
+    _shorten_own_warnings()
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_meshcut)
     asked_for = [name for name in sys.argv[1:2] if name in COMMANDS]
     for name in asked_for or COMMANDS:
         module = importlib.import_module(f"meshcut.cli.{COMMANDS[name]}")
-        app.command(name, context_settings=getattr(module, "CONTEXT_SETTINGS", None))(getattr(module, name))
+        app.command(name, context_settings=getattr(module, "CONTEXT_SETTINGS", None))(
+            _with_verbose_flag(getattr(module, name))
+        )
     try:
         app()
     except MeshcutError as error:

@@ -6,17 +6,13 @@ from typing import Annotated
 import typer
 
 from meshcut.cli import options as flags
+from meshcut.cli.flag_groups import with_flag_group
+from meshcut.cli.plan_flags import PlanFlags
 
 
+@with_flag_group(PlanFlags)
 def check(
-    job: flags.JobFile,
-    mesh: flags.MeshOption = None,
-    devices: flags.DevicesOption = None,
-    settings: flags.SetOption = None,
-    memory: flags.MemoryOption = "job",
-    links: flags.LinksOption = None,
-    engine: flags.EngineOption = "native",
-    replay: flags.PlanOption = None,
+    given: PlanFlags,
     steps: Annotated[int, typer.Option(min=0, help="How many steps to compare, after init.")] = 1,
     seed: Annotated[int, typer.Option(help="For init.")] = 0,
     virtual: Annotated[
@@ -29,14 +25,12 @@ def check(
     from meshcut.api.check import check_job
     from meshcut.api.check_table import print_check
     from meshcut.engines.jax.virtual import virtual_devices
-    from meshcut.job import load_job
     from meshcut.layout import Mesh
 
-    options = flags.compiler_options(memory, links, engine, replay)
+    options = given.options()
     if virtual:  # Before the job's file can start JAX.
-        virtual_devices(Mesh.of(flags.parse_mesh(mesh)).size if mesh else devices or 1)
-    loaded = load_job(*flags.job_and_mesh(job, settings, mesh, devices, options))
-    result = check_job(loaded, steps, seed, options, virtual)
+        virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
+    result = check_job(given.load_job(), steps, seed, options, virtual)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

@@ -13,9 +13,9 @@ from meshcut import runtime
 from meshcut.cli import agent as machines
 from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
+from meshcut.cli.flag_groups import with_flag_group
+from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
-from meshcut.layout import Links
-from meshcut.layout.units import parse_cap
 from meshcut.report.monitor import Monitor
 from meshcut.report.trace import tracing_to
 from meshcut.report.vitals import Vitals
@@ -38,17 +38,11 @@ def _cluster(help: str, **more: Any) -> Any:
     return typer.Option(help=help, rich_help_panel=machines.PANEL, **more)
 
 
+@with_flag_group(PlanFlags)
 def train(
-    job: flags.JobFile,
+    given: PlanFlags,
     steps: Annotated[int, typer.Option(help="The total, counting steps that are committed already.")],
     run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits and events. Name it again to resume.")],
-    mesh: flags.MeshOption = None,
-    devices: flags.DevicesOption = None,
-    settings: flags.SetOption = None,
-    memory: flags.MemoryOption = "job",
-    links: flags.LinksOption = None,
-    engine: flags.EngineOption = "native",
-    replay: flags.PlanOption = None,
     seed: Annotated[int, typer.Option(help="For the job's `init`.")] = 0,
     eval_every: Annotated[int | None, typer.Option(metavar="K", help="Run the job's `evaluate` this often.")] = None,
     step_deadline: Annotated[
@@ -79,7 +73,6 @@ def train(
     listen: Annotated[str, _cluster("Where agents reach this coordinator.", metavar="HOST:PORT")] = "127.0.0.1:0",
     coordinators: machines.Coordinators = "",
     secret_file: machines.SecretFile = None,
-    workers_per_machine: Annotated[int | None, _cluster("Tells the planner which workers share a machine.")] = None,
     workers: Annotated[int | None, _cluster("On this machine. By default --workers-per-machine, or all.")] = None,
     machine: machines.MachineName = "",
     host: machines.Host = None,
@@ -91,19 +84,15 @@ def train(
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
-    if mesh is not None and devices is None:
-        sizes = flags.parse_mesh(mesh)  # Without importing the compiler, so that the agent starts first.
-    else:
-        _, sizes = flags.job_and_mesh(job, settings, mesh, devices, flags.compiler_options(memory, links, engine))
     training = runtime.Training(
-        job=job,
-        mesh=sizes,
+        job=given.job,
+        mesh=given.mesh_sizes(),
         steps=steps,
         run_dir=run_dir,
-        settings=flags.parse_settings(settings),
+        settings=flags.parse_settings(given.settings),
         seed=seed,
-        engine=engine,
-        compiler_options=_compiler_options(memory, links, replay, workers_per_machine),
+        engine=given.engine,
+        compiler_options=given.option_fields(),
         commit_every=commit_every,
         keep=keep or None,
         eval_every=eval_every,
@@ -117,7 +106,7 @@ def train(
         listen=Address.parse(listen),
         coordinators=machines.addresses(coordinators),
         secret_file=secret_file,
-        workers=workers_per_machine if workers is None and secret_file else workers,
+        workers=given.workers_per_machine if workers is None and secret_file else workers,
         machine=machine or socket.gethostname(),
         host=host,
         ports=parse_ports(ports),
@@ -135,17 +124,6 @@ def train(
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
-
-
-def _compiler_options(memory: str, links: Path | None, replay: Path | None, per_machine: int | None) -> dict:
-    described = flags.read_links(links)
-    if per_machine is not None:
-        if per_machine < 1:
-            raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
-        described = dataclasses.replace(
-            described if links else Links.for_machines(per_machine), devices_per_machine=per_machine
-        )
-    return {"memory": parse_cap(memory), "links": described, "replay": flags.read_file(replay, "--plan")}
 
 
 def _step_range(text: str | None) -> tuple[int, int] | None:
