@@ -15,6 +15,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
 from meshcut.compiler.planning import Planner
+from meshcut.engines.native import numerics
 from meshcut.job import JobSpec, load_job
 from meshcut.job.tracing import trace_job
 from meshcut.layout import Mesh
@@ -76,6 +77,15 @@ def test_the_cache_is_used_and_a_damaged_entry_is_rebuilt(cache_folder, monkeypa
     assert compile_job(layers_job()).bundle.figures == first.bundle.figures
     assert entry.read_bytes() != damaged
     assert compile_job(layers_job(rate=0.2)).bundle.plan_hash != first.bundle.plan_hash
+
+
+def test_the_cache_does_not_give_one_processor_the_code_of_another(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    compile_job(layers_job())
+    other = numerics.processor_flags() ^ {"gfni"}
+    monkeypatch.setattr(numerics, "processor_flags", lambda: other)
+    compile_job(layers_job())
+    assert len(list(tmp_path.glob("meshcut/bundles/*"))) == 2
 
 
 def test_the_cache_does_not_confuse_programs_whose_jaxprs_read_the_same():

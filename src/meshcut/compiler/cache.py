@@ -12,6 +12,7 @@ import xxhash
 
 import meshcut
 from meshcut.engines.bundle import Bundle
+from meshcut.engines.native import numerics
 from meshcut.ir import Region
 from meshcut.rules.registry import RULES
 
@@ -27,7 +28,9 @@ class Entry(msgspec.Struct, frozen=True):
 
 def key_for(*inputs: object) -> str:
     """`inputs` must have a repr that says everything about them."""
-    return hashlib.sha256(repr((_own_code(Path(meshcut.__file__).parent), inputs)).encode()).hexdigest()[:32]
+    # XLA uses extensions of the compiling processor beyond the pinned instruction set, and machines may share a cache.
+    compiler = _own_code(Path(meshcut.__file__).parent), sorted(numerics.processor_flags())
+    return hashlib.sha256(repr((compiler, inputs)).encode()).hexdigest()[:32]
 
 
 def can_hold(graph: Region) -> bool:
