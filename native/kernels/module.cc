@@ -10,6 +10,7 @@
 #include "contraction.h"
 #include "gemm.h"
 #include "spare_thread.h"
+#include "stacks.h"
 #include "threefry.h"
 
 namespace nb = nanobind;
@@ -56,6 +57,7 @@ NB_MODULE(_kernels, module) {
       .def_ro("peak_bytes", &BlockPool::Usage::peak_bytes)
       .def_ro("mappings_made", &BlockPool::Usage::mappings_made);
   module.def("route_to_pool", route_to_pool);
+  module.def("enlarge_loader_stacks", enlarge_loader_stacks);
   module.def("pool_usage", [] { return xla_pool().usage(); });
   module.def("return_free_memory", return_free_memory);
 }
