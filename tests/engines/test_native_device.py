@@ -14,6 +14,7 @@ from meshcut.engines.native.transport import Aborted
 from meshcut.errors import BadInput
 from meshcut.layout import Layout, Links, Mesh, Transfer
 from tests.support import one_device
+from tests.support.measured_worker import measure
 from tests.support.ranks import Ranks
 
 MESH = Mesh.of({"x": 3})
@@ -86,3 +87,10 @@ def test_a_python_callback_is_refused():
 
     with pytest.raises(BadInput, match="calls back into Python"):
         one_device.compile_local(function, [np.ones(3, np.float32)])
+
+
+def test_a_program_with_over_a_thousand_kernels_loads():
+    arguments = [jax.ShapeDtypeStruct((100 + index,), jnp.float32) for index in range(1200)]
+    executable = one_device.compile_local(lambda *arrays: [jnp.sin(array) for array in arrays], arguments)
+    bundle = one_device.bundle_of(call=executable)
+    assert measure(bundle, calls=1)["call"]["growth_bytes"] <= bundle.peak_bytes

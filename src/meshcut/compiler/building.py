@@ -1,6 +1,7 @@
 """Builds a job's functions side by side, and bundles them with the figures that the compiler promises."""
 
 import hashlib
+import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from typing import NamedTuple
 
 from meshcut.compiler.lowered import Lowered
 from meshcut.compiler.planning import follower, main_name
-from meshcut.engines.bundle import Bundle, Executable
+from meshcut.engines.bundle import MAX_METRIC_SIZE, Bundle, Executable, Leaf
 from meshcut.engines.engine import engine_named
 from meshcut.job.tracing import Function
 from meshcut.partition.traffic import traffic
@@ -80,7 +81,7 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
 
 
 def _held_by_training(executables: Mapping[str, Executable]) -> int:
-    """A snapshot of the state while it is saved, and batches that are made ahead."""
+    """A snapshot of the state while it is saved, batches that are made ahead, and metrics that are being sent."""
     if "step" not in executables:
         return 0
     state = executables["init"].outputs
@@ -88,7 +89,17 @@ def _held_by_training(executables: Mapping[str, Executable]) -> int:
         leaf for name in ("step", "evaluate") if name in executables for leaf in executables[name].inputs[len(state) :]
     ]
     state_bytes, batch_bytes = (sum(leaf.block_bytes for leaf in leaves) for leaves in (state, batches))
-    return state_bytes + BATCHES_AHEAD * batch_bytes + SAVE_BUFFER_BYTES
+    return state_bytes + BATCHES_AHEAD * batch_bytes + SAVE_BUFFER_BYTES + _metrics_bytes(executables)
+
+
+def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
+    """The message that carries a step's metrics, and the step's own metrics while the evaluation runs."""
+
+    def reported_bytes(leaves: Iterable[Leaf]) -> int:
+        return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)
+
+    step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
+    return 2 * step + reported_bytes(executables["evaluate"].outputs) if "evaluate" in executables else step
 
 
 def _joined(hashes: Iterable[str]) -> str:

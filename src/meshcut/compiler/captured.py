@@ -25,7 +25,7 @@ def captured_warnings(functions: Mapping[str, Lowered]) -> Iterator[str]:
             place = f" at {source}" if source.file else ""
             yield (
                 f"`{name}` closes over {describe_bytes(total_bytes)} of arrays, such as {largest.type}{place}. They "
-                f"cannot be split, and each device holds several copies. {_REMEDIES.get(name, _REMEDY)}"
+                f"cannot be split, and each device holds all of them. {_REMEDIES.get(name, _REMEDY)}"
             )
 
 

@@ -8,6 +8,9 @@ import numpy as np
 
 from meshcut.layout import Layout, Links, Mesh, Transfer
 
+MAX_METRIC_SIZE = 1 << 14
+"""A metric with more elements than this is computed but not reported, because it would swell the run's history."""
+
 
 class Leaf(msgspec.Struct, frozen=True):
     """An array as workers and the store see it. A typed key appears as its uint32 key data."""
@@ -39,6 +42,17 @@ class Bucket(msgspec.Struct, frozen=True):
     """Whether arithmetic goes on while they travel."""
 
 
+class Constant(msgspec.Struct, frozen=True):
+    """An array that a function closes over, and that its executable takes as an argument. Every device holds it."""
+
+    identity: str
+    """Equal for constants with the same shape, dtype and contents."""
+    shape: tuple[int, ...]
+    dtype: str
+    data: memoryview
+    """The elements in row-major order. After decoding, this refers to the encoded bundle and is not a copy."""
+
+
 class Executable(msgspec.Struct, frozen=True):
     """One per-device function. It takes and returns each leaf's padded block."""
 
@@ -57,6 +71,10 @@ class Executable(msgspec.Struct, frozen=True):
     """Of the processor, that the code's instructions need."""
     fuses_f16: bool = False
     """Whether it multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
+    constants: tuple[Constant, ...] = ()
+    """The code takes these as its last arguments. `peak_bytes` leaves them out, because functions may share them."""
+    embedded_bytes: int = 0
+    """The size of the arrays that are part of the code itself."""
 
 
 class Bundle(msgspec.Struct, frozen=True):

@@ -43,11 +43,13 @@ class CpuRuntime:
         """JAX does this while it lowers, which a worker never does."""
         lapack._lapack.initialize()
 
-    def put(self, array: np.ndarray) -> jax.Array:
+    def put(self, array: np.ndarray, copy: bool = True) -> jax.Array:
+        """Without `copy`, an aligned array is used in place, and must never change."""
         aval = jax.core.ShapedArray(array.shape, array.dtype)
-        copy_now = xla_client.HostBufferSemantics.IMMUTABLE_ONLY_DURING_CALL
+        kinds = xla_client.HostBufferSemantics
+        semantics = kinds.IMMUTABLE_ONLY_DURING_CALL if copy else kinds.ZERO_COPY
         return xla_client.batched_device_put(
-            aval, self._sharding, [array], [self._device], host_buffer_semantics=copy_now, enable_x64=True
+            aval, self._sharding, [array], [self._device], host_buffer_semantics=semantics, enable_x64=True
         )
 
     @staticmethod

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import enum
+import mmap
 import os
 import resource
 import signal
@@ -189,6 +190,12 @@ def limit_memory_growth(growth_bytes: int) -> None:
 def allow_many_files() -> None:
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def map_file(path: str) -> mmap.mmap:
+    """Maps a file for reading. Unlike reading it, this takes memory only for the pages that are in use."""
+    with open(path, "rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
 
 class MemoryFile:

@@ -2,11 +2,12 @@
 
 from collections.abc import Sequence
 
-import jax
 import numpy as np
 
 from meshcut.engines.bundle import Bundle
-from meshcut.engines.native import kernels, memory  # noqa: F401  (registers FFI targets)
+from meshcut.engines.loaded import Block, LoadedFunctions
+from meshcut.engines.native import device as native_device
+from meshcut.engines.native import memory
 from meshcut.errors import MeshcutError
 from meshcut.ir.jax_internals import GlooRuntime
 
@@ -24,15 +25,18 @@ class Device:
 
     def __init__(self, bundle: Bundle, rank: int, service_address: str, own_host: str) -> None:
         """Returns when every rank has joined."""
+        native_device.enlarge_loader_stacks()
         self._runtime = GlooRuntime(service_address, rank, bundle.mesh.size, own_host)
         if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
             self._runtime.load_lapack()
-        self._functions = {name: self._runtime.load(each.code) for name, each in bundle.functions.items()}
+        self._functions = LoadedFunctions(self._runtime)
+        for name, executable in bundle.functions.items():
+            self._functions.load(name, executable)
         self._output_counts = {name: len(each.outputs) for name, each in bundle.functions.items()}
 
-    def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
+    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """It cannot be interrupted."""
-        results, count = self._runtime.execute(self._functions[name], list(blocks)), self._output_counts[name]
+        results, count = self._functions.call(name, blocks), self._output_counts[name]
         agreed, intact = map(self.view, results[count:])  # See Backend.final_checks.
         if not agreed:
             raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
@@ -42,8 +46,8 @@ class Device:
             )
         return results[:count]
 
-    def put(self, array: np.ndarray) -> jax.Array:
-        return self._runtime.put(array[None])
+    def put(self, array: np.ndarray) -> Block:
+        return self._functions.put(array[None])
 
-    def view(self, block: jax.Array) -> np.ndarray:
-        return self._runtime.view(block)[0, ...]
+    def view(self, block: Block) -> np.ndarray:
+        return self._functions.view(block)[0, ...]

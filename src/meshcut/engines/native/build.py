@@ -1,6 +1,5 @@
 """From a traceable per-device function to an executable with a certified bound on its memory. No array is allocated."""
 
-import contextlib
 import io
 import threading
 from collections.abc import Callable, Mapping, Sequence
@@ -10,7 +9,8 @@ import jax
 import numpy as np
 from jax.extend.mlir import ir
 
-from meshcut.engines.bundle import Bucket, Executable, Leaf
+from meshcut.engines import lowering
+from meshcut.engines.bundle import Bucket, Constant, Executable, Leaf
 from meshcut.engines.native import extensions, memory, xla
 from meshcut.engines.native.backend import Backend
 from meshcut.engines.native.rewrite import hlo, rewrite
@@ -44,7 +44,7 @@ def start(
     """Traces now and compiles in the background, so that several functions can compile at once."""
     compiler = xla.Compiler.take(numerics)
     try:
-        module, buckets = lower(trace, inputs, outputs, donated, mesh, links)
+        module, buckets, constants = lower(trace, inputs, outputs, donated, mesh, links)
     except BaseException:
         compiler.give_back()
         raise
@@ -57,19 +57,37 @@ def start(
             code = compiler.compile(bytecode.getvalue(), targets)
         finally:
             compiler.give_back()
-        peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, len(inputs) + len(outputs), buckets, mesh, links)
-        used = extensions.used_by(code.serialized)
-        return Executable(
-            code.serialized, tuple(inputs), tuple(outputs), donated, buckets, peak_bytes, loaded_bytes, *used
-        )
+        return certified(code, inputs, outputs, donated, buckets, constants, scratch_bytes, mesh, links)
 
     return in_background(finish)
 
 
+def certified(
+    code: xla.Code,
+    inputs: Sequence[Leaf],
+    outputs: Sequence[Leaf],
+    donated: int,
+    buckets: tuple[Bucket, ...],
+    constants: tuple[Constant, ...],
+    scratch_bytes: int,
+    mesh: Mesh,
+    links: Links,
+) -> Executable:
+    """Returns the compiled code together with the bounds on its memory."""
+    arrays = len(inputs) + len(outputs)
+    peak_bytes, loaded_bytes = memory.certify(code, scratch_bytes, arrays, buckets, mesh, links)
+    peak_bytes -= sum(constant.data.nbytes for constant in constants)
+    used = extensions.used_by(code.serialized)
+    signature = tuple(inputs), tuple(outputs), donated
+    return Executable(
+        code.serialized, *signature, buckets, peak_bytes, loaded_bytes, *used, constants, code.constant_bytes
+    )
+
+
 def lower(
     trace: Trace, inputs: Sequence[Leaf], outputs: Sequence[Leaf], donated: int, mesh: Mesh, links: Links
-) -> tuple[ir.Module, tuple[Bucket, ...]]:
-    """The module's arguments are the inputs' blocks, the transport's token and the rank."""
+) -> tuple[ir.Module, tuple[Bucket, ...], tuple[Constant, ...]]:
+    """The module's arguments are the inputs' blocks, the transport's token, the rank and the constants."""
     buckets: list[Bucket] = []
 
     def device_program(*arguments: jax.Array) -> list[jax.Array]:
@@ -83,12 +101,10 @@ def lower(
 
     arguments = [jax.ShapeDtypeStruct(leaf.block_shape, np.dtype(leaf.dtype)) for leaf in inputs]
     arguments += [jax.ShapeDtypeStruct((1,), np.int32), jax.ShapeDtypeStruct((), np.int32)]
-    has_64_bits = any(jax.dtypes.canonicalize_dtype(leaf.dtype) != leaf.dtype for leaf in (*inputs, *outputs))
-    with jax.enable_x64(True) if has_64_bits else contextlib.nullcontext():
-        traced = jax.jit(device_program, donate_argnums=range(donated), keep_unused=True).trace(*arguments)
-        module = traced.lower(lowering_platforms=("cpu",)).compiler_ir("stablehlo")
+    with lowering.dtypes_of([*inputs, *outputs]):
+        module, constants = lowering.lower_for_workers(device_program, arguments, donated)
     rewrite(module)
-    return module, tuple(buckets)
+    return module, tuple(buckets), constants
 
 
 def ffi_targets(module: ir.Module) -> list[str]:

@@ -12,6 +12,7 @@ import numpy as np
 
 from meshcut import _kernels  # type: ignore[attr-defined]
 from meshcut.engines.bundle import Bundle
+from meshcut.engines.loaded import Block, LoadedFunctions
 from meshcut.engines.native import collectives, kernels, memory, numerics  # noqa: F401  (two register FFI targets)
 from meshcut.engines.native.transport import Transport
 from meshcut.errors import MeshcutError
@@ -20,7 +21,13 @@ from meshcut.ir.jax_internals import CpuRuntime
 
 @cache
 def _runtime() -> CpuRuntime:
+    enlarge_loader_stacks()
     return CpuRuntime()
+
+
+def enlarge_loader_stacks() -> None:
+    """Lets clients that are created from now on load programs with thousands of kernels (native/kernels/stacks.h)."""
+    _kernels.enlarge_loader_stacks("libjax_common.so")
 
 
 def warm() -> None:
@@ -38,7 +45,7 @@ def share_cores(table_path: str, transport: Transport) -> None:
 
 
 class Device:
-    """Blocks are JAX arrays that only `put`, `call` and `view` should touch."""
+    """Runs a bundle's functions as one rank of the mesh."""
 
     def __init__(self, bundle: Bundle, transport: Transport, rank: int = 0) -> None:
         numerics.check(bundle.numerics, bundle.extensions)
@@ -46,28 +53,27 @@ class Device:
         _kernels.return_free_memory()  # What an earlier bundle left is not part of this one's bound.
         self.rank = rank
         self._transport = transport
-        self._runtime = _runtime()
         if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
-            self._runtime.load_lapack()
-        self._functions = {}
+            _runtime().load_lapack()
+        self._functions = LoadedFunctions(_runtime())
         for name, executable in bundle.functions.items():
-            self._functions[name] = self._runtime.load(executable.code)
+            self._functions.load(name, executable)
             _kernels.return_free_memory()
 
-    def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
+    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Waits for the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
         extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
         self._transport.next_invocation()
         try:
-            return self._runtime.execute(self._functions[name], [*blocks, *extras])
+            return self._functions.call(name, [*blocks, *extras])
         except jax.errors.JaxRuntimeError as error:
             self._transport.raise_if_failed()
             raise MeshcutError(f"Device {self.rank} could not run {name!r}: {error}") from None
 
-    def put(self, array: np.ndarray) -> jax.Array:
+    def put(self, array: np.ndarray) -> Block:
         """A copy, with the same dtype even if it has 64 bits."""
-        return self._runtime.put(array)
+        return self._functions.put(array)
 
-    def view(self, block: jax.Array) -> np.ndarray:
+    def view(self, block: Block) -> np.ndarray:
         """Read-only, and not a copy. Drop it before donating the block, or XLA will copy the block to keep it valid."""
-        return self._runtime.view(block)
+        return self._functions.view(block)

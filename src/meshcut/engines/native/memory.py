@@ -30,8 +30,11 @@ CALL_OVERHEAD_BYTES = 256 << 10
 ARRAY_OVERHEAD_BYTES = 10 << 10
 """Rounding up to a page, and the objects that describe an array."""
 
-CONSTANT_COPIES = 3
-"""The bundle's, the HLO's and the runtime's. As many again exist while the code is being loaded."""
+EMBEDDED_COPIES = 4
+"""How many copies a worker keeps of an array that is part of the code: the bundle's, the HLO's and the runtime's, and
+one for what malloc cannot return. Large arrays are arguments instead (engines/constants.py)."""
+LOADING_COPIES = 5
+"""How many more copies of such an array exist while XLA loads the code."""
 
 
 def scratch_bytes(module: ir.Module) -> int:
@@ -43,10 +46,9 @@ def certify(
     code: xla.Code, scratch_bytes: int, arrays: int, buckets: Sequence[Bucket], mesh: Mesh, links: Links
 ) -> tuple[int, int]:
     """An executable's `peak_bytes` and `loaded_bytes`."""
-    constants = CONSTANT_COPIES * code.constant_bytes
     running = code.array_bytes + code.temp_bytes + scratch_bytes + CALL_OVERHEAD_BYTES + arrays * ARRAY_OVERHEAD_BYTES
-    peak = running + constants + _shared_bytes([code.serialized], buckets, mesh, links)
-    return peak, _code_bytes(code) + constants
+    peak = running + _shared_bytes([code.serialized], buckets, mesh, links)
+    return peak, _code_bytes(code)
 
 
 def _code_bytes(code: xla.Code) -> int:
@@ -62,7 +64,16 @@ def peak_bytes(functions: Mapping[str, Executable], mesh: Mesh, links: Links) ->
     executables = functions.values()
     own = max(each.peak_bytes - _shared_bytes([each.code], each.collectives, mesh, links) for each in executables)
     buckets = [bucket for each in executables for bucket in each.collectives]
-    return own + _shared_bytes([each.code for each in executables], buckets, mesh, links)
+    loading = LOADING_COPIES * max(each.embedded_bytes for each in executables)
+    shared = _shared_bytes([each.code for each in executables], buckets, mesh, links)
+    return max(own, loading) + shared + _constant_bytes(list(executables))
+
+
+def _constant_bytes(executables: Sequence[Executable]) -> int:
+    """Returns the memory of the arrays that the functions close over, which stay loaded while any of them runs."""
+    hoisted = {constant.identity: constant.data.nbytes for each in executables for constant in each.constants}
+    embedded = sum(each.embedded_bytes for each in executables)
+    return sum(hoisted.values()) + len(hoisted) * ARRAY_OVERHEAD_BYTES + EMBEDDED_COPIES * embedded
 
 
 def process_bytes(peak_bytes: int, functions: Mapping[str, Executable]) -> int:

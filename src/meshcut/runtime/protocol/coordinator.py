@@ -15,6 +15,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol import signals as s
 from meshcut.runtime.protocol.attempt import Attempt
 from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.metrics import to_json
 from meshcut.runtime.protocol.pacing import Cadence, Pacer
 from meshcut.runtime.protocol.roster import Member, Roster
 from meshcut.runtime.protocol.scribe import Scribe
@@ -148,9 +149,9 @@ class Coordinator:
 
     def _follow(self, attempt: Attempt, member: Member) -> None:
         for done in attempt.hear(self._now, member.status):
-            self._record("step", step=done.step, metrics=done.metrics)
+            self._record("step", step=done.step, metrics=to_json(done.metrics))
             if done.evaluation is not None:
-                self._record("eval", step=done.step, metrics=done.evaluation)
+                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
         if member.status.batches_failed and attempt.pacer.save_before_failure(member.status.batches_until):
             self._order(self._roster.working)
 

@@ -1,10 +1,10 @@
 """What the coordinator, agents, workers and feeders say to each other."""
 
 import enum
-from typing import Any
 
 import msgspec
 
+from meshcut.runtime.protocol.metrics import Metrics
 from meshcut.store import Checkpoint, Placement, Retained, Save
 from meshcut.wire import Address
 
@@ -68,7 +68,6 @@ def more_telling(known: Fault | None, new: Fault) -> Fault:
     return new if known is None or new.cause > known.cause else known
 
 
-Metrics = dict[str, Any]
 Endpoint = bytes
 """How to reach a worker, in its engine's own terms."""
 

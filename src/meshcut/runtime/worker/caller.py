@@ -4,7 +4,6 @@ import contextlib
 import os
 import queue
 import socket
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -81,7 +80,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
         try:
             match requests.get():
                 case LoadBundle(epoch, rank, endpoints):
-                    bundle = msgspec.msgpack.decode(Path(setup.program_path).read_bytes(), type=Bundle)
+                    bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
                     engine.load(bundle)
                     engine.connect(setup.agent, epoch, rank, endpoints)
                     channel.send(Returned())

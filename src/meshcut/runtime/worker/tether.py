@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 import traceback
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
@@ -22,6 +23,8 @@ from meshcut.runtime.worker.engine import Engine, Waits
 from meshcut.wire import BlockingChannel, ChannelClosed, frames
 
 T = TypeVar("T")
+
+BACKLOG_BYTES = 16 << 10
 
 
 class EpochOver(Exception):
@@ -40,7 +43,7 @@ class Tether:
         self._setup = setup
         self._changed = threading.Condition()
         self._requests: list[Load | Join] = []
-        self._unsent = bytearray()
+        self._unsent: deque[memoryview] = deque()
         self._pulse = 0
         processes.start_helper("control", self._keep_in_touch)
 
@@ -69,6 +72,11 @@ class Tether:
         finally:
             self._blocked = False
 
+    @property
+    def has_backlog(self) -> bool:
+        """Whether a large message is still unsent. The next step waits for it, so that such messages never pile up."""
+        return any(len(frame.obj) > BACKLOG_BYTES for frame in self._unsent)  # type: ignore[arg-type]
+
     # For any thread.
 
     def wake(self) -> None:
@@ -79,9 +87,16 @@ class Tether:
         """Never blocks: an agent that is paused must not keep its workers from aborting."""
         with self._changed:
             if message is not None:
-                self._unsent += frames.encode(message)
+                self._unsent.append(memoryview(frames.encode(message)))
+            had_backlog = self.has_backlog
             with contextlib.suppress(OSError):
-                del self._unsent[: self._socket.send(self._unsent, socket.MSG_DONTWAIT)]
+                while self._unsent:
+                    sent = self._socket.send(self._unsent[0], socket.MSG_DONTWAIT)
+                    self._unsent[0] = self._unsent[0][sent:]
+                    if not self._unsent[0]:
+                        self._unsent.popleft()
+            if had_backlog and not self.has_backlog:
+                self._changed.notify_all()
 
     def apply(self, event: LeaseEvent) -> None:
         with self._changed:

@@ -1,13 +1,11 @@
 """One device. It loads the program once, and then runs one epoch after another until its agent hangs up."""
 
 import contextlib
-import math
 import os
 import socket
 import time
 from collections.abc import Iterator, Sequence
-from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -21,14 +19,13 @@ from meshcut.runtime.feeding.batches import BatchReader, BatchRing
 from meshcut.runtime.program import ChildSetup, Program
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.engine import Block, Engine, start_engine
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.tether import EpochOver, Tether
 
 CROWDED_NICENESS = 10
-MAX_METRIC_SIZE = 1 << 14
-"""As Python numbers, more elements than this would strain the memory bound and the history."""
 BACKSTOP_SLACK_BYTES = 256 << 20
 """The limit counts address space that is never touched, such as thread stacks and kernels' reserves."""
 
@@ -106,7 +103,7 @@ class Worker:
             now = time.monotonic()
             if lease.permit and step in lease.permit.saves and not saved:
                 return "save" if lease.allows(now, epoch, 0) and not self._snapshot.in_use else None
-            return "step" if lease.allows(now, epoch, step + 1) else None
+            return "step" if lease.allows(now, epoch, step + 1) and not self._tether.has_backlog else None
 
         return self._tether.wait(turn, epoch)
 
@@ -141,14 +138,10 @@ class Worker:
         self._recorder.add([call, *collectives])
         return results
 
-    def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> m.Metrics:
+    def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
         """Metrics are replicated, so only rank 0 reports them."""
-        plain = {}
-        for leaf, block in zip(leaves, blocks, strict=True) if rank == 0 else ():
-            array = self._engine.view(block)
-            too_large = f"{leaf.dtype}{list(leaf.shape)} is too large to report"
-            plain[leaf.name or "value"] = _jsonable(array.tolist()) if array.size <= MAX_METRIC_SIZE else too_large
-        return plain
+        reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
+        return {leaf.name or "value": to_message(self._engine.view(block)) for leaf, block in reported}
 
     def _initialise(self, epoch: int, rank: int) -> None:
         (key,) = self._bundle.functions["init"].inputs
@@ -189,15 +182,6 @@ class Worker:
         return self._engine.fault(epoch) or Fault(Cause.ERROR, f"worker {rank}: {type(error).__name__}: {error}", rank)
 
 
-def _jsonable(value: Any) -> Any:
-    """JSON has no infinities and no complex numbers, so those are spelled as Python spells them."""
-    if isinstance(value, list):
-        return [_jsonable(item) for item in value]
-    if isinstance(value, complex) or not math.isfinite(value):
-        return str(value)
-    return value
-
-
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     tether = Tether(sock, setup)
     if setup.workers_per_core > 1:
@@ -205,7 +189,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     try:
         tether.engine = engine = start_engine(setup)
         tether.next_request()
-        program = msgspec.msgpack.decode(Path(setup.program_path).read_bytes(), type=Program)
+        program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
         worker = Worker(tether, setup, engine, program)
     except MeshcutError as error:
         tether.tell(m.Unfit(str(error), error.exit_code))

@@ -1,0 +1,58 @@
+"""Jobs that each make a worker hold much memory outside XLA's own buffers, in a different way."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+
+ROWS, COLUMNS = 25_000, 1000
+
+
+def table() -> np.ndarray:
+    return np.arange(ROWS * COLUMNS, dtype=np.float32).reshape(ROWS, COLUMNS) % 1021
+
+
+def closed_over(mesh):
+    """The step and the evaluation both read a table of 100 MB."""
+    rows = table()
+
+    def step(state, index):
+        return {"x": state["x"] + jnp.asarray(rows)[index]}, {"first": state["x"][0]}
+
+    def evaluate(state, index):
+        return {"last": jnp.asarray(rows)[index, -1]}
+
+    def init(key):
+        return {"x": jnp.zeros(COLUMNS)}
+
+    return meshcut.Job(mesh, init, np.int32, step, {"x": P("d")}, evaluate=evaluate, eval_batch=np.int32)
+
+
+def sub_byte(mesh):
+    """The state has 100 million int4 elements on each device."""
+
+    def init(key):
+        return {"w": jnp.full((8 * ROWS, COLUMNS), -3, jnp.int4), "f": jnp.full(6, -1.5, jnp.float4_e2m1fn)}
+
+    def step(state, _):
+        return {"w": state["w"], "f": -state["f"]}, {"w": state["w"][0, :2], "f": state["f"][0]}
+
+    return meshcut.Job(mesh, init, np.int32, step, {"w": P("d")})
+
+
+def histograms(mesh):
+    """Each step reports 60 arrays of the largest size that is reported."""
+
+    def init(key):
+        return {"x": jax.random.normal(key, (60, 1 << 14)).at[0, 0].set(jnp.inf)}
+
+    def step(state, _):
+        return {"x": state["x"] + 1}, {str(index): row for index, row in enumerate(state["x"])}
+
+    return meshcut.Job(mesh, init, np.int32, step, {"x": P(None, "d")})
+
+
+def build(mesh, kind):
+    return globals()[kind](mesh)
