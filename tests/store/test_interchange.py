@@ -125,7 +125,7 @@ def test_a_run_starts_from_what_orbax_saved(tmp_path, options):
     params = {"w": jnp.arange(63.0).reshape(9, 7), "layers": [jnp.arange(7, dtype="bfloat16")]}
     tree = {"params": params, "opt": optax.adam(0.1).init(params), "step": 3, "nothing": None}
     if options:
-        ocp.Checkpointer(ocp.PyTreeCheckpointHandler(**options)).save(tmp_path / "3", tree)
+        ocp.Checkpointer(ocp.PyTreeCheckpointHandler(**options)).save(tmp_path / "3", tree | {"note": "not an array"})
     else:
         with ocp.CheckpointManager(tmp_path) as manager:
             manager.save(3, args=ocp.args.StandardSave(tree))
