@@ -2,9 +2,10 @@
 
 import contextlib
 import json
-import resource
+import re
 import socket
 import tracemalloc
+from pathlib import Path
 from typing import Any
 
 import jax.numpy as jnp
@@ -40,9 +41,15 @@ CHOICES = st.data()
 
 @pytest.fixture(autouse=True)
 def no_huge_allocation():
-    before_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    """Resets the process's peak memory first. Otherwise any earlier test with a higher peak would hide this one's."""
+
+    def peak_kb() -> int:
+        return int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
+
+    Path("/proc/self/clear_refs").write_text("5")
+    before_kb = peak_kb()
     yield
-    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before_kb < MOST_GROWTH_KB
+    assert peak_kb() - before_kb < MOST_GROWTH_KB
 
 
 def spliced(choices, data: bytes, within: int | None = None) -> bytes:
@@ -201,8 +208,17 @@ def test_a_token_that_int32_cannot_hold_is_refused(tmp_path, token):
 @given(CHOICES)
 def test_any_line_of_the_history_is_an_event_or_is_skipped(choices):
     line = b'{"time":1.5,"event":"step","step":1,"metrics":{"loss":1.0}}'
-    for event in events.decode_events([garbled_json(choices, line), b'{"a":' + b"[" * 5000]):
-        assert isinstance(event["event"], str) and isinstance(event["time"], float | int)
+    garbled = garbled_json(choices, line)
+    first, *between, last = events.decode_events([line, garbled, b'{"a":' + b"[" * 5000, line])
+    assert first == last == json.loads(line)
+    if between:
+        assert between == [json.loads(garbled)]
+        assert type(between[0]["event"]) is str and type(between[0]["time"]) in (float, int)
+
+
+@pytest.mark.parametrize("time", [b"true", b'"1.5"', b"null", b"[]"])
+def test_a_line_of_the_history_whose_time_is_not_a_number_is_skipped(time):
+    assert events.decode_events([b'{"time":%s,"event":"step"}' % time]) == []
 
 
 @contextlib.contextmanager

@@ -44,6 +44,10 @@ def tensorboard_scalars(directory) -> dict[str, list[tuple[int, float]]]:
     return scalars
 
 
+def end_of(trace_slice: dict) -> int:
+    return trace_slice["ts"] + trace_slice["dur"]
+
+
 def test_goodput_leaves_out_the_start_pauses_and_steps_that_were_lost():
     vitals = Vitals(last_step=100, started_at=1000.0)
 
@@ -125,8 +129,11 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
         steps = [each for each in slices if each["cat"] == "step"]
         assert [each["name"] for each in steps] == [f"step {step}" for step in range(3, 9)]
         assert [each["args"]["step"] for each in slices if each["name"] == "write shard"] == [4, 8]
-        parts = sorted((each for each in slices if each["cat"] in ("arithmetic", "collective")), key=lambda e: e["ts"])
-        assert all(one["ts"] + one["dur"] <= other["ts"] + other["dur"] for one, other in itertools.pairwise(parts))
+        parts = [each for each in slices if each["cat"] in ("arithmetic", "collective")]
+        parts.sort(key=lambda each: (each["ts"], each["dur"]))
+        assert {each["cat"] for each in parts} == {"arithmetic", "collective"}
+        assert all(end_of(one) <= other["ts"] for one, other in itertools.pairwise(parts))
+        assert all(any(step["ts"] <= part["ts"] and end_of(part) <= end_of(step) for step in steps) for part in parts)
         assert sum(each["dur"] for each in parts) == pytest.approx(sum(each["dur"] for each in steps), rel=0.001)
 
 

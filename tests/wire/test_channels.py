@@ -108,6 +108,7 @@ def test_a_recorded_connection_shows_nothing_and_cannot_be_replayed():
             proxy = await asyncio.start_server(tap, "127.0.0.1", 0)
             channel = await wire.connect(wire.Address(*proxy.sockets[0].getsockname()), SECRET, Note)
             await assert_echoes(channel, Note("confidential"))
+            assert len(recorded) > len(frames.encode(Note("confidential")))
             assert b"confidential" not in recorded and SECRET.key not in recorded
 
             reader, writer = await asyncio.open_connection(*address)
@@ -183,13 +184,23 @@ def test_any_bytes_are_a_message_or_close_the_channel(noise, start, length):
     body = frames.encode(Note("some text", b"bulk"))[frames.LENGTH.size :]
     body[start : start + length] = noise
     with contextlib.suppress(wire.ChannelClosed):
-        assert isinstance(frames.decode(body, Note | Other), Note | Other)
+        note = frames.decode(body, Note | Other)
+        fields = msgspec.msgpack.decode(body)  # Without types, so the message may hold only what the bytes say.
+        assert (fields["type"], fields["text"], fields.get("bulk", b"")) == ("Note", note.text, note.bulk)
+        assert (type(note.text), type(note.bulk)) == (str, bytes)
 
 
 @given(st.text() | st.from_regex(r"\[?[a-z:.0-9]*\]?:\d+", fullmatch=True))
 def test_any_text_is_an_address_or_bad_input(text):
     with contextlib.suppress(BadInput):
-        assert 0 <= wire.Address.parse(text).port < 65536
+        address = wire.Address.parse(text)
+        assert 0 <= address.port < 65536
+        assert wire.Address.parse(str(address)) == address
+
+
+@pytest.mark.parametrize(("text", "host", "port"), [("node-1:80", "node-1", 80), ("[::1]:65535", "::1", 65535)])
+def test_an_address_is_parsed_into_its_host_and_port(text, host, port):
+    assert wire.Address.parse(text) == (host, port)
 
 
 def test_secret_files_are_private_long_and_stable(tmp_path):
@@ -198,6 +209,7 @@ def test_secret_files_are_private_long_and_stable(tmp_path):
     assert wire.Secret.read_or_create(path) == secret
     assert os.listdir(tmp_path) == ["secret"]
     assert secret.key.decode() not in f"{secret} {secret!r}"
+    assert path.stat().st_mode & 0o777 == 0o600 and len(secret.key) >= 32
     assert secret.derive("one") != secret.derive("two")
     path.chmod(0o644)
     with pytest.raises(BadInput, match="chmod 600"):

@@ -45,7 +45,7 @@ def decode_events(lines: Iterable[bytes]) -> list[Event]:
     for line in lines:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             event = msgspec.json.decode(line, type=Event)
-            if isinstance(event.get("event"), str) and isinstance(event.get("time"), float | int):
+            if isinstance(event.get("event"), str) and type(event.get("time")) in (float, int):
                 events.append(event)
     return events
 

@@ -16,7 +16,8 @@ class Address(NamedTuple):
     def parse(text: str) -> "Address":
         """Accepts "host3:7070", "[::1]:7070", and ":7070" for loopback."""
         host, colon, port = text.strip().rpartition(":")
-        if not (colon and port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 2**16):
+        is_port = port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 2**16
+        if not (colon and is_port) or any(map(str.isspace, host)):
             raise BadInput(f"{text!r} is not an address. Write it as HOST:PORT, such as host3:7070.")
         return Address(host.strip("[]") or LOOPBACK, int(port))
 
