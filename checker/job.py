@@ -5,7 +5,9 @@ integer leaves hash every batch and every random draw so far, so a step that is 
 another changes them for good.
 """
 
+import os
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import jax
@@ -14,6 +16,13 @@ import numpy as np
 from jax.sharding import PartitionSpec as P
 
 FEATURES, HIDDEN, CLASSES, BUCKETS = 37, 51, 13, 101
+
+
+def _wait_while_stalled() -> None:
+    """The checker leaves a note for one machine, whose loader is then stuck until the note is gone."""
+    controls = os.environ.get("CHECKER_CONTROLS")
+    while controls and Path(controls).with_name("stall-batches").exists():
+        time.sleep(0.2)
 
 
 def build(mesh, rows="27", ballast="40001", pace_s="0.05", rounds="2"):
@@ -36,6 +45,7 @@ def build(mesh, rows="27", ballast="40001", pace_s="0.05", rounds="2"):
 
     def batch(number):
         time.sleep(float(pace_s))
+        _wait_while_stalled()
         draws = np.random.default_rng(number)
         x = draws.standard_normal((int(rows), FEATURES), np.float32)
         return {"x": x, "y": np.tanh(x[:, :CLASSES]), "ids": draws.integers(0, BUCKETS, int(rows), np.int32)}

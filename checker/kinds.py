@@ -29,6 +29,8 @@ class Kind:
     """An export may fail meanwhile, even on a shared file system."""
     refusal: int | None = None
     """A `train` must end with this exit code meanwhile."""
+    stalls: bool = False
+    """A `slow` event must name one of its `hosts`."""
 
 
 KILLED = (-9, 137)
@@ -75,6 +77,8 @@ KINDS = {
     "flip-bit-in-gloo-header": Kind(Abort.MAY),
     "flip-bit-in-control": Kind(Abort.MAY),
     "slow-link": HARMLESS,
+    "overflowing-link": HARMLESS,
+    "bloated-link": HARMLESS,
     "stranger": HARMLESS,
     "clock-jump": HARMLESS,
     "full-disk": _DISK_TROUBLE,
@@ -83,7 +87,11 @@ KINDS = {
     "passing-read-error": _WORKER_DIES,
     "lasting-read-errors": _WORKER_DIES,
     "stuck-disk": Kind(Abort.MAY, hides_state=True),
-    "hang-save-thread": Kind(Abort.MAY),
+    "hang-save-thread": _FREEZE,
+    "stalled-save": Kind(Abort.NEVER, hides_state=True, stalls=True),
+    "stalled-batch": Kind(Abort.NEVER, stalls=True),
+    "stalled-save-past-limit": Kind(Abort.MAY, hides_state=True, stalls=True),  # judge/stalls.py says when it must.
+    "stalled-batch-past-limit": Kind(Abort.MAY, stalls=True),
     "power-loss": _POWER_LOSS,
     "power-loss-everywhere": _POWER_LOSS,
     "truncated-disk": _MACHINE_DIES,

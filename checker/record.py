@@ -47,6 +47,8 @@ class Fault:
     files: tuple[str, ...] = ()
     idle: bool = False
     """It held a thread that had nothing to do."""
+    stall_limit_s: float | None = None
+    """Set for a stall that outlasted this limit while a spare was free."""
 
     @property
     def kind(self) -> Kind:
@@ -66,6 +68,7 @@ class Fault:
             offset_s=line.get("offset_s", 0.0),
             files=tuple(line.get("files", ())),
             idle=line.get("idle", False),
+            stall_limit_s=line.get("stall_limit_s"),
         )
 
 

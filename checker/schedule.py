@@ -12,7 +12,8 @@ LIGHT = Workload(settings={"ballast": "10001", "rows": "301", "rounds": "20", "p
 HEAVY = Workload(commit_every=10, settings={**LIGHT.settings, "ballast": "3000001", "pace_s": "0"}, is_large=True)
 """Always busy, and large enough that its arrays, not the idle process, decide a worker's memory."""
 LAYERED = Workload(is_large=True, file="layered_job.py")
-WORKLOADS = {"light": LIGHT, "heavy": HEAVY, "layered": LAYERED}
+SHUFFLING = Workload(mesh="data=12", workers_per_machine=4, commit_every=2, is_large=True, file="shuffling_job.py")
+WORKLOADS = {"light": LIGHT, "heavy": HEAVY, "layered": LAYERED, "shuffling": SHUFFLING}
 
 LAYOUTS = {
     "single": Layout(),
@@ -25,7 +26,12 @@ LAYOUTS = {
     "layered-single": Layout(job="layered"),
     "layered-shared": Layout(machines=3, job="layered"),
     "layered-spare": Layout(machines=3, spares=1, job="layered"),
+    "stall-shared": Layout(machines=3, spares=1, stall_limit_s=15),
+    "stall-local": Layout(machines=3, spares=1, local_disks=True, stall_limit_s=15),
+    "shuffling-local": Layout(machines=3, local_disks=True, disk_bytes=2**29, job="shuffling", mtu=60_000),
 }
+STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
+LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
 HEAVY_MOVES = {
     "heavy": [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]],
     "heavy-local": [["empty-disk"], ["power-loss"]],
@@ -71,6 +77,8 @@ def draw_scenarios(
     """Each round has every kind of fault once, and some pairs. A kind takes turns among the layouts that allow it."""
     draws = random.Random(seed)
     ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
+    stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
+    ordinary = [name for name in ordinary if name not in stalling]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
@@ -89,6 +97,10 @@ def draw_scenarios(
     flips = random.Random(f"{seed}-flips")
     scenarios += _in_runs(f"{seed}-flips", _draw_singles(FLIPS, rounds, only, ordinary, flips), flips)
     scenarios += _in_runs(f"{seed}-flips", _draw_singles(FLIPS[:1], rounds, only, layered, flips), flips)
+    scenarios += _in_runs(str(seed), _draw_singles(STALL_FAULTS, rounds, only, stalling, draws), draws)
+    scenarios += _in_runs(
+        str(seed), _draw_singles(LOADED_LINK_FAULTS, rounds, only, [*(layouts or LAYOUTS)], draws), draws
+    )
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

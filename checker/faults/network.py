@@ -6,9 +6,11 @@ import time
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine, several_machines
 from checker.lab import shim
-from checker.lab.cluster import CONTROL_PORTS, DATA_PORTS, Cluster
+from checker.lab.cluster import CONTROL_PORTS, DATA_PORTS, Cluster, Layout
 from checker.lab.machines import Machine
-from checker.lab.network import cut_off, dropping, on_ports, sent_by, sent_to, throttled
+from checker.lab.network import behind_a_queue, cut_off, dropping, on_ports, sent_by, sent_to, throttled
+
+LOADED_LINK_S = 60.0
 
 
 @fault("partition", several_machines)
@@ -88,6 +90,31 @@ def _flip(cluster: Cluster, machine: Machine, pid: int, call: int, ports: range)
     if flipped_at is None:
         raise Missed
     return Strike([machine], time=flipped_at, details={"bit": bit})
+
+
+def _loads_the_network(layout: Layout) -> bool:
+    return layout.job == "shuffling"
+
+
+@fault("overflowing-link", _loads_the_network)
+def overflowing_link(cluster: Cluster):
+    """50 Mbit/s with a queue of 100 ms. Left to TCP, dozens of connections keep it full and a quarter is lost."""
+    yield from _loaded_link(cluster, queue_packets=12)
+
+
+@fault("bloated-link", _loads_the_network)
+def bloated_link(cluster: Cluster):
+    """50 Mbit/s with a queue that never overflows. Left to TCP, packets wait in it for seconds."""
+    yield from _loaded_link(cluster, queue_packets=100_000)
+
+
+def _loaded_link(cluster: Cluster, queue_packets: int):
+    machine = any_machine(cluster)
+    strike = Strike([machine], lasts=False, details={"spare": True})
+    with behind_a_queue(machine, 50_000, queue_packets):
+        time.sleep(LOADED_LINK_S)
+        cluster.await_commits(1)
+        yield strike
 
 
 @fault("stranger", several_machines)

@@ -44,9 +44,9 @@ def hang_transfer_thread(cluster: Cluster):
 
 @fault("hang-save-thread")
 def hang_save_thread(cluster: Cluster):
-    """To the rest of the worker this is a disk that has stopped, and it is judged as one."""
+    """It stops wherever it is, even with nothing to save. That is a hang like any other."""
     worker = any_worker(cluster)
-    strike = Strike(ranks=[worker.rank])
+    strike = Strike(ranks=[worker.rank], survivable=True)
     with worker.machine.controls.blocking(worker.pid, threads.named(worker.pid, "mc-save")):
         yield strike
 

@@ -34,6 +34,9 @@ class Layout:
     disk_bytes: int = 256 * 2**20
     job: str = "light"
     """Its name in schedule.py."""
+    stall_limit_s: float | None = None
+    """None leaves Meshcut's default."""
+    mtu: int = 1500
 
 
 @dataclass(frozen=True)
@@ -134,7 +137,7 @@ class Cluster:
 
     def _machine(self, name: str, number: int, disk: Disk | None) -> Machine:
         directory = self._scratch / name
-        return Machine(name, number, directory, disk or Disk(directory, self.layout.disk_bytes))
+        return Machine(name, number, directory, disk or Disk(directory, self.layout.disk_bytes), self.layout.mtu)
 
     def _arguments(self, machine: Machine) -> list[str]:
         if machine in self.etcd:
@@ -143,6 +146,8 @@ class Cluster:
         common = [f"--run-dir={machine.run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
         train = ["train", *self.workload.arguments(), f"--steps={self.steps}", "--json"]
         train.append(f"--commit-every={self.workload.commit_every}")
+        if self.layout.stall_limit_s:
+            train.append(f"--stall-limit={self.layout.stall_limit_s}")
         if len(self.machines) == 1:
             return [*train, *common]
         common += [f"--coordinators={_addresses(self.machines[:2], CONTROL_PORTS)}", f"--secret-file={self._secret}"]

@@ -15,7 +15,7 @@ from checker.recorder import Command
 
 
 class Machine:
-    def __init__(self, name: str, number: int, directory: Path, disk: Disk):
+    def __init__(self, name: str, number: int, directory: Path, disk: Disk, mtu: int = 1500):
         self.name, self.disk = name, disk
         self.address, self.link = f"10.213.{number}.2", f"link{number}"
         self.run_dir = disk.path / "run"
@@ -24,7 +24,7 @@ class Machine:
         self._namespace = directory / "net"
         directory.mkdir(exist_ok=True)
         self.controls = shim.Controls.create(directory / "controls")
-        self._connect()
+        self._connect(mtu)
 
     @property
     def enter(self) -> list[str]:
@@ -66,16 +66,16 @@ class Machine:
         if self.command:
             self.command.wait()
 
-    def _connect(self) -> None:
+    def _connect(self, mtu: int) -> None:
         router = f"10.213.{self._number}.1"
         self._namespace.touch()
         run("unshare", f"--net={self._namespace}", "true")
         outside = f"""link add {self.link} type veth peer name eth0 netns {self._namespace}
             addr add {router}/24 dev {self.link}
-            link set {self.link} up"""
+            link set {self.link} mtu {mtu} up"""
         inside = f"""link set lo up
             addr add {self.address}/24 dev eth0
-            link set eth0 up
+            link set eth0 mtu {mtu} up
             route add 10.213.0.0/16 via {router}"""
         run("ip", "-batch", "-", stdin=outside)
         run(*self.enter, "ip", "-batch", "-", stdin=inside)

@@ -53,3 +53,24 @@ def throttled(machine: Machine, kbit_s: int) -> Iterator[None]:
     finally:
         for enter, link in ends:
             run(*enter, "tc", "qdisc", "del", "dev", link, "root")
+
+
+@contextlib.contextmanager
+def behind_a_queue(machine: Machine, kbit_s: int, packets: int) -> Iterator[None]:
+    """Caps the machine's link both ways, with a queue that drops whatever exceeds this many packets, small or large.
+
+    Both queues are in the router. One in the machine itself would push back on its senders, which a switch cannot.
+    """
+    uplink = f"up-{machine.link}"
+    run("ip", "link", "add", uplink, "mtu", "65000", "up", "type", "ifb")
+    commands = [f"qdisc add dev {machine.link} ingress"]
+    commands += [f"filter add dev {machine.link} ingress u32 match u32 0 0 action mirred egress redirect dev {uplink}"]
+    for link in (machine.link, uplink):
+        commands += [f"qdisc add dev {link} root handle 1: tbf rate {kbit_s}kbit burst 128kb latency 1s"]
+        commands += [f"qdisc add dev {link} parent 1:1 pfifo limit {packets}"]
+    run("tc", "-batch", "-", stdin="\n".join(commands) + "\n")
+    try:
+        yield
+    finally:
+        run("tc", "-batch", "-", stdin=f"qdisc del dev {machine.link} ingress\nqdisc del dev {machine.link} root\n")
+        run("ip", "link", "del", uplink)

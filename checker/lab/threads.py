@@ -9,12 +9,12 @@ from pathlib import Path
 from threading import Event, Thread
 
 _SEIZE, _INTERRUPT, _DETACH, _ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
-_SIDE_THREADS = ("mc-save", "mc-products", "mc-net-lane")
+_SIDE_THREADS = ("mc-products", "mc-net-lane")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def busiest_thread(pid: int) -> int:
-    """The one that does the arithmetic and the collectives right now. Side threads have faults of their own."""
+    """The one that computes, or the one that saves. The other side threads have faults of their own."""
     before = _running_time_ns(pid)
     time.sleep(0.5)
     after = _running_time_ns(pid)

@@ -10,7 +10,7 @@ from checker.system import System
 from tests.support.needs import needs_checker
 
 PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage abort
-    no-false-abort progress exit-codes clean-stop"""
+    stall no-false-abort progress exit-codes clean-stop"""
 
 
 @pytest.mark.processes
