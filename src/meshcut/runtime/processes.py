@@ -7,6 +7,8 @@ import mmap
 import os
 import resource
 import signal
+import socket
+import stat
 import subprocess
 import sys
 import threading
@@ -164,6 +166,19 @@ def is_paused(pid: int) -> bool:
         return _stat(f"/proc/{pid}/stat")[1][0] in _PAUSED
     except OSError:
         return False
+
+
+def own_sockets() -> Iterator[tuple[int, socket.socket]]:
+    """Yields the inode and a duplicate of each socket of this process. Each is closed before the next is made."""
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        try:
+            status = os.fstat(descriptor)
+            duplicate = socket.socket(fileno=os.dup(descriptor)) if stat.S_ISSOCK(status.st_mode) else None
+        except OSError:
+            continue  # Another thread has closed it.
+        if duplicate:
+            with duplicate:
+                yield status.st_ino, duplicate
 
 
 def times_slept(thread: int) -> int:

@@ -9,8 +9,10 @@ from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any
 
 from meshcut import wire
+from meshcut.runtime.congestion import CongestionGuard
 from meshcut.runtime.events import EventTail
 from meshcut.runtime.program import EventLines
+from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.protocol.signals import Effect, Stop, Tick
 from meshcut.runtime.supervisor import Done
 
@@ -56,6 +58,7 @@ class Shell:
     async def run(self, stop: asyncio.Event) -> Done:
         self.spawn(self._tick())
         self.spawn(self._pass_on(stop))
+        self.spawn(self._guard_against_congestion())
         return await self.done
 
     def _finished(self, task: asyncio.Task) -> None:
@@ -68,6 +71,12 @@ class Shell:
             self.feed(Tick())
             await asyncio.sleep(TICK_S)
             await asyncio.sleep(0)  # After a stall, what arrived meanwhile is handled before anyone is judged.
+
+    async def _guard_against_congestion(self) -> None:
+        guard = CongestionGuard()
+        while True:
+            await asyncio.sleep(Timing().heartbeat_s)
+            guard.adjust()
 
     async def _pass_on(self, stop: asyncio.Event) -> None:
         await stop.wait()

@@ -10,6 +10,7 @@ from meshcut.wire.address import Address
 from meshcut.wire.channel import connection_failure
 from meshcut.wire.frames import ChannelClosed
 from meshcut.wire.secret import Secret, tls_context
+from meshcut.wire.tcp import tune_for_low_latency
 
 GROWTH_BYTES = 1 << 22
 """A frame gets memory as it arrives, whatever length it announces."""
@@ -61,7 +62,7 @@ def connect_blocking(address: Address, secret: Secret, incoming: Any, timeout_s:
     """Whenever the peer is silent for `timeout_s` while it is being waited for, the channel closes."""
     try:
         with socket.create_connection(address, timeout_s) as plain:
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            tune_for_low_latency(plain)
             return BlockingChannel(tls_context(secret, server=False).wrap_socket(plain), incoming)
     except OSError as error:
         raise connection_failure(address, error) from None

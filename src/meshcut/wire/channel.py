@@ -9,6 +9,7 @@ from meshcut.wire import frames
 from meshcut.wire.address import Address
 from meshcut.wire.frames import ChannelClosed
 from meshcut.wire.secret import Secret, tls_context
+from meshcut.wire.tcp import tune_for_low_latency
 
 READ_AHEAD_BYTES = 1 << 20
 MAX_BACKLOG_BYTES = frames.MAX_FRAME_BYTES
@@ -87,6 +88,7 @@ async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: fl
     try:
         async with asyncio.timeout(timeout_s):
             reader, writer = await asyncio.open_connection(*address, ssl=tls, limit=READ_AHEAD_BYTES)
+        tune_for_low_latency(writer.get_extra_info("socket"))
     except OSError as error:
         raise connection_failure(address, error) from None
     return Channel(reader, writer, incoming)

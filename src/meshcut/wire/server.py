@@ -11,6 +11,7 @@ from meshcut.wire.address import Address
 from meshcut.wire.channel import READ_AHEAD_BYTES, Channel
 from meshcut.wire.frames import ChannelClosed
 from meshcut.wire.secret import Secret, tls_context
+from meshcut.wire.tcp import tune_for_low_latency
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
@@ -72,7 +73,7 @@ class Server:
             await self._handler(channel)
 
     async def _prove(self, sock: socket.socket) -> Channel:
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        tune_for_low_latency(sock)
         _notice_dead_peers(sock)
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)
         transport, protocol = await self._loop.connect_accepted_socket(

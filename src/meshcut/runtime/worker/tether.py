@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from meshcut.runtime import processes
+from meshcut.runtime.congestion import CongestionGuard
 from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.events import append_lines, encode_event
 from meshcut.runtime.program import ChildSetup
@@ -45,6 +46,7 @@ class Tether:
         self._requests: list[Load | Join] = []
         self._unsent: deque[memoryview] = deque()
         self._pulse = 0
+        self._congestion = CongestionGuard()
         processes.start_helper("control", self._keep_in_touch)
 
     # For the working thread.
@@ -143,6 +145,7 @@ class Tether:
                 elif time.monotonic() >= wake_at:
                     beat_at = time.monotonic() + self._setup.timing.heartbeat_s
                     self._beat()
+                    self._congestion.adjust()
                 else:
                     self.tell(None)
 

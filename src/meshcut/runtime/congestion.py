@@ -1,0 +1,158 @@
+"""Slows a process's TCP senders down when they overload a link, so that heartbeats still get through.
+
+TCP's own congestion control leaves two gaps. It never sends less than two segments per round trip on a connection, so
+dozens of connections with large segments can overflow a slow link's queue for good, and a quarter of all packets are
+lost. And on a link with a deep queue it sees no loss until packets wait for seconds. Either way, heartbeats share the
+link with the data, and a machine that is only slow looks dead (journal/slow-links.md).
+
+So each process watches the kernel's statistics of its connections to each other host. While they show an overloaded
+link, it caps the connections' pacing rate just below what they deliver. It raises the cap when the overload has passed,
+and then removes it. On a healthy link it changes nothing.
+"""
+
+import contextlib
+import socket
+import struct
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from meshcut.runtime import processes
+
+MAX_LOSS = 0.08
+"""The fraction of retransmitted bytes above which a link counts as overloaded, if it also has a queue."""
+MIN_QUEUE_S = 0.02
+"""Loss with less queueing delay than this is not caused by our traffic, so sending less would not cure it."""
+MAX_QUEUE_S = 0.5
+"""The queueing delay above which a link counts as overloaded without any loss."""
+BULK_BYTES = 8 << 10
+"""A connection that sends less in one period carries only control messages, and says little about the link."""
+MIN_BYTES_PER_S = 64 << 10
+CALM_PERIODS = 20
+"""A cap is removed after this many periods of traffic without overload. By then it has grown 2,000-fold."""
+
+_SO_MAX_PACING_RATE = 47
+_UNLIMITED = 2**64 - 1
+_TCP_INFO = struct.Struct("=68xI48xQ20xI16xQQ16xQQ")
+"""The fields of Linux's `struct tcp_info` that `_read_counters` names. The kernel only ever appends to it."""
+
+
+class Traffic(NamedTuple):
+    """What one or more connections have sent, since they were opened or over one period."""
+
+    sent_bytes: int = 0
+    resent_bytes: int = 0
+    delivered_bytes: int = 0
+    busy_s: float = 0.0
+    """The time for which they had something to send and the receiver had room, summed over the connections."""
+    queue_s: float = 0.0
+    """By how much the round trip now exceeds the shortest ever seen, on the worst connection."""
+
+    def since(self, earlier: "Traffic") -> "Traffic":
+        """Returns the traffic between an earlier reading of the same connection and this one."""
+        return Traffic(
+            self.sent_bytes - earlier.sent_bytes,
+            self.resent_bytes - earlier.resent_bytes,
+            self.delivered_bytes - earlier.delivered_bytes,
+            self.busy_s - earlier.busy_s,
+            self.queue_s,
+        )
+
+    @staticmethod
+    def total(parts: Sequence["Traffic"]) -> "Traffic":
+        """Adds up the traffic of several connections."""
+        return Traffic(
+            sum(part.sent_bytes for part in parts),
+            sum(part.resent_bytes for part in parts),
+            sum(part.delivered_bytes for part in parts),
+            sum(part.busy_s for part in parts),
+            max((part.queue_s for part in parts), default=0.0),
+        )
+
+    @property
+    def is_overload(self) -> bool:
+        """Whether this traffic shows a link whose queue is overflowing, or is too long."""
+        overflows = self.resent_bytes > MAX_LOSS * self.sent_bytes and self.queue_s >= MIN_QUEUE_S
+        return overflows or self.queue_s >= MAX_QUEUE_S
+
+
+class RateCap:
+    """Chooses the pacing rate of each connection to one host: multiplicative decrease, and accelerating increase."""
+
+    def __init__(self) -> None:
+        self.bytes_per_s: float | None = None
+        """The cap, or None if TCP is left alone."""
+        self._floor = 0.0
+        self._calm_periods = CALM_PERIODS
+
+    def update(self, traffic: Traffic) -> None:
+        """Takes account of one period's traffic."""
+        if traffic.delivered_bytes <= 0 or traffic.busy_s <= 0:
+            return  # The link is idle or cut, and neither says how fast it is.
+        if not traffic.is_overload:
+            self._calm_periods += 1
+            growth = 1 + 0.05 * self._calm_periods
+            is_needed = self.bytes_per_s and self._calm_periods < CALM_PERIODS
+            self.bytes_per_s = self.bytes_per_s * growth if self.bytes_per_s and is_needed else None
+            return
+        is_repeated, self._calm_periods = self._calm_periods < 2, 0
+        if is_repeated or self.bytes_per_s:  # One burst of losses is normal when a collective begins.
+            self._decrease(traffic.delivered_bytes / traffic.busy_s)
+
+    def _decrease(self, goodput: float) -> None:
+        # The floor follows only what the link itself allowed. If it followed the cap, random loss would drive it to 0.
+        if self.bytes_per_s is None or goodput < self.bytes_per_s / 2:
+            self._floor = max(goodput / 3, MIN_BYTES_PER_S)
+        self.bytes_per_s = max(0.8 * min(goodput, self.bytes_per_s or goodput), self._floor)
+
+
+class CongestionGuard:
+    """Applies a RateCap for each host to all TCP connections of this process, whichever library has opened them."""
+
+    def __init__(self) -> None:
+        self._caps: dict[str, RateCap] = defaultdict(RateCap)
+        self._counters: dict[int, Traffic] = {}
+        """The last reading of each connection, by inode."""
+
+    def adjust(self) -> None:
+        """Reads the kernel's counters and updates the caps. Call it with every heartbeat."""
+        earlier, self._counters = self._counters, {}
+        periods: dict[str, list[Traffic]] = defaultdict(list)
+        for inode, host, connection in _connections():
+            with contextlib.suppress(OSError):
+                self._counters[inode] = counters = _read_counters(connection)
+                if (period := counters.since(earlier.get(inode, Traffic()))).sent_bytes >= BULK_BYTES:
+                    periods[host].append(period)
+        were_capped = {host for host, cap in self._caps.items() if cap.bytes_per_s}
+        for host, parts in periods.items():
+            self._caps[host].update(Traffic.total(parts))
+        if hosts := were_capped | {host for host, cap in self._caps.items() if cap.bytes_per_s}:
+            self._apply_caps(hosts)
+
+    def _apply_caps(self, hosts: set[str]) -> None:
+        for _, host, connection in _connections():
+            if host in hosts:
+                rate = struct.pack("=Q", int(self._caps[host].bytes_per_s or _UNLIMITED))
+                with contextlib.suppress(OSError):
+                    connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
+
+
+def _connections() -> Iterator[tuple[int, str, socket.socket]]:
+    """Yields the inode, the peer's address and a short-lived duplicate of each open connection to another host."""
+    for inode, connection in processes.own_sockets():
+        if connection.proto != socket.IPPROTO_TCP:
+            continue
+        try:
+            peer, own = connection.getpeername()[0], connection.getsockname()[0]
+        except OSError:
+            continue  # It is listening, or has been closed.
+        if peer != own:
+            yield inode, peer, connection
+
+
+def _read_counters(connection: socket.socket) -> Traffic:
+    """Kernels before 4.19 do not count the bytes sent, so their connections look idle and are left alone."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
+    rtt_us, acked_bytes, min_rtt_us, busy_us, receiver_full_us, sent_bytes, resent_bytes = _TCP_INFO.unpack(info)
+    queue_s = max(rtt_us - min_rtt_us, 0) / 1e6
+    return Traffic(sent_bytes, resent_bytes, acked_bytes, (busy_us - receiver_full_us) / 1e6, queue_s)
