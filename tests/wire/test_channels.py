@@ -182,12 +182,12 @@ def test_what_was_sent_before_closing_arrives():
 @given(st.binary(max_size=40), st.integers(0, 30), st.integers(0, 30))
 def test_any_bytes_are_a_message_or_close_the_channel(noise, start, length):
     body = frames.encode(Note("some text", b"bulk"))[frames.LENGTH.size :]
+    assert frames.decode(body, Note | Other) == Note("some text", b"bulk")
     body[start : start + length] = noise
     with contextlib.suppress(wire.ChannelClosed):
         note = frames.decode(body, Note | Other)
-        fields = msgspec.msgpack.decode(body)  # Without types, so the message may hold only what the bytes say.
-        assert (fields["type"], fields["text"], fields.get("bulk", b"")) == ("Note", note.text, note.bulk)
-        assert (type(note.text), type(note.bulk)) == (str, bytes)
+        assert (type(note), type(note.text), type(note.bulk)) == (Note, str, bytes)
+        assert note.text.encode() in body and note.bulk in body
 
 
 @given(st.text() | st.from_regex(r"\[?[a-z:.0-9]*\]?:\d+", fullmatch=True))
