@@ -9,7 +9,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-from jax.sharding import AbstractMesh, NamedSharding
+from jax.sharding import AbstractMesh, Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -87,7 +87,12 @@ def test_the_reference_does_not_go_through_the_importer(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "layout", [P(None, "model"), NamedSharding(AbstractMesh((3, 2), tuple(MESH)), P(None, "model"))]
+    "layout",
+    [
+        P(None, "model"),
+        NamedSharding(AbstractMesh((3, 2), tuple(MESH)), P(None, "model")),
+        NamedSharding(Mesh(np.full((3, 2), jax.devices()[0]), tuple(MESH)), P(None, "model")),
+    ],
 )
 def test_constraints_bind_the_plan_and_not_the_reference(layout):
     job = small_job(jax.jit(lambda x: jax.lax.with_sharding_constraint(x, layout)))
@@ -110,6 +115,12 @@ def test_the_tolerance_is_the_jobs_or_that_of_the_narrowest_type(fields, rtol):
         "key": None,
         "metrics/positive": None,
     }
+
+
+def test_the_reference_keeps_a_nan_in_a_large_maximum():
+    batch = np.where(np.arange(8192) == 5000, np.nan, 1).astype(np.float32)
+    job = meshcut.Job(MESH, lambda key: (), lambda step: batch, lambda state, x: (state, x.max()), {}, {"": P("data")})
+    assert meshcut.check(job, virtual=True).passed
 
 
 def test_a_batch_that_changes_shape():

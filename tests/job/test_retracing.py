@@ -15,6 +15,7 @@ from meshcut.job.tracing import trace_job
 from tests.runtime.commands import Command
 
 PIXELS = np.full(4, 200, np.uint8)
+REF = jax.new_ref(1)
 
 
 @jax.tree_util.register_dataclass
@@ -56,6 +57,10 @@ REFUSED = {
         job_of([np.zeros(4, np.int32), np.int32(2)], lambda s, x: [s[0] + x * s[1], 2]),
         '"1" is first of type int32',
     ),
+    "a Ref that is closed over": (job_of(0, lambda total, _: total + REF[...]), "closes over a Ref"),
+    "a Ref in the batch": (job_of(0, lambda total, ref: total + ref[...], lambda n: REF), "holds a jax.Ref"),
+    "a token in the state": (job_of(0, lambda *_: jax.lax.create_token()), "not an array"),
+    "the gradient of an integer": (job_of(0, lambda i, _: jax.grad(jnp.float32, allow_int=True)(i)), "holds no data"),
     "only evaluation is affected": (
         job_of(2, lambda gain, _: gain + jnp.int32(0), evaluate=lambda gain, x: x * gain, eval_batch=lambda n: PIXELS),
         "trace evaluate again",
@@ -64,7 +69,7 @@ REFUSED = {
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_a_state_that_would_change_the_program_is_refused(name):
+def test_a_job_that_cannot_be_run_faithfully_is_refused(name):
     job, message = REFUSED[name]
     with pytest.raises(meshcut.BadInput, match=message):
         trace_job(job)

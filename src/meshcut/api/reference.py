@@ -3,45 +3,95 @@
 Nothing here is flattened, retyped or patched, so the reference shares no assumption with Meshcut's compiler.
 """
 
+import logging
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from typing import Any
 
 import jax
 import jax.numpy as jnp
 import numpy as np
-from jax.extend.core import Jaxpr, jaxprs_in_params
+from jax.extend.core import ClosedJaxpr, Jaxpr, jaxpr_as_fun, jaxprs_in_params
+from jax.extend.core.primitives import copy_p, sharding_constraint_p
 from jax.sharding import Mesh
 
 from meshcut.job import user_code
+
+logger = logging.getLogger(__name__)
+
+COMPILER_OPTIONS = {"xla_cpu_experimental_ynn_fusion_type": ""}
+"""This turns off XLA's YNNPACK kernels, whose `max` and `min` drop NaNs from large arrays."""
 
 
 class Reference:
     """One of a job's functions under `jax.jit`.
 
-    It runs with no mesh in context if it can. A sharding constraint with a bare `PartitionSpec` needs a mesh that has
-    the axes it names, so otherwise it runs under a mesh with the job's axes and a single device.
+    Sharding constraints change no value, but JAX may refuse to run them on one device. So the first of these ways
+    that works is used:
+
+    1. The function as it is.
+    2. Under a mesh with the job's axes and a single device, which a bare `PartitionSpec` needs.
+    3. With the constraints taken out of its jaxpr, for those on a mesh of devices that this machine lacks.
     """
 
     def __init__(self, function: Callable[..., Any], name: str, axes: list[str]):
-        self._jitted, self._name, self._axes = jax.jit(function), name, axes
-        self._mesh: Mesh | None = None
+        self._name = name
+        one_device = Mesh(np.reshape(jax.devices()[:1], [1] * len(axes)), axes)
+        jit = partial(jax.jit, compiler_options=COMPILER_OPTIONS if jax.default_backend() == "cpu" else None)
+        self._ways: list[tuple[Any, Callable[[], AbstractContextManager]]] = [
+            (jit(function), nullcontext),
+            (jit(function), lambda: jax.set_mesh(one_device)),
+            (jit(_without_constraints(function)), nullcontext),
+        ]
 
     def __call__(self, *arguments: Any) -> Any:
-        return self._attempt(lambda: jax.block_until_ready(self._jitted(*arguments)))
+        return self._attempt(lambda jitted: jax.block_until_ready(jitted(*arguments)))
 
     def float_dtypes(self, *arguments: Any) -> set[np.dtype]:
         """Returns the floating-point and complex types that the function computes with."""
-        return set(_float_dtypes(self._attempt(lambda: self._jitted.trace(*arguments)).jaxpr.jaxpr))
+        return set(_float_dtypes(self._attempt(lambda jitted: jitted.trace(*arguments)).jaxpr.jaxpr))
 
-    def _attempt(self, action: Callable[[], Any]) -> Any:
+    def _attempt(self, action: Callable[[Any], Any]) -> Any:
+        errors = []
         with user_code(f"running {self._name} on one device"):
-            if self._mesh is None:
+            for index, (jitted, context) in enumerate(self._ways):
                 try:
-                    return action()
-                except (RuntimeError, ValueError):
-                    self._mesh = Mesh(np.reshape(jax.devices()[:1], [1] * len(self._axes)), self._axes)
-            with jax.set_mesh(self._mesh):
-                return action()
+                    with context():
+                        result = action(jitted)
+                except (RuntimeError, ValueError) as error:
+                    logger.debug("The reference for %s tries another way, after: %s", self._name, error)
+                    errors.append(error)
+                else:
+                    del self._ways[:index]
+                    return result
+            raise errors[0]
+
+
+def _without_constraints(function: Callable[..., Any]) -> Callable[..., Any]:
+    def call(*arguments: Any) -> Any:
+        jaxpr, shapes = jax.make_jaxpr(function, return_shape=True)(*arguments)
+        results = jaxpr_as_fun(_stripped(jaxpr))(*jax.tree.leaves(arguments))
+        return jax.tree.unflatten(jax.tree.structure(shapes), results)
+
+    return call
+
+
+def _stripped(code: Any) -> Any:
+    """Returns a jaxpr, or a parameter that may hold jaxprs, with a copy in place of each sharding constraint."""
+    if isinstance(code, ClosedJaxpr):
+        return ClosedJaxpr(_stripped(code.jaxpr), code.consts)
+    if type(code) is tuple:
+        return tuple(map(_stripped, code))
+    if not isinstance(code, Jaxpr):
+        return code
+    equations = [
+        equation.replace(primitive=copy_p, params={})
+        if equation.primitive is sharding_constraint_p
+        else equation.replace(params={key: _stripped(value) for key, value in equation.params.items()})
+        for equation in code.eqns
+    ]
+    return code.replace(eqns=equations)
 
 
 def _float_dtypes(jaxpr: Jaxpr) -> Iterator[np.dtype]:

@@ -82,6 +82,11 @@ class _Importer:
 
     def inline(self, code: ClosedJaxpr | Jaxpr, operands: Sequence[Value], caller: Source) -> list[Value]:
         jaxpr, consts = (code.jaxpr, code.consts) if isinstance(code, ClosedJaxpr) else (code, [])
+        if refs := [var.aval for var, array in zip(jaxpr.constvars, consts, strict=True) if isinstance(array, jax.Ref)]:
+            raise BadInput(
+                f"The program closes over a {refs[0]}, which could change outside of the state and would not be "
+                "saved.\nKeep its value in the state, and return the new one."
+            )
         values = dict(zip(jaxpr.invars, operands, strict=True))
         values.update((var, _constant(array, var.aval)) for var, array in zip(jaxpr.constvars, consts, strict=True))
 

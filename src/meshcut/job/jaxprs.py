@@ -46,6 +46,8 @@ def make_jaxpr(
 
 def shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
     """Returns the type that `jax.jit` gives to an argument, without reading an array that is loaded lazily."""
+    if isinstance(leaf, jax.Ref):
+        raise BadInput("An argument or a batch holds a jax.Ref, which workers cannot share. Pass its value, ref[...].")
     if hasattr(leaf, "shape") and isinstance(getattr(leaf, "dtype", None), np.dtype):
         dtype = jax.dtypes.canonicalize_dtype(leaf.dtype)
         return jax.ShapeDtypeStruct(leaf.shape, dtype, weak_type=getattr(leaf, "weak_type", False))
@@ -62,9 +64,13 @@ def weakly_typed(array: np.ndarray) -> jax.Array:
 def _require_arrays(result: Any, name: str) -> None:
     for path, leaf in jax.tree.leaves_with_path(result):
         try:
-            jax.typeof(leaf)
-        except TypeError:
+            dtype = jax.typeof(leaf).dtype
+        except (TypeError, AttributeError):
             raise BadInput(
                 f'{name} returns a {type(leaf).__name__} at "{leaf_name(path)}", which is not an array.\n'
                 "Return only arrays, and close over the rest. Equinox's partition and Flax's split take a model apart."
             ) from None
+        if dtype == jax.dtypes.float0:
+            raise BadInput(
+                f'{name} returns the gradient of an integer at "{leaf_name(path)}", which holds no data. Leave it out.'
+            )
