@@ -87,6 +87,15 @@ def test_a_leaf_that_is_only_noise_passes_and_the_result_says_so():
     assert "key_bias" in str(result)
 
 
+def test_a_mesh_that_adds_bfloat16_more_accurately_than_one_device_passes():
+    def step(table, x):
+        return table.at[np.zeros(len(x), int)].add(x.astype(jnp.bfloat16)), {}
+
+    init, batch = lambda key: jnp.zeros(2, jnp.bfloat16), lambda step: np.ones(1200, np.float32)
+    result = meshcut.check(meshcut.Job({"data": 6}, init, batch, step, {}, {"": P("data")}), virtual=True)
+    assert result.passed and result.comparisons[-1].noise
+
+
 def test_noise_in_one_leaf_does_not_excuse_another(scale_gradients):
     scale_gradients(0.99)
     assert failed_leaves(attention()) >= {"moments/0/mu/up", "moments/0/mu/key"}

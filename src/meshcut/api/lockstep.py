@@ -10,8 +10,8 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 """
 
 import logging
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -19,6 +19,7 @@ import numpy as np
 from meshcut.api import rounding
 from meshcut.api.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.reference import Reference
+from meshcut.api.variants import is_narrow, with_float32_sums
 from meshcut.engines.bundle import Bundle, Leaf
 from meshcut.errors import BadInput
 from meshcut.ir.keys import to_stored
@@ -47,12 +48,22 @@ def compare_run(job: Job, bundle: Bundle, on_mesh: MeshCall, steps: int, seed: i
     return lockstep.comparisons
 
 
+class _Run(NamedTuple):
+    """The arguments and the result of one call on one device."""
+
+    arguments: Any
+    result: Any
+
+
 class _Lockstep:
     """Makes each call on both sides, and collects the comparisons."""
 
     def __init__(self, job: Job, bundle: Bundle, on_mesh: MeshCall):
         self._job, self._bundle, self._on_mesh = job, bundle, on_mesh
-        self._references = {name: Reference(getattr(job, name), name, list(job.mesh)) for name in bundle.functions}
+        functions, axes = {name: getattr(job, name) for name in bundle.functions}, list(job.mesh)
+        self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
+        # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
+        self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
         self.comparisons: list[Comparison] = []
 
     def call(self, stage: str, function: str, *arguments: Any) -> Any:
@@ -69,19 +80,27 @@ class _Lockstep:
         comparisons = [each.compare(array) for each, array in zip(expected, got, strict=True)]
 
         # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
-        noise, amount = [0.0] * len(got), rounding.perturbation_for(dtypes)
-        for seed in range(MOST_NOISE_SAMPLES if amount and function != "init" else 0):
-            if not (failing := [index for index, each in enumerate(comparisons) if not each.passed]):
-                break
-            logger.debug("Measuring the rounding noise of %d leaves, sample %d", len(failing), seed + 1)
-            moved_arguments = rounding.perturbed(arguments, amount, seed)
-            moved, moved_before = _arrays(reference(*moved_arguments)), self._state_before(function, moved_arguments)
+        noise, samples = [0.0] * len(got), self._rounded_differently(function, arguments, dtypes)
+        while (failing := [i for i, each in enumerate(comparisons) if not each.passed]) and (
+            run := next(samples, None)
+        ):
+            logger.debug("Measured the rounding noise of %d leaves", len(failing))
+            moved_before, moved = self._state_before(function, run.arguments), _arrays(run.result)
             for index in failing:
                 sample = rounding.movement(wanted[index], moved[index], before[index], moved_before[index])
                 noise[index] = max(noise[index], sample)
                 comparisons[index] = expected[index].compare(got[index], noise[index])
         self.comparisons += comparisons
         return result
+
+    def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:
+        """Yields runs on one device that differ from the reference's only in rounding."""
+        if any(map(is_narrow, dtypes)):
+            yield _Run(arguments, self._with_float32_sums[function](*arguments))
+        if dtypes and function != "init":
+            for seed in range(MOST_NOISE_SAMPLES):
+                moved = rounding.perturbed(arguments, rounding.perturbation_for(dtypes), seed)
+                yield _Run(moved, self._references[function](*moved))
 
     def _names(self, function: str) -> list[str]:
         outputs = self._bundle.functions[function].outputs

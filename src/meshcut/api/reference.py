@@ -12,10 +12,10 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
-from jax.extend.core import ClosedJaxpr, Jaxpr, jaxpr_as_fun, jaxprs_in_params
-from jax.extend.core.primitives import copy_p, sharding_constraint_p
+from jax.extend.core import Jaxpr, jaxprs_in_params
 from jax.sharding import Mesh
 
+from meshcut.api.variants import without_constraints
 from meshcut.job import user_code
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class Reference:
         self._ways: list[tuple[Any, Callable[[], AbstractContextManager]]] = [
             (jit(function), nullcontext),
             (jit(function), lambda: jax.set_mesh(one_device)),
-            (jit(_without_constraints(function)), nullcontext),
+            (jit(without_constraints(function)), nullcontext),
         ]
 
     def __call__(self, *arguments: Any) -> Any:
@@ -66,32 +66,6 @@ class Reference:
                     del self._ways[:index]
                     return result
             raise errors[0]
-
-
-def _without_constraints(function: Callable[..., Any]) -> Callable[..., Any]:
-    def call(*arguments: Any) -> Any:
-        jaxpr, shapes = jax.make_jaxpr(function, return_shape=True)(*arguments)
-        results = jaxpr_as_fun(_stripped(jaxpr))(*jax.tree.leaves(arguments))
-        return jax.tree.unflatten(jax.tree.structure(shapes), results)
-
-    return call
-
-
-def _stripped(code: Any) -> Any:
-    """Returns a jaxpr, or a parameter that may hold jaxprs, with a copy in place of each sharding constraint."""
-    if isinstance(code, ClosedJaxpr):
-        return ClosedJaxpr(_stripped(code.jaxpr), code.consts)
-    if type(code) is tuple:
-        return tuple(map(_stripped, code))
-    if not isinstance(code, Jaxpr):
-        return code
-    equations = [
-        equation.replace(primitive=copy_p, params={})
-        if equation.primitive is sharding_constraint_p
-        else equation.replace(params={key: _stripped(value) for key, value in equation.params.items()})
-        for equation in code.eqns
-    ]
-    return code.replace(eqns=equations)
 
 
 def _float_dtypes(jaxpr: Jaxpr) -> Iterator[np.dtype]:

@@ -1,0 +1,69 @@
+"""Variants of a user's function for the reference to run, made by replacing equations in its jaxpr."""
+
+from collections.abc import Callable
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+from jax import lax
+from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, jaxpr_as_fun
+from jax.extend.core.primitives import copy_p
+
+_SUMS = {"reduce_sum", "reduce_window_sum", "cumsum", "scatter-add"}
+
+
+def without_constraints(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns the function with a plain copy in place of each sharding constraint."""
+
+    def replace(equation: JaxprEqn) -> JaxprEqn:
+        is_constraint = equation.primitive.name == "sharding_constraint"
+        return equation.replace(primitive=copy_p, params={}) if is_constraint else equation
+
+    return _rewritten(function, replace)
+
+
+def with_float32_sums(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns the function with each sum of narrow floats added up in float32 and rounded once."""
+
+    def replace(equation: JaxprEqn) -> JaxprEqn:
+        if equation.primitive.name not in _SUMS or not is_narrow(equation.outvars[0].aval.dtype):
+            return equation
+        operands = [jax.ShapeDtypeStruct(var.aval.shape, var.aval.dtype) for var in equation.invars]
+        (call,) = jax.make_jaxpr(jax.jit(lambda *arrays: _in_float32(equation, arrays)))(*operands).eqns
+        return call.replace(invars=equation.invars, outvars=equation.outvars)
+
+    return _rewritten(function, replace)
+
+
+def is_narrow(dtype: Any) -> bool:
+    """Tells whether this is a float type of fewer than 32 bits."""
+    return jnp.issubdtype(dtype, jnp.floating) and jnp.finfo(dtype).bits < 32
+
+
+def _in_float32(equation: JaxprEqn, operands: tuple[jax.Array, ...]) -> jax.Array:
+    wide = [operand.astype(jnp.float32) if is_narrow(operand.dtype) else operand for operand in operands]
+    params = equation.params
+    if equation.primitive.name == "scatter-add":  # Its parameters include a jaxpr that is typed for the narrow floats.
+        total = lax.scatter_add(wide[0], wide[1], wide[2], params["dimension_numbers"], mode=params["mode"])
+    else:
+        total = equation.primitive.bind(*wide, **params)
+    return total.astype(operands[0].dtype)
+
+
+def _rewritten(function: Callable[..., Any], replace: Callable[[JaxprEqn], JaxprEqn]) -> Callable[..., Any]:
+    def rewrite(code: Any) -> Any:
+        """Takes a jaxpr, or any parameter of an equation, since those may hold jaxprs."""
+        if isinstance(code, ClosedJaxpr):
+            return ClosedJaxpr(rewrite(code.jaxpr), code.consts)
+        if isinstance(code, Jaxpr):
+            return code.replace(eqns=[replace(each.replace(params=rewrite(each.params))) for each in code.eqns])
+        if type(code) is dict:
+            return {key: rewrite(value) for key, value in code.items()}
+        return tuple(map(rewrite, code)) if type(code) is tuple else code
+
+    def call(*arguments: Any) -> Any:
+        jaxpr, shapes = jax.make_jaxpr(function, return_shape=True)(*arguments)
+        results = jaxpr_as_fun(rewrite(jaxpr))(*jax.tree.leaves(arguments))
+        return jax.tree.unflatten(jax.tree.structure(shapes), results)
+
+    return call
