@@ -81,9 +81,9 @@ class _Lockstep:
 
         # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
         noise, samples = [0.0] * len(got), self._rounded_differently(function, arguments, dtypes)
-        while (failing := [i for i, each in enumerate(comparisons) if not each.passed]) and (
-            run := next(samples, None)
-        ):
+        while failing := [index for index, each in enumerate(comparisons) if not each.passed]:
+            if (run := next(samples, None)) is None:
+                break
             logger.debug("Measured the rounding noise of %d leaves", len(failing))
             moved_before, moved = self._state_before(function, run.arguments), _arrays(run.result)
             for index in failing:

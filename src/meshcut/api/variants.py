@@ -25,7 +25,7 @@ def without_constraints(function: Callable[..., Any]) -> Callable[..., Any]:
 def with_float32_sums(function: Callable[..., Any]) -> Callable[..., Any]:
     """Returns the function with each sum of narrow floats added up in float32 and rounded once."""
 
-    def replace(equation: JaxprEqn) -> JaxprEqn:
+    def replace(equation: Any) -> JaxprEqn:
         if equation.primitive.name not in _SUMS or not is_narrow(equation.outvars[0].aval.dtype):
             return equation
         operands = [jax.ShapeDtypeStruct(var.aval.shape, var.aval.dtype) for var in equation.invars]
