@@ -1,6 +1,5 @@
 """The ways in which a case is compiled and run. Each must give the answer of one device."""
 
-import atexit
 import functools
 import random
 from typing import Any
@@ -15,7 +14,6 @@ from meshcut.ir.keys import to_stored
 from meshcut.layout import Combiner, Link, Links
 from meshcut.partition import Array, Program, overlap
 from meshcut.planner import Problem, reuse
-from meshcut.runtime import Workers
 from tests.fuzz.cases import Case, precision
 from tests.fuzz.draws import COMPLEX, INTEGERS, WIDE_FLOATS
 from tests.support import native, partitioned
@@ -40,7 +38,7 @@ def planned(case: Case) -> tuple[list[np.ndarray], Program]:
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
     program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
     return native.run_on_workers(
-        program, case.arguments(), _links(case), _workers("native"), functools.partial(_disturb, case)
+        program, case.arguments(), _links(case), native.shared_workers("native"), functools.partial(_disturb, case)
     ), program
 
 
@@ -48,8 +46,8 @@ def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray
     """Exactly what a user gets. Poisoning keeps operations apart, which can hide what XLA does when it merges them."""
     options = Options(links=_links(case), engine=engine, cache=False)
     compiled = compile_function(case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, options)
-    _workers(engine).load(compiled.bundle)
-    return _workers(engine).call([to_stored(argument) for argument in case.arguments()]), compiled.program
+    native.shared_workers(engine).load(compiled.bundle)
+    return native.shared_workers(engine).call([to_stored(argument) for argument in case.arguments()]), compiled.program
 
 
 def compiled_jax(case: Case) -> tuple[list[np.ndarray], Program]:
@@ -106,10 +104,3 @@ def _links(case: Case) -> Links:
     rng = random.Random(case.seed)
     latency_s, flops_per_s = rng.choice([0, 0, 5e-6]), rng.choice([1e4, 1e7, 1e11])
     return Links(rng.choice([1, 2, 4, 6]), Link(1e9, latency_s), Link(1e8, latency_s), flops_per_s, flops_per_s / 5)
-
-
-@functools.cache
-def _workers(engine: str) -> Workers:
-    workers = Workers(engine)
-    atexit.register(workers.close)
-    return workers

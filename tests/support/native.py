@@ -1,5 +1,6 @@
 """Runs any per-device program on the native engine, in real worker processes, with all padding poisoned."""
 
+import atexit
 import functools
 from collections.abc import Sequence
 from typing import Any
@@ -14,6 +15,14 @@ from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.layout import Links
 from meshcut.partition import Array, Program
 from meshcut.runtime import Workers
+
+
+@functools.cache
+def shared_workers(engine: str) -> Workers:
+    """Returns worker processes that last as long as this process, because starting them costs more than a test."""
+    workers = Workers(engine)
+    atexit.register(workers.close)
+    return workers
 
 
 def run_on_workers(

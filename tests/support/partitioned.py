@@ -16,7 +16,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.engines.jax.virtual import Disturb, VirtualMesh, poison_padding
+from meshcut.engines.jax.virtual import KEEPS_NANS, Disturb, VirtualMesh, poison_padding
 from meshcut.ir import Spec
 from meshcut.ir.importer import import_jaxpr
 from meshcut.ir.keys import to_stored
@@ -28,6 +28,7 @@ from meshcut.partition.schedule import schedule
 from meshcut.partition.verifier import verify
 from meshcut.planner import Boundary, Pin, Problem, add_shares
 from meshcut.planner.fitting import Fitter
+from meshcut.planner.propagation import propagate
 from meshcut.planner.reuse import keep_products
 from meshcut.planner.search import Search
 from meshcut.rules import Strategy, expand
@@ -39,7 +40,7 @@ Layouts = Sequence[PartitionSpec | None] | None
 AWKWARD_MESH = {"x": 2, "y": 3, "z": 2}
 QUICK = {"mesh": {"x": 3, "y": 2}, "seeds": range(2)}
 """Options for library calls that become dozens of operations, each of which is then resharded at random."""
-QUICK_COMPILE = {
+QUICK_COMPILE = KEEPS_NANS | {
     "xla_backend_optimization_level": 0,
     "xla_llvm_disable_expensive_passes": True,
     "xla_cpu_use_fusion_emitters": False,
@@ -73,6 +74,26 @@ def problem_of(
 
 def forced_program(problem: Problem, seed: int, links: Links = Links(), overlaps: bool = False) -> Program:
     return _program(problem, problem.random_strategies(random.Random(seed)), links, overlaps)
+
+
+def propagated_program(problem: Problem) -> Program:
+    """Follows the annotations wherever the rules allow, however little it pays to split such small arrays."""
+    annotated = [index for index, site in enumerate(problem.sites) if any(site.pinned)]
+    return _program(problem, propagate(problem.sites, problem.edges, [annotated]), Links(), overlaps=False)
+
+
+def deferring_program(problem: Problem) -> Program:
+    """Splits only the first operation, and carries its partial sum through every later one that claims to be linear."""
+    strategies = [tuple(parts or () for parts in site.pinned) for site in problem.sites]
+    (first, *later) = (index for index, site in enumerate(problem.sites) if site.op)
+    strategies[first] = propagate(problem.sites, problem.edges, [range(len(strategies))])[first]
+    for index in later:
+        site = problem.sites[index]
+        for edge in (edge for edge in problem.edges if edge.consumer == index):
+            made = problem.sites[edge.producer].rule.ports[edge.producer_port].layout(strategies[edge.producer])
+            if made.partial and (slots := site.rule.ports[edge.consumer_port].partial):
+                strategies[index] = tuple(made.partial if slot == slots[0] else () for slot in range(len(site.pinned)))
+    return _program(problem, strategies, Links(), overlaps=False)
 
 
 def planned_program(
@@ -150,6 +171,11 @@ def assert_all_close(got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], rt
         one, other = (array.astype(np.complex128 if array.dtype.kind == "c" else np.float64) for array in (one, other))
         largest = np.abs(other[np.isfinite(other)]).max(initial=0)
         np.testing.assert_allclose(one, other, rtol=0, atol=relative * largest, err_msg=message)
+
+
+def without_complex_infinities(array: np.ndarray) -> np.ndarray:
+    """Makes NaN of every complex number that is not finite. Which of its parts is infinite depends on the formula."""
+    return np.where(np.isfinite(array), array, np.nan).astype(array.dtype) if array.dtype.kind == "c" else array
 
 
 def outline(program: Program) -> str:

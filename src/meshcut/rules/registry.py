@@ -4,11 +4,13 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, TypeVar
 
+import numpy as np
+
 from meshcut.errors import BadInput
-from meshcut.ir import Op
+from meshcut.ir import Op, Value
 from meshcut.layout import Combiner
 from meshcut.rules.factors import Rule, factors_of
-from meshcut.rules.stand_ins import implementation, widened
+from meshcut.rules.stand_ins import implementation, on_bits, widened
 
 RuleMaker = Callable[[Op], Rule | None]
 Expansion = Callable[[Op], Callable[..., Any] | None]
@@ -39,16 +41,15 @@ def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[
 
 def expand(op: Op) -> Callable[..., Any] | None:
     if op.name in EXPANSIONS:
-        return EXPANSIONS[op.name](op) or widened(op)
-    return widened(op) if op.name in RULES else implementation(op)
+        return EXPANSIONS[op.name](op) or on_bits(op) or widened(op)
+    return on_bits(op) or widened(op) if op.name in RULES else implementation(op)
 
 
 def rule_for(op: Op) -> Rule | None:
     """None means that the operation has no rule, and is small enough to run whole on every device."""
     if op.name in RULES and (found := RULES[op.name](op)):
         _validate(op, found)
-        is_quantised = found.linear and any(operand.type.is_quantised for operand in op.operands)
-        return replace(found, linear=()) if is_quantised else found
+        return replace(found, linear=()) if found.linear and any(map(_has_narrow_range, op.operands)) else found
     largest = max((*op.operands, *op.results), key=lambda value: value.type.bytes)
     if largest.type.bytes >= REPLICATION_LIMIT_BYTES:
         raise BadInput(
@@ -61,6 +62,11 @@ def rule_for(op: Op) -> Rule | None:
 
 def replicated(op: Op) -> Rule:
     return Rule([[None] * value.rank for value in op.operands], [[None] * value.rank for value in op.results])
+
+
+def _has_narrow_range(value: Value) -> bool:
+    """Whether ordinary values can overflow or underflow the type, so that its sums must be completed before use."""
+    return value.type.is_quantised or (not value.type.is_key and value.dtype == np.float16)
 
 
 def _validate(op: Op, found: Rule) -> None:

@@ -15,6 +15,7 @@ from meshcut.ir.jax_internals import lowered_as
 
 _COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "arg", "scatter-", "select_and_scatter_add")
 """The starts of the names of operations whose results devices may have to combine."""
+_COMBINED_BY_OR = ("gather", "scatter", "dynamic_slice")
 _WITH_OWN_TYPES = ("reduce", "reduce_window", "reduce_precision")
 
 
@@ -34,6 +35,25 @@ def _uses(jaxpr: Jaxpr, primitive: Any) -> bool:
         equation.primitive is primitive or any(_uses(inner, primitive) for inner in jaxprs_in_params(equation.params))
         for equation in jaxpr.eqns
     )
+
+
+def on_bits(op: Op) -> Callable[..., Any] | None:
+    """Rewrites an indexing operation on float8_e8m0fnu as the same operation on its bytes.
+
+    Devices that do not own an element contribute zeros to a bitwise OR. This type has no zero: 0.0 converts to its
+    NaN, in which every bit is set.
+    """
+    if op.name not in _COMBINED_BY_OR or op.results[0].type.is_key or op.results[0].dtype != jnp.float8_e8m0fnu:
+        return None
+    dtype, params = op.results[0].dtype, dict(op.params)
+    if params.get("fill_value") is not None:
+        params["fill_value"] = int(np.asarray(params["fill_value"], dtype).view(np.uint8))
+
+    def on_bytes(*operands: jax.Array) -> jax.Array:
+        as_bytes = [lax.bitcast_convert_type(x, np.uint8) if x.dtype == dtype else x for x in operands]
+        return lax.bitcast_convert_type(op.primitive.bind(*as_bytes, **params), dtype)
+
+    return on_bytes
 
 
 def widened(op: Op) -> Callable[..., Any] | None:

@@ -20,6 +20,9 @@ from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
 from meshcut.partition.program import Array, Program
 from meshcut.rules import Placed
 
+KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
+"""Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
+
 Disturb = Callable[[Any, Array, jax.Array], jax.Array]
 """(backend, array, block) -> the block to go on with, after each instruction."""
 
@@ -53,7 +56,7 @@ class VirtualMesh:
         observe = functools.partial(disturb, backend) if disturb else None
         on_stacks = axes.on_stacks(emit(program, backend, observe), self.sharding)
         self.lower = jax.jit(on_stacks).lower
-        self.compiler_options = compiler_options
+        self.compiler_options = KEEPS_NANS | (compiler_options or {})
         self.function: Callable[..., list[jax.Array]] | None = None
 
     def __call__(self, *arguments: Any) -> list[np.ndarray]:

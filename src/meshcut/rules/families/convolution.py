@@ -5,12 +5,14 @@ in the two. So a spatial dimension is split along whichever is longer: the outpu
 "filter" (the incoming gradient) when the filter's gradient is computed. That second kind leaves a partial sum.
 """
 
+import itertools
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import jax
+import numpy as np
 from jax import lax
 
 from meshcut.ir import Op
@@ -19,7 +21,7 @@ from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.local import Local
 from meshcut.rules.registry import rule
 from meshcut.rules.regroup import Held, divide, drift, merge, with_dims
-from meshcut.rules.windows import Sweep, cut, filled, pick, read, spaced
+from meshcut.rules.windows import Reach, Sweep, cut, filled, pick, read, spaced
 
 
 class _Spatial(NamedTuple):
@@ -108,7 +110,7 @@ def convolve(op: Op) -> Rule:
         dims[1][filter_dim], dims[2][output_dim] = (swept, None) if is_summed else (None, swept)
     inputs, weights, outputs = ([each[dim] for dim in range(len(output))] for each in dims)
     flops = 2 * math.prod(output) * math.prod(filters) / max(filters[filter_spec[0]], 1)
-    return Rule([inputs, weights], [outputs], Combiner.SUM, [[0], [1]], flops, partial(_lower, groups, spatial))
+    return Rule([inputs, weights], [outputs], Combiner.SUM, flops=flops, lower=partial(_lower, groups, spatial))
 
 
 def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.Array) -> jax.Array:
@@ -118,7 +120,7 @@ def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.
         return filled(result.block_shape, 0, local.op.results[0].dtype)
     operand, inputs = groups.align(local, Held(local.operand(0), blocks[0]), groups.input_dim, groups.input_members)
     weights, filters = groups.align(local, Held(local.operand(1), blocks[1]), filter_spec[0], groups.output_members)
-    filters = weights.mask(filters, filter_spec[1:], 0)
+    filters = weights.mask(filters, [filter_spec[1]], 0)
 
     # A window also does any cropping. Given negative padding at the low end, XLA's CPU kernel can read stray memory.
     split = [each for each in spatial if operand.ways(each.input_dim) > 1 or each.sweep.low < 0]
@@ -128,23 +130,53 @@ def _lower(groups: _Groups, spatial: list[_Spatial], local: Local, *blocks: jax.
     features = inputs.shape[input_spec[1]]
     windows[input_spec[1]] = spaced(0, features, features, operand.ways(input_spec[1]))
     inputs = read(local, operand, inputs, windows, 0)
-    skips = {each: pick(reaches[each].skips, operand, each.input_dim) for each in split}
-    for each in split:
-        if each.is_summed:
-            filters = _delayed(filters, each.filter_dim, skips[each], reaches[each].steps)
 
     paddings = zip(spatial, local.op.params["padding"], strict=True)
-    padding = tuple(reaches[each].padding if each in reaches else old for each, old in paddings)
+    padding = {each: reaches[each].padding if each in reaches else old for each, old in paddings}
     group_count = ceil_div(groups.factor.size, ways(groups.parts(local, groups.factor)))
-    block = local.apply(inputs, filters, padding=padding, out_sharding=None, **{groups.param: group_count})
-    for each in split:
-        block = cut(block, each.output_dim, 0 if each.is_summed else skips[each], result.block_shape[each.output_dim])
-    return groups.restore(local, block, output_spec[1])
+    summed = [each for each in split if each.is_summed]
+
+    def convolve_taps(taps: tuple[_Taps, ...], inputs: jax.Array, filters: jax.Array) -> jax.Array:
+        edges = dict(padding)
+        for each, (skip, length) in zip(summed, taps, strict=True):
+            reach = _reach_of_taps(each, reaches[each], skip, max(length, 1))
+            inputs = cut(inputs, each.input_dim, reach.window.starts[0], reach.window.size)
+            filters, edges[each] = cut(filters, each.filter_dim, 0, max(length, 1)), reach.padding
+        changes = {"padding": tuple(edges.values()), "out_sharding": None, groups.param: group_count}
+        block = local.apply(inputs, filters, **changes)
+        for each in split:
+            skip = 0 if each.is_summed else pick(reaches[each].skips, operand, each.input_dim)
+            block = cut(block, each.output_dim, skip, result.block_shape[each.output_dim])
+        return block if all(each.length for each in taps) else lax.full_like(block, 0)
+
+    # Padding in a split filter cannot be zeroed: it meets real inputs, and would turn an infinite one into NaN.
+    # So devices that hold different numbers of taps take different branches. An even split has only one.
+    branch, kinds = np.int32(0), []
+    for each in summed:
+        taps = _taps_by_device(each.sweep, reaches[each])
+        kinds.append(list(dict.fromkeys(taps)))
+        branch = branch * len(kinds[-1]) + pick([kinds[-1].index(own) for own in taps], operand, each.input_dim)
+    branches = [partial(convolve_taps, taps) for taps in itertools.product(*kinds)]
+    return groups.restore(local, lax.switch(branch, branches, inputs, filters), output_spec[1])
 
 
-def _delayed(filters: jax.Array, dim: int, skip: Any, taps: int) -> jax.Array:
-    """Puts zeros in the steps that a device takes only to stay in phase."""
-    if taps == filters.shape[dim]:
-        return filters
-    zeros = filled((*filters.shape[:dim], taps, *filters.shape[dim + 1 :]), 0, filters.dtype)
-    return lax.dynamic_update_slice_in_dim(zeros, filters, skip, dim)
+class _Taps(NamedTuple):
+    """A device's share of a filter dimension that is summed over."""
+
+    skip: int
+    """How many taps earlier than its own the device's window of the input begins (see `Reach.skips`)."""
+    length: int
+    """How many taps in its block are not padding."""
+
+
+def _taps_by_device(sweep: Sweep, reach: Reach) -> list[_Taps]:
+    block = ceil_div(sweep.steps, len(reach.skips))
+    lengths = (min(sweep.steps - index * block, block) for index in range(len(reach.skips)))
+    pairs = zip(reach.skips, lengths, strict=True)
+    return [_Taps(skip, length) if length > 0 else _Taps(0, 0) for skip, length in pairs]
+
+
+def _reach_of_taps(spatial: _Spatial, reach: Reach, skip: int, length: int) -> Reach:
+    """Returns the part of a device's window of the input that its real taps read, and the padding around that."""
+    low = reach.padding[0] - skip * spatial.sweep.stride
+    return replace(spatial.sweep, size=reach.window.size, steps=length, low=low).reach(1)

@@ -1,12 +1,13 @@
 """Operations that treat each position alike. Operands may be scalars, or have dimensions of size 1."""
 
+import math
 from collections.abc import Callable, Sequence
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.ir import Op
+from meshcut.ir import Op, Value
 from meshcut.rules.factors import Dim, Rule, parallel
 from meshcut.rules.registry import expansion, rule
 
@@ -22,6 +23,8 @@ _LOGIC = (
     "and clz eq eq_to ge gt is_finite le le_to lt lt_to ne not or population_count shift_left "
     "shift_right_arithmetic shift_right_logical xor"
 )
+_LARGEST_SCALE = 2
+"""The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
 
 
 @rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split())
@@ -42,13 +45,28 @@ def additive(op: Op) -> Rule:
 
 @rule("mul")
 def multiply(op: Op) -> Rule:
-    widens = op.results[0].dtype != op.operands[0].dtype
-    return elementwise(op, [] if widens else [[0], [1]])
+    """Lets a partial sum through only where `(a + b) * c` is `a * c + b * c` for every a and b.
+
+    That always holds for integers. For floats it fails if c is infinite (`0 * inf` is NaN), or if c is so large that
+    the terms overflow though their sum does not. So c must be a constant of at most `_LARGEST_SCALE`.
+    """
+    if op.results[0].dtype != op.operands[0].dtype:
+        return elementwise(op)  # A term that has wrapped in the narrow type would be wrong in the wide one.
+    is_integer = jnp.issubdtype(op.results[0].dtype, jnp.integer)
+    sides = [side for side in (0, 1) if is_integer or _magnitude(op.operands[1 - side]) <= _LARGEST_SCALE]
+    return elementwise(op, [[side] for side in sides])
 
 
 @rule("div")
 def divide(op: Op) -> Rule:
-    return elementwise(op, [[0]] if jnp.issubdtype(op.results[0].dtype, jnp.inexact) else [])
+    """Lets a partial sum through only a division by a constant that is not small, as in a mean. See `multiply`."""
+    return elementwise(op, [[0]] if _magnitude(op.operands[1]) >= 1 / _LARGEST_SCALE else [])
+
+
+def _magnitude(value: Value) -> float:
+    """Returns the absolute value of a constant float scalar. For anything else it is NaN, which fails every test."""
+    is_known = value.constant is not None and value.rank == 0 and jnp.issubdtype(value.dtype, jnp.floating)
+    return abs(float(value.constant)) if is_known else math.nan
 
 
 @rule("select_n")
@@ -58,10 +76,15 @@ def select(op: Op) -> Rule:
 
 @rule("convert_element_type")
 def convert(op: Op) -> Rule:
-    # Terms that are rounded, or integers that have wrapped, no longer add up to the converted sum.
+    """Lets a partial sum through only a cast that adds precision and keeps the range, such as bfloat16 to float32.
+
+    Terms that are rounded or have wrapped no longer add up to the converted sum. With a wider range, a sum that
+    overflows on one device would stay finite.
+    """
     old, new = op.operands[0].dtype, op.results[0].dtype
     floats = jnp.issubdtype(old, jnp.floating) and jnp.issubdtype(new, jnp.floating)
-    return elementwise(op, [[0]] if old == new or (floats and new.itemsize > old.itemsize) else [])
+    adds_precision = floats and new.itemsize > old.itemsize and jnp.finfo(new).maxexp == jnp.finfo(old).maxexp
+    return elementwise(op, [[0]] if old == new or adds_precision else [])
 
 
 @rule("bitcast_convert_type")

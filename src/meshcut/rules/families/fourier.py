@@ -30,7 +30,7 @@ def fft(op: Op) -> Rule:
     (length,), batch = op.params["fft_lengths"], op.operands[0].shape[:-1]
     dims = [*parallel(batch), None]
     flops = _FLOPS_PER_BUTTERFLY * math.prod(batch) * length * math.log2(1 + length)
-    return Rule([dims], [dims], linear=[[0]], flops=flops)
+    return Rule([dims], [dims], flops=flops)
 
 
 @expansion("fft")

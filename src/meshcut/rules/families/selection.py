@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
+from jax.extend.core import jaxpr_as_fun
 
 from meshcut.ir import Op
 from meshcut.layout import Combiner, ceil_div
@@ -39,17 +40,31 @@ def _along(local: Local, axes: Sequence[int]) -> Group:
 
 @rule("reduce")
 def reduce_by_function(op: Op) -> Rule:
-    """JAX requires the initial values to be identities, so they also serve as padding."""
+    """Splits `lax.reduce` with a function of the user's, for which no identity is known.
+
+    So each element carries a flag that says whether it is real, and the function is wrapped to skip those that are
+    not. The initial value joins in once, at the end.
+    """
     axes, count = op.params["dimensions"], len(op.results)
-    dims = _factors(op, axes, sum(result.type.bytes for result in op.results))
+    dims = _factors(op, axes, sum(result.type.bytes + result.type.size for result in op.results))
+    function = jaxpr_as_fun(op.params["jaxpr"])
+
+    def combine(left: list[jax.Array], right: list[jax.Array]) -> list[jax.Array]:
+        (left_is_real, *lefts), (right_is_real, *rights) = left, right
+        choices = zip(function(*lefts, *rights), lefts, rights, strict=True)
+        chosen = (lax.select(right_is_real, lax.select(left_is_real, both, b), a) for both, a, b in choices)
+        return [left_is_real | right_is_real, *chosen]
 
     def lower(local: Local, *operands: jax.Array) -> Any:
-        blocks, identities = operands[:count], operands[count:]
-        masked = [local.operand().mask(block, axes, fill) for block, fill in zip(blocks, identities, strict=True)]
-        results = local.apply(*masked, *identities)
-        for stage in _along(local, axes).stages():
-            results = local.apply(*map(stage.all_gather, results), *identities, dimensions=(0,))
-        return results
+        blocks, initial, group = operands[:count], operands[count:], _along(local, axes)
+        if group.size == 1:
+            return local.apply(*operands)
+        is_real, nothing = local.operand().mask(jnp.ones(blocks[0].shape, bool), axes, False), [np.False_, *initial]
+        flagged = lax.reduce([is_real, *blocks], nothing, combine, axes)
+        for stage in group.stages():
+            flagged = lax.reduce([stage.all_gather(x) for x in flagged], nothing, combine, [0])
+        start = [jnp.broadcast_to(x, flagged[0].shape) for x in (np.True_, *initial)]
+        return lax.reduce([jnp.stack(pair) for pair in zip(start, flagged, strict=True)], nothing, combine, [0])[1:]
 
     kept = [factor for dim, factor in enumerate(dims) if dim not in axes]
     return Rule([dims] * count + [[]] * count, [kept] * count, lower=lower)
@@ -85,17 +100,18 @@ def _pick(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
 @rule("top_k")
 def top_k(op: Op) -> Rule:
     k, axis, operand = op.params["k"], op.params["axis"], op.operands[0]
-    dims = _factors(op, [axis], sum(result.type.bytes for result in op.results))
+    dtype = _comparable(operand.dtype)
+    dims = _factors(op, [axis], op.results[0].type.size * dtype.itemsize + op.results[1].type.bytes)
 
     def lower(local: Local, block: jax.Array) -> Any:
         placed = local.operand()
-        values, positions = _best(placed.mask(block, [axis], _lowest(operand.dtype)), k, axis)
+        values, positions = _best(placed.mask(block.astype(dtype), [axis], _lowest(dtype)), k, axis)
         positions += placed.start(axis)
         for stage in _along(local, [axis]).stages():
             values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
             values, winners = _best(values, k, axis)
             positions = jnp.take_along_axis(positions, winners, axis, mode="clip")
-        return values, positions
+        return values.astype(operand.dtype), positions
 
     result = [None if dim == axis else factor for dim, factor in enumerate(dims)]
     return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
@@ -117,6 +133,14 @@ def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Arra
     return values, jnp.take_along_axis(lax.collapse(positions, axis, axis + 2), winners, axis, mode="clip")
 
 
+def _comparable(dtype: Any) -> np.dtype:
+    """Returns the type in which candidates are ranked, which is float32 for narrower floats.
+
+    `_lowest` has no equivalent in those: some have no negative NaN, and XLA changes the bits of a NaN in others.
+    """
+    return np.dtype(np.float32) if jnp.issubdtype(dtype, jnp.floating) and dtype.itemsize < 4 else dtype
+
+
 def _lowest(dtype: Any) -> np.ndarray:
     """top_k orders floats by their bits, which puts a NaN with every bit set below minus infinity."""
     if jnp.issubdtype(dtype, jnp.floating):
@@ -131,7 +155,8 @@ def top_k_by_sorting(op: Op) -> Callable[..., Any] | None:
     def by_sorting(x: jax.Array) -> list[jax.Array]:
         rank = x
         if jnp.issubdtype(x.dtype, jnp.floating):
-            bits = lax.bitcast_convert_type(x, f"int{8 * x.dtype.itemsize}")
+            wide = x.astype(_comparable(x.dtype))
+            bits = lax.bitcast_convert_type(wide, f"int{8 * wide.dtype.itemsize}")
             rank = jnp.where(bits < 0, bits ^ jnp.iinfo(bits.dtype).max, bits)
         _, *results = lax.sort([~rank, x, lax.broadcasted_iota(np.int32, x.shape, axis)], axis)
         return [lax.slice_in_dim(result, 0, k, axis=axis) for result in results]
