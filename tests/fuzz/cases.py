@@ -18,6 +18,7 @@ from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored
 from tests.fuzz.draws import Draws, Generator, Var
 from tests.fuzz.generators.dense import draw_spec
+from tests.support.partitioned import without_complex_infinities
 
 MAX_DEVICES = 16
 AXIS_SIZES = (2, 3, 4, 2, 5, 6, 7, 8, 1, 9, 12)
@@ -65,8 +66,8 @@ class Case:
             message = f"result {index} ({var}) of\n{story}"
             assert array.shape == wanted[var].shape, message
             if var.epsilon:
-                finite, tolerance = np.isfinite(wanted[var]), _tolerance(var.epsilon) * scales[var]
-                np.testing.assert_allclose(_widened(array)[finite], wanted[var][finite], 0, tolerance, err_msg=message)
+                tolerance = _tolerance(var.epsilon) * scales[var]
+                np.testing.assert_allclose(_widened(array), wanted[var], 0, tolerance, err_msg=message)
             else:
                 np.testing.assert_array_equal(_widened(array), wanted[var], message)
 
@@ -82,7 +83,8 @@ def draw_case(source: random.Random, featuring: Generator | None = None) -> Case
     for _ in range(source.randint(1, 3)):
         sizes.append(source.choice([size for size in AXIS_SIZES if size * math.prod(sizes) <= MAX_DEVICES]))
     mesh, has_64_bits = dict(zip("xyz", sizes, strict=False)), bool(source.randint(0, 1))
-    d = Draws(source, list(mesh))
+    special = source.randint(0, 2) == 2 and not (featuring and featuring.finite_only)
+    d = Draws(source, list(mesh), special=special)
     with precision(has_64_bits):
         if featuring:
             featuring.draw(d)
@@ -118,7 +120,7 @@ def _tolerance(epsilon: float) -> float:
 
 
 def _widened(array: np.ndarray) -> np.ndarray:
-    return array if array.dtype.kind in "biuc" else array.astype(np.float64)
+    return without_complex_infinities(array) if array.dtype.kind in "biuc" else array.astype(np.float64)
 
 
 def _largest(array: np.ndarray) -> float:

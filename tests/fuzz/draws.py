@@ -9,6 +9,10 @@
 Splitting a sum changes how it rounds, and a comparison or a sort would turn that into a large difference. So floats
 start as small whole numbers, which add up exactly in any order, and each value carries a bound on its size. A value
 that may have been rounded goes only to generators that ask for it. Everything else must match exactly.
+
+Some programs are drawn with special values: their float inputs also hold infinities, NaNs and runs of zeros. These
+must come out in the same places as on one device. Such a program never computes on a rounded value, since the sign of
+its rounding error would decide between the two infinities.
 """
 
 import math
@@ -92,6 +96,8 @@ class Generator:
     weight: float
     differentiable: bool
     nests: bool
+    finite_only: bool
+    """Whether JAX leaves its results unspecified for infinities and NaNs (docs/unspecified.md)."""
     draw: Callable[["Draws"], Any]
 
 
@@ -99,14 +105,19 @@ GENERATORS: dict[str, Generator] = {}
 
 
 def generator(
-    *primitives: str, weight: float = 1, differentiable: bool = True, nests: bool = False, name: str = ""
+    *primitives: str,
+    weight: float = 1,
+    differentiable: bool = True,
+    nests: bool = False,
+    finite_only: bool = False,
+    name: str = "",
 ) -> Callable[..., Any]:
     """Registers a generator, and the primitives that it answers for. The tests fail if it never draws one of them."""
 
     def register(draw: Callable[["Draws"], Any]) -> Callable[["Draws"], Any]:
         key = name or draw.__name__
         assert key not in GENERATORS, f"two generators are called {key}"
-        GENERATORS[key] = Generator(primitives, weight, differentiable, nests, draw)
+        GENERATORS[key] = Generator(primitives, weight, differentiable, nests, finite_only, draw)
         return draw
 
     return register
@@ -117,8 +128,17 @@ def is_inexact(dtype: Any) -> bool:
 
 
 class Draws:
-    def __init__(self, source: random.Random, axes: Sequence[str], depth: int = 0, differentiated: bool = False):
+    def __init__(
+        self,
+        source: random.Random,
+        axes: Sequence[str],
+        depth: int = 0,
+        differentiated: bool = False,
+        special: bool = False,
+    ):
         self.source, self.axes, self.depth, self.differentiated = source, tuple(axes), depth, differentiated
+        self.special = special
+        """Whether float inputs may hold special values."""
         self.inputs: dict[Var, np.ndarray] = {}
         self.steps: list[Step] = []
         self.pool: list[Var] = []
@@ -173,7 +193,7 @@ class Draws:
             for var in reversed(self.pool)
             if any(var.dtype == jax.dtypes.canonicalize_dtype(dtype, allow_extended_dtype=True) for dtype in dtypes)
             and (var.shape == tuple(shape) if shape is not None else var.size and low <= var.rank <= high)
-            and (not var.epsilon or (rounded_ok and not self.differentiated))
+            and (not var.epsilon or (rounded_ok and not self.differentiated and not self.special))
         ]
         if fitting and self.integer(0, 5) < 5:
             return fitting[0] if self.flag() else self.choice(fitting)
@@ -192,7 +212,10 @@ class Draws:
         values = rng.integers(low, high + 1, shape)
         if dtype.kind == "c":
             values = values + 1j * rng.integers(low, high + 1, shape)
-        return self.given(np.asarray(values).astype(dtype), is_free=is_inexact(dtype) and low == -high)
+        var = self.given(np.asarray(values).astype(dtype), is_free=is_inexact(dtype) and low == -high)
+        if self.special and var.is_free and var.size and dtype.kind != "c":
+            _add_special_values(self.inputs[var], rng)
+        return var
 
     def given(self, values: np.ndarray, is_free: bool = False) -> Var:
         """A new input with these contents, such as a permutation or a well-conditioned matrix."""
@@ -233,11 +256,13 @@ class Draws:
 
     def record(self, function: Callable[..., Any], operands: Sequence[Var], results: Sequence[Var]) -> None:
         self.steps.append(Step(function, tuple(operands), tuple(results)))
-        self.pool += filter(_is_reusable, results)
+        # Complex arithmetic on infinities is unspecified, so nothing may build on it.
+        self.pool += (var for var in results if _is_reusable(var) and not (self.special and var.dtype in COMPLEX))
 
     def add_step(self) -> None:
         usable = [each for each in GENERATORS.values() if each.differentiable or not self.differentiated]
         usable = [each for each in usable if not each.nests or self.depth < MAX_DEPTH]
+        usable = [each for each in usable if not (each.finite_only and self.special)]
         self.choice(each for each in usable for _ in range(round(10 * each.weight))).draw(self)
 
     def run(self, values: dict[Var, Any]) -> dict[Var, Any]:
@@ -251,6 +276,14 @@ class Draws:
     def unused(self) -> list[Var]:
         used = {var for step in self.steps for var in step.operands}
         return [var for step in self.steps for var in step.results if var not in used]
+
+
+def _add_special_values(values: np.ndarray, rng: np.random.Generator) -> None:
+    """Overwrites a few elements only, so that most results stay finite and can still show a fault."""
+    if values.ndim and rng.random() < 0.3:
+        values[rng.integers(len(values)) :] = 0  # As if masked out, so that some devices hold nothing but zeros.
+    count = rng.integers(0, 3)
+    values.flat[rng.integers(values.size, size=count)] = rng.choice([np.inf, -np.inf, np.inf, np.nan, -0.0], count)
 
 
 def _epsilon(dtype: Any) -> float:

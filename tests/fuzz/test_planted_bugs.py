@@ -14,7 +14,7 @@ from meshcut.partition import partitioner
 from meshcut.partition.verifier import InvalidProgram
 from meshcut.planner import route
 from meshcut.rules import Placed
-from meshcut.rules.families.elementwise import additive
+from meshcut.rules.families.elementwise import additive, elementwise
 from meshcut.rules.registry import RULES
 from tests.fuzz.cases import draw_case
 from tests.fuzz.checks import check
@@ -61,6 +61,14 @@ def call_a_product_jointly_linear(patch):
     patch.setitem(RULES, "mul", additive)
 
 
+def carry_a_sum_through_any_product(patch):
+    patch.setitem(RULES, "mul", lambda op: elementwise(op, [[0], [1]]))
+
+
+def carry_a_sum_through_any_quotient(patch):
+    patch.setitem(RULES, "div", lambda op: elementwise(op, [[0]]))
+
+
 def misplace_short_pieces(patch):
     patch.setattr(exchange, "_rotated", lambda message, *_: message)
 
@@ -75,6 +83,8 @@ def misplace_short_pieces(patch):
         (mask_by_multiplying, "total"),
         (count_a_replicated_term_on_every_device, "additive"),
         (call_a_product_jointly_linear, "multiply"),
+        (carry_a_sum_through_any_product, "extreme_scaling"),
+        (carry_a_sum_through_any_quotient, "extreme_scaling"),
         (misplace_short_pieces, "transpose"),
     ],
 )

@@ -11,7 +11,7 @@ from jax.lax import FftType, linalg
 from tests.fuzz.draws import COMPLEX, FLOATS, WIDE_FLOATS, Draws, Var, generator
 
 
-@generator("fft")
+@generator("fft", finite_only=True)
 def fft(d: Draws) -> None:
     kind = d.choice(FftType)
     x = d.array(WIDE_FLOATS if kind in (FftType.RFFT, FftType.IRFFT) else COMPLEX, rank=(1, 4), rounded_ok=True)
@@ -62,12 +62,12 @@ FACTORIZATIONS = {
 }
 
 
-@generator(*FACTORIZATIONS, weight=1.5, differentiable=False)
+@generator(*FACTORIZATIONS, weight=1.5, differentiable=False, finite_only=True)
 def factorize(d: Draws) -> None:
     d.apply(d.choice(FACTORIZATIONS.values()), well_conditioned(d), rounds=True, bound=8)
 
 
-@generator("triangular_solve", weight=0.7, differentiable=False)
+@generator("triangular_solve", weight=0.7, differentiable=False, finite_only=True)
 def solve(d: Draws) -> None:
     a, from_left = well_conditioned(d), d.flag()
     core = (a.shape[-1], d.size(8))

@@ -1,5 +1,6 @@
 """Elementwise operations and casts."""
 
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -117,6 +118,25 @@ def multiply(d: Draws) -> None:
 def divide(d: Draws) -> None:
     x = d.array(REALS, rounded_ok=True)
     d.apply(lambda x, y: lax.div(x, positive(y % 8)), x, partner(d, x), rounds=True)
+
+
+@generator(weight=1.5, differentiable=False)
+def extreme_scaling(d: Draws) -> None:
+    """Multiplies or divides a sum by a number that does not distribute over its terms: zero, infinite, huge or tiny."""
+    x = d.array(WIDE_FLOATS, rank=(1, 3))
+    limits, scale = jnp.finfo(x.dtype), d.choice([lax.mul, lax.div])
+    extremes = np.array([0, np.inf, -np.inf, 2.0 ** (limits.maxexp - 2), limits.tiny, 0.5, -2], x.dtype)
+    factors = d.numpy().choice(extremes, d.choice([x.shape[1:], ()]))
+
+    def function(x: Any, factors: Any = factors) -> Any:
+        total = lax.reduce_sum(x, [0])
+        scaled = scale(total, factors)
+        return jnp.where(jnp.isfinite(scaled), total, scaled)
+
+    given = [Var(factors.shape, x.dtype, 1)] if d.flag() else []
+    d.inputs.update(dict.fromkeys(given, np.asarray(factors)))
+    # No bound is known for the result, which keeps later steps from using it.
+    d.record(function, [x, *given], [Var(x.shape[1:], x.dtype, math.inf, x.summed(x.shape[0]).epsilon)])
 
 
 @generator("tanh", "sin")

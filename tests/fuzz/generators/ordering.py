@@ -11,6 +11,12 @@ def with_nan(x):
     return jnp.where(x == 3, np.nan, x) if jnp.issubdtype(x.dtype, jnp.floating) else x
 
 
+def without_unspecified_signs(x):
+    """`top_k` ranks by the sign of a zero or a NaN, which arithmetic does not specify."""
+    x = jnp.where(x == 0, jnp.zeros_like(x), x)
+    return jnp.where(jnp.isnan(x), np.nan, x) if jnp.issubdtype(x.dtype, jnp.floating) else x
+
+
 @generator("argmax", "argmin", weight=1.5, differentiable=False)
 def arg_extreme(d: Draws) -> None:
     x = d.array(REALS + BOOL, rank=(1, 3))
@@ -40,7 +46,7 @@ def top_k(d: Draws) -> None:
     x = d.array(REALS, rank=(1, 3))
     axis = d.integer(0, x.rank - 1)
     k = d.integer(1, x.shape[axis])
-    d.apply(lambda x: lax.top_k(jnp.where(x == 0, jnp.zeros_like(x), x), k, axis=axis), x)
+    d.apply(lambda x: lax.top_k(without_unspecified_signs(x), k, axis=axis), x)
 
 
 @generator("approx_top_k", weight=0.3, differentiable=False)

@@ -18,7 +18,7 @@ class Body:
     """A function of `params`. The other inputs that it needs come from outside, as `captured`."""
 
     def __init__(self, d: Draws, params: Sequence[Var], differentiated: bool = False):
-        self.inner = Draws(d.source, d.axes, d.depth + 1, d.differentiated or differentiated)
+        self.inner = Draws(d.source, d.axes, d.depth + 1, d.differentiated or differentiated, d.special)
         self.params = list(params)
         self.inner.pool += params
         for _ in range(d.integer(1, 3 - d.depth)):
@@ -170,7 +170,7 @@ def _stack_variants(d: Draws, body: Body, var: Var, count: int) -> Var:
     return stacked
 
 
-@generator("add_any", weight=6, nests=True, differentiable=False)
+@generator("add_any", weight=6, nests=True, differentiable=False, finite_only=True)
 def gradient(d: Draws) -> None:
     x = d.array(FLOATS, rank=(1, 3))
     body = Body(d, [replace(x)], differentiated=True)
@@ -202,7 +202,7 @@ def _record_if_jax_can(d: Draws, function: Any, operands: list[Var], results: li
         d.record(function, operands, results)
 
 
-@generator(weight=1, differentiable=False)
+@generator(weight=1, differentiable=False, finite_only=True)
 def layers(d: Draws) -> None:
     """The gradient of checkpointed layers in mixed precision, which the graph's rewrites are made for."""
     x, depth, narrow = d.array(np.float32, rank=2), d.integer(1, 4), d.choice([np.float32, jnp.bfloat16])

@@ -147,7 +147,7 @@ def _padding(d: Draws, size: int, extent: int, least: int) -> tuple[int, int]:
     return low, max(d.integer(max(least, 1 - size), extent), extent - size - low)
 
 
-@generator("conv_general_dilated", weight=3)
+@generator("conv_general_dilated", weight=3, finite_only=True)
 def convolution(d: Draws) -> None:
     spatial = d.choice([1, 1, 2, 2, 0])
     groups = d.choice([1, 1, 2, 3, 4, 5])
