@@ -1,0 +1,39 @@
+"""Compares a harness's results with those of one device.
+
+Integers must be equal, and floats must be close with their infinities and NaNs in the same places. The only exceptions
+are results that JAX leaves unspecified. Each function below that makes one has a row in docs/unspecified.md.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import jax.numpy as jnp
+import numpy as np
+
+from tests.support.partitioned import assert_all_close, without_complex_infinities
+
+
+def operands_that_may_be_special(harness: Any, count: int) -> range:
+    """Returns the operands in which infinities and NaNs have a specified effect on the results."""
+    if harness.group_name in ("approx_top_k", "eig", "eigh", "svd"):
+        return range(0)
+    if harness.group_name == "conv_general_dilated":
+        return range(1)  # A kernel may or may not multiply the filter by the zeros that pad or dilate the input.
+    return range(count)
+
+
+def assert_agree(
+    harness: Any, operands: Sequence[Any], got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], story: str
+) -> None:
+    """Asserts that one split's results agree with those of one device."""
+    if harness.group_name == "approx_top_k":
+        _assert_indices_hold_the_values(operands[0], *got, story)
+        got, wanted = got[:1], wanted[:1]
+    got, wanted = ([without_complex_infinities(array) for array in side] for side in (got, wanted))
+    assert_all_close(got, wanted, None, story)
+
+
+def _assert_indices_hold_the_values(operand: Any, values: np.ndarray, indices: np.ndarray, story: str) -> None:
+    """`approx_max_k` does not say which of several equal elements it returns, or in what order."""
+    assert (jnp.take_along_axis(operand, indices, axis=-1) == values).all(), story
+    assert np.diff(np.sort(indices)).all(), f"an index is repeated in {story}"
