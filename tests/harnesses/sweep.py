@@ -19,6 +19,9 @@ from tests.harnesses.splitting import all_harnesses, check
 BATCH = 100
 """Harnesses for one process. A fresh process drops what JAX has cached."""
 
+HANG_S = 600
+"""A harness that takes this long ends its process, and so fails."""
+
 Outcomes = dict[str, int | str]
 """For each harness, the number of splits that passed, or the report of a failure."""
 
@@ -39,6 +42,7 @@ def _check_each(names: Sequence[str], flags: argparse.Namespace) -> Outcomes:
     warnings.simplefilter("ignore")
     outcomes: Outcomes = {}
     for name in names:
+        faulthandler.dump_traceback_later(HANG_S, exit=True)
         try:
             outcomes[name] = check(name, flags.engine, flags.special)
         except Exception:

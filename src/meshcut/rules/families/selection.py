@@ -63,7 +63,7 @@ def reduce_by_function(op: Op) -> Rule:
         flagged = lax.reduce([is_real, *blocks], nothing, combine, axes)
         for stage in group.stages():
             flagged = lax.reduce([stage.all_gather(x) for x in flagged], nothing, combine, [0])
-        start = [jnp.broadcast_to(x, flagged[0].shape) for x in (np.True_, *initial)]
+        start = [jnp.broadcast_to(x, flagged[0].shape) for x in (jnp.ones((), bool), *initial)]
         return lax.reduce([jnp.stack(pair) for pair in zip(start, flagged, strict=True)], nothing, combine, [0])[1:]
 
     kept = [factor for dim, factor in enumerate(dims) if dim not in axes]
