@@ -84,3 +84,10 @@ def test_ragged_dot_and_its_gradients(left, right):
     arguments = Array((1 << 20, 4096), "float32"), Array((512, 4096, 2048), "float32"), Array((512,), "int32")
     layouts = [split_on(left), split_on(right)]
     assert_holds_a_share(gradients, *arguments, layouts=[*layouts, P()], out_layouts=layouts, slack=16)
+
+
+def test_top_k_of_many_rows_sends_its_candidates_about_once():
+    rows, k = 4096, 64
+    scores = Array((rows, 1 << 22), "float32")
+    compiled = assert_holds_a_share(lambda x: lax.top_k(x, k), scores, layouts=[split_on(1)])
+    assert compiled.sent_bytes <= 1.5 * rows * k * 8, compiled.text()

@@ -10,11 +10,12 @@ from jax import lax
 from jax.extend.core import jaxpr_as_fun
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, ceil_div
-from meshcut.rules.factors import Dim, Factor, Rule
+from meshcut.layout import Combiner, Transfer, ceil_div
+from meshcut.rules.factors import AnyOf, Dim, Factor, Rule
 from meshcut.rules.groups import Group, blocks_sent_in_stages
 from meshcut.rules.local import Local, identity
 from meshcut.rules.registry import expansion, rule
+from meshcut.rules.regroup import with_dims
 
 _MOST_CANDIDATES = 1 << 15
 """Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
@@ -99,22 +100,50 @@ def _pick(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
 
 @rule("top_k")
 def top_k(op: Op) -> Rule:
+    """Splits `top_k`. Along a split axis, each device finds its own best k and devices then merge those candidates.
+
+    There are two ways to merge, and the planner may use each on some of the devices that split the axis:
+
+    - With many rows, one all-to-all gives each device all the candidates for a few rows. The result is split by rows.
+    - With few rows, small groups all-gather and merge in stages. Every member ends with the same result.
+    """
     k, axis, operand = op.params["k"], op.params["axis"], op.operands[0]
     dtype = _comparable(operand.dtype)
-    dims = _factors(op, [axis], op.results[0].type.size * dtype.itemsize + op.results[1].type.bytes)
+    candidate_bytes = op.results[0].type.size * dtype.itemsize + op.results[1].type.bytes
+    dims: list[Any] = _factors(op, [axis], candidate_bytes)
+    staged = dims[axis]
+
+    def moved(ways: int) -> float:
+        return (ways - 1) * candidate_bytes / max(operand.type.bytes, 1)
+
+    # Each of these factors splits the operand along the axis, and the results along a dimension of rows.
+    rows = {dim: min(size, operand.shape[axis]) for dim, size in enumerate(operand.shape) if dim != axis}
+    exchanged = {dim: Factor(size, moved) for dim, size in rows.items() if size > 1}
+    result = [AnyOf((factor, exchanged[dim])) if dim in exchanged else factor for dim, factor in enumerate(dims)]
+    dims[axis], result[axis] = AnyOf((staged, *exchanged.values())), None
 
     def lower(local: Local, block: jax.Array) -> Any:
-        placed = local.operand()
+        placed, group = local.operand(), Group(local, local.parts(staged))
         values, positions = _best(placed.mask(block.astype(dtype), [axis], _lowest(dtype)), k, axis)
         positions += placed.start(axis)
-        for stage in _along(local, [axis]).stages():
+        if placed.ways(axis) > group.size:
+            total = values.shape[axis] * placed.ways(axis)
+            source = with_dims(placed, axis, 1, [total], [placed.layout.dims[axis]])
+            target = with_dims(local.result(), axis, 1, [total], [group.parts])
+            exchange = Transfer(source.shape, source.layout, target.layout)
+            values, positions = _merge(local.transfer(exchange, values), local.transfer(exchange, positions), k, axis)
+        for stage in group.stages():
             values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
-            values, winners = _best(values, k, axis)
-            positions = jnp.take_along_axis(positions, winners, axis, mode="clip")
+            values, positions = _merge(values, positions, k, axis)
         return values.astype(operand.dtype), positions
 
-    result = [None if dim == axis else factor for dim, factor in enumerate(dims)]
     return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
+
+
+def _merge(values: jax.Array, positions: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
+    """Keeps the best k candidates. They come in the order of their blocks, so the lowest position wins a tie."""
+    values, winners = _best(values, k, axis)
+    return values, jnp.take_along_axis(positions, winners, axis, mode="clip")
 
 
 def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
@@ -129,8 +158,7 @@ def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Arra
     )
     values, positions = lax.top_k(pieces, k, axis=axis + 1)
     positions += piece * lax.broadcasted_iota(np.int32, positions.shape, axis)
-    values, winners = _best(lax.collapse(values, axis, axis + 2), k, axis)
-    return values, jnp.take_along_axis(lax.collapse(positions, axis, axis + 2), winners, axis, mode="clip")
+    return _merge(lax.collapse(values, axis, axis + 2), lax.collapse(positions, axis, axis + 2), k, axis)
 
 
 def _comparable(dtype: Any) -> np.dtype:
