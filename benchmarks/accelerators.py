@@ -18,11 +18,11 @@ import numpy as np
 from jax.experimental import topologies
 
 import meshcut
+from meshcut.backends.emit import emit
+from meshcut.backends.xla import axes
+from meshcut.backends.xla.backend import Backend
 from meshcut.compiler import Compiled
-from meshcut.engines.emit import emit
-from meshcut.engines.jax import axes
-from meshcut.engines.jax.backend import Backend
-from meshcut.layout import Transfer
+from meshcut.sharding import Transfer
 
 DECODER = Path(__file__).parent.parent / "examples" / "decoder.py"
 
@@ -38,13 +38,13 @@ class Alone(Backend):
         return []
 
     def _move(self, primitives: object, transfer: Transfer, block: jax.Array) -> jax.Array:
-        wanted = math.prod(transfer.target_shape)
+        wanted = math.prod(transfer.destination_shape)
         if block.size > wanted and block.size % wanted == 0:
             # Every element is read, or XLA would drop the arithmetic that made the rest.
             moved = block.reshape(-1, wanted).max(0)
         else:
             moved = jnp.resize(block, wanted)
-        return jax.lax.optimization_barrier(moved.reshape(transfer.target_shape))
+        return jax.lax.optimization_barrier(moved.reshape(transfer.destination_shape))
 
 
 def compile_for_tpu(compiled: Compiled, topology: str) -> dict:

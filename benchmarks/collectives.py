@@ -12,56 +12,59 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.engines.native import device, numerics
-from meshcut.engines.native.collectives import Collectives
-from meshcut.engines.native.transport import Transport, Tuning
-from meshcut.layout import Layout, Links, Mesh, Transfer, ways
-from meshcut.layout.flows import sent_elements
+from meshcut.backends.cpu import determinism, device
+from meshcut.backends.cpu.transport.ops import Collectives
+from meshcut.backends.cpu.transport.transport import Transport, Tuning
+from meshcut.sharding import Mesh, Sharding, Transfer, num_shards
+from meshcut.sharding.collective_plan import sent_elements
+from meshcut.target import Target
 
 VARIANTS = {"default": Tuning(), "rings": Tuning(lend=False), "sleep": Tuning(spin_s=0), "tcp": Tuning()}
 Buckets = list[list[Transfer]]
 
 
 def classic_cases(mesh: Mesh, axis: str, sizes_bytes: list[int]) -> dict[str, Buckets]:
-    parts = mesh.parts_of(axis) or mesh.parts
-    whole, terms = Layout.replicated(2), Layout(((), ()), parts)
-    rows, columns = Layout((parts, ())), Layout(((), parts))
+    sub_axes = mesh.sub_axes_of(axis) or mesh.sub_axes
+    whole, terms = Sharding.replicated(2), Sharding(((), ()), sub_axes)
+    rows, columns = Sharding((sub_axes, ())), Sharding(((), sub_axes))
     kinds = {"gather": (rows, whole), "scatter": (terms, rows), "reduce": (terms, whole), "to-all": (rows, columns)}
-    group = ways(parts)
+    group = num_shards(sub_axes)
     shapes = [(group, group * max(size // 4 // group**2, 1)) for size in sizes_bytes]  # No block has padding.
     return {
-        f"{kind} {4 * shape[0] * shape[1] // 1000} kB": [[Transfer(shape, *layouts)]]
+        f"{kind} {4 * shape[0] * shape[1] // 1000} kB": [[Transfer(shape, *shardings)]]
         for shape in shapes
-        for kind, layouts in kinds.items()
+        for kind, shardings in kinds.items()
     }
 
 
 def decoder_layer(mesh: Mesh, batch: int, length: int, width: int, hidden: int) -> Buckets:
     """What one layer moves, forward and back, with split weights and a residual stream split along the sequence."""
-    data, model = mesh.parts_of("data"), mesh.parts_of("model")
-    split, whole = Layout((data, model, ())), Layout((data, (), ()))
+    data, model = mesh.sub_axes_of("data"), mesh.sub_axes_of("model")
+    split, whole = Sharding((data, model, ())), Sharding((data, (), ()))
     gather = Transfer((batch, length, width), split, whole)
-    scatter = Transfer((batch, length, width), Layout(whole.dims, model), split)
+    scatter = Transfer((batch, length, width), Sharding(whole.dims, model), split)
     weights = [((width, width), (data, model))] * 3 + [((width, hidden), (data, model))] * 2
     weights += [((width, width), (model, data)), ((hidden, width), (model, data))]
     gathers, scatters = [], []
     for shape, dims in weights:
-        used = tuple(() if parts is data else parts for parts in dims)
-        gathers.append(Transfer(shape, Layout(dims), Layout(used)))
-        scatters.append(Transfer(shape, Layout(used, data), Layout(dims)))
+        used = tuple(() if sub_axes is data else sub_axes for sub_axes in dims)
+        gathers.append(Transfer(shape, Sharding(dims), Sharding(used)))
+        scatters.append(Transfer(shape, Sharding(used, data), Sharding(dims)))
     return [gathers, *[[gather], [scatter]] * 2, gathers, *[[gather], [scatter]] * 3, [gather], scatters]
 
 
 def compile_case(buckets: Buckets, collectives: Collectives, transport: Transport, loops: int):
-    """Each bucket's sources are written just before it and its targets read just after, as in a step."""
+    """Each bucket's sources are written just before it and its destinations read just after, as in a step."""
 
     def once(_, carry):
         token, right = carry
         for bucket in buckets:
             one = right.astype(jnp.float32)
-            token, targets = collectives.transfer(token, [(each, jnp.full(each.source_shape, one)) for each in bucket])
-            for each, target in zip(bucket, targets, strict=True):
-                right &= jnp.all(target.ravel()[::16] == ways(each.reduced))
+            token, destinations = collectives.transfer(
+                token, [(each, jnp.full(each.source_shape, one)) for each in bucket]
+            )
+            for each, destination in zip(bucket, destinations, strict=True):
+                right &= jnp.all(destination.ravel()[::16] == num_shards(each.reduced))
         return token, right
 
     return jax.jit(lambda token: jax.lax.fori_loop(0, loops, once, (token, True))[1]).lower(transport.token).compile()
@@ -76,13 +79,13 @@ def work(rank: int, args, cases: dict[str, Buckets], pipe) -> None:
         transports[name] = transport = Transport(b"benchmark", str(machine), tuning=VARIANTS[name])
         transport.record_spans(1 << 14)
         pipe.send(transport.address)
-    for epoch, buckets in enumerate(cases.values()):
+    for generation, buckets in enumerate(cases.values()):
         peers = pipe.recv()  # Also a barrier: nobody may reconnect while another needs the old connections.
-        collectives = Collectives(args.mesh, args.links)
+        collectives = Collectives(args.mesh, args.target)
         function = compile_case(buckets, collectives, transport, args.loops)
         for name, transport in transports.items():
-            transport.load_buckets(collectives.buckets, args.mesh, args.links, rank, "benchmark")
-            transport.connect("benchmark", epoch, peers[name], timeout_s=600)
+            transport.load_buckets(collectives.buckets, args.mesh, args.target, rank, "benchmark")
+            transport.connect("benchmark", generation, peers[name], timeout_s=600)
         for _ in range(args.repeats):
             for transport in transports.values():
                 assert function(transport.token), "a collective gave a wrong answer"
@@ -107,7 +110,7 @@ def parse_arguments():
     args = parser.parse_args()
     args.mesh = Mesh.of({"data": args.data, "model": args.model})
     args.per_machine = args.per_machine or args.mesh.size
-    args.links = Links(devices_per_machine=args.per_machine)
+    args.target = Target(devices_per_machine=args.per_machine)
     return args
 
 
@@ -115,7 +118,7 @@ def report(name: str, buckets: Buckets, args, pipes) -> None:
     shape = (args.repeats, len(args.variants))
     seconds = np.array([[[pipe.recv() for pipe in pipes] for _ in range(shape[1])] for _ in range(shape[0])])
     total_ms, waited_ms = np.moveaxis(seconds * 1e3 / (args.loops - 1), -1, 0)
-    sent_bytes = 4 * sum(sent_elements(each, args.mesh, args.links) for bucket in buckets for each in bucket).max()
+    sent_bytes = 4 * sum(sent_elements(each, args.mesh, args.target) for bucket in buckets for each in bucket).max()
     slowest, busy = np.median(total_ms.max(axis=2), axis=0), np.median(total_ms - waited_ms, axis=(0, 2))
     cells = "".join(f"{total:>11.3f} ({own:>7.3f})" for total, own in zip(slowest, busy, strict=True))
     print(f"{name:<20}{sent_bytes / 1e6:>9.3f}{cells}", flush=True)
@@ -124,13 +127,13 @@ def report(name: str, buckets: Buckets, args, pipes) -> None:
 def main() -> None:
     args = parse_arguments()
     cases = {"decoder layer": decoder_layer(args.mesh, *args.layer), **classic_cases(args.mesh, args.axis, args.sizes)}
-    os.environ.update(numerics.worker_environment())
+    os.environ.update(determinism.worker_environment())
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["__main__"])
     pipes = []
     for rank in range(args.mesh.size):
         ours, theirs = context.Pipe()
-        context.Process(target=work, args=(rank, args, cases, theirs), daemon=True).start()
+        context.Process(destination=work, args=(rank, args, cases, theirs), daemon=True).start()
         pipes.append(ours)
     peers = {name: [pipe.recv() for pipe in pipes] for name in args.variants}
     print(f"{args.mesh}, {args.per_machine} workers a machine, load {os.getloadavg()[0]:.1f} at the start")

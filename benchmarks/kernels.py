@@ -5,9 +5,9 @@ python benchmarks/kernels.py [PART OF A NAME ...]
 
 import os
 
-from meshcut.engines.native import numerics
+from meshcut.backends.cpu import determinism
 
-os.environ.update(numerics.worker_environment())
+os.environ.update(determinism.worker_environment())
 
 import statistics
 import sys
@@ -19,11 +19,12 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.engines.bundle import Bundle, Leaf
-from meshcut.engines.native import build
-from meshcut.engines.native.device import Device
-from meshcut.engines.native.transport import Transport
-from meshcut.layout import Layout, Links, Mesh
+from meshcut.backends.cpu import build
+from meshcut.backends.cpu.device import Device
+from meshcut.backends.cpu.transport.transport import Transport
+from meshcut.backends.executable import Bundle, Leaf
+from meshcut.sharding import Layout, Mesh
+from meshcut.target import Target
 
 REPEATS = 7
 NHWC, NCHW = ("NHWC", "HWIO", "NHWC"), ("NCHW", "OIHW", "NCHW")
@@ -120,10 +121,10 @@ def leaves(arrays) -> list[Leaf]:
 
 
 def native(function: Callable, arrays: list[np.ndarray], transport: Transport) -> Callable[[], list[np.ndarray]]:
-    mesh, links, pinned = Mesh.of({"x": 1}), Links(), numerics.detect()
+    mesh, target, pinned = Mesh.of({"x": 1}), Target(), determinism.detect()
     outputs = leaves(jax.eval_shape(function, *arrays))
-    executable = build.build(lambda _: function, leaves(arrays), outputs, 0, mesh, links, pinned)
-    device = Device(Bundle("", "", "native", mesh, links, pinned, {"call": executable}, 0, 0, 0, 0), transport)
+    executable = build.build(lambda _: function, leaves(arrays), outputs, 0, mesh, target, pinned)
+    device = Device(Bundle("", "", "native", mesh, target, pinned, {"call": executable}, 0, 0, 0, 0), transport)
     blocks = [device.put(array) for array in arrays]
     return lambda: [device.view(block) for block in device.call("call", blocks)]
 

@@ -38,7 +38,8 @@ def cost(record: Record, fault: Fault, step_s: float) -> list[str]:
     delays_s = [
         abort["time"] - fault.time
         for abort in between(record.events("abort"), fault.time - SKEW_S)
-        if abort["epoch"] < resume["epoch"] and not (fault.kind.victims is Victims.FROZEN and abort["rank"] in frozen)
+        if abort["generation"] < resume["generation"]
+        and not (fault.kind.victims is Victims.FROZEN and abort["rank"] in frozen)
     ]
     last = between(record.events("step"), 0, resume["time"])[-1]
     after = between(record.events("step"), resume["time"])

@@ -16,9 +16,11 @@ from pathlib import Path
 
 import numpy as np
 
-from meshcut import store, wire
-from meshcut.layout import Layout, Links, Mesh
-from meshcut.store.export import export_safetensors
+from meshcut import checkpoint as store
+from meshcut import rpc
+from meshcut.checkpoint.formats.export import export_safetensors
+from meshcut.sharding import Mesh, Sharding
+from meshcut.target import Target
 
 REPEATS = 5
 LEAVES = 40
@@ -28,14 +30,14 @@ def schema_of(workers: int, megabytes: float) -> store.Schema:
     mesh = Mesh.of({"x": workers})
     shape = (max(int(megabytes * 1e6 / LEAVES / 4096), 1), 1024 * workers)
     return store.Schema.of(
-        mesh, [store.SavedLeaf(f"w{i}", shape, "float32", Layout(((), mesh.parts))) for i in range(LEAVES)]
+        mesh, [store.SavedLeaf(f"w{i}", shape, "float32", Sharding(((), mesh.sub_axes))) for i in range(LEAVES)]
     )
 
 
 def started_log(run_dir: Path, schema: store.Schema, etcd: store.Etcd | None = None) -> store.CommitLog:
     log = store.open_log(run_dir, etcd)
-    log.begin_epoch("benchmark")
-    log.record_run(store.Run("", 0, {}, "", "", b"", Links(), schema))
+    log.begin_generation("benchmark")
+    log.record_run(store.Run("", 0, {}, "", "", b"", Target(), schema))
     return log
 
 
@@ -92,9 +94,9 @@ def shards_row(run_dir: Path, schema: store.Schema) -> store.CommitLog:
 
 async def copies_row(run_dir: Path, commit: store.Commit) -> None:
     """Both ends run in this process, so this is a lower bound on the speed."""
-    secret, directories = wire.Secret.generate(), {"here": run_dir, "there": run_dir / "there"}
+    secret, directories = rpc.Secret.generate(), {"here": run_dir, "there": run_dir / "there"}
     here, there = [
-        await store.CopyService.start(store.Shards(path), secret, name, wire.Address())
+        await store.CopyService.start(store.Shards(path), secret, name, rpc.Address())
         for name, path in directories.items()
     ]
     machines = store.Machine("here", here.address, tuple(commit.shards)), store.Machine("there", there.address, ())

@@ -1,4 +1,4 @@
-"""examples/decoder.py with its rules removed, so that Meshcut chooses every layout."""
+"""examples/decoder.py with its rules removed, so that Meshcut chooses every sharding."""
 
 import dataclasses
 import sys

@@ -15,4 +15,4 @@ pytest_plugins = ["tests.support.needs"]
 def pytest_addoption(parser):
     parser.addoption("--update-golden", action="store_true", help="record the graphs and plans in tests/golden afresh")
     parser.addoption("--every-mesh", action="store_true", help="check each example on all its meshes, not on one")
-    parser.addoption("--every-pair", action="store_true", help="reshard every pair of layouts on the jax engine too")
+    parser.addoption("--every-pair", action="store_true", help="reshard every pair of shardings on the jax engine too")

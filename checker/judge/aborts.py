@@ -38,8 +38,8 @@ def check_reports(record: Record, verdict: Verdict) -> None:
 def check_no_false_aborts(record: Record, verdict: Verdict) -> None:
     excuses = [(f.time - SKEW_S, _blamed_until(record, f)) for f in record.faults if f.kind.abort is not Abort.NEVER]
     verdict.checked["no-false-abort"] += sum(fault.kind.abort is Abort.NEVER for fault in record.faults)
-    first_of_epoch = {event.get("epoch", event["step"]): event for event in reversed(record.events("abort"))}
-    for event in first_of_epoch.values():
+    first_of_generation = {event.get("generation", event["step"]): event for event in reversed(record.events("abort"))}
+    for event in first_of_generation.values():
         during = [fault.name for fault in record.faults if fault.time <= event["time"] <= fault.until]
         detail = f"rank {event['rank']} aborted during {during or 'no fault'}: {event['reason']}"
         excused = any(start <= event["time"] <= end for start, end in excuses)
@@ -99,9 +99,13 @@ def _running(record: Record, fault: Fault, resumed: float, victims: dict[Fault, 
 
 
 def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:
-    """A worker that wakes from a pause reports an epoch that is long over, which says nothing about this one."""
-    epoch = max((event.get("epoch", 0) for event in between(record.events("resume"), resumed, resumed)), default=0)
-    return [event for event in between(record.events("abort"), resumed) if event.get("epoch", epoch) >= epoch]
+    """A worker that wakes from a pause reports a generation that is long over, which says nothing about this one."""
+    generation = max(
+        (event.get("generation", 0) for event in between(record.events("resume"), resumed, resumed)), default=0
+    )
+    return [
+        event for event in between(record.events("abort"), resumed) if event.get("generation", generation) >= generation
+    ]
 
 
 def _hits_the_mesh(record: Record, fault: Fault) -> bool:

@@ -33,11 +33,11 @@ def check_one_history(record: Record, verdict: Verdict) -> None:
         verdict.require(event["step"] > latest or event["step"] in resumed_from, "fencing", event["time"], detail)
         latest = max(latest, event["step"])
     for name in ("leading", "resume"):
-        epochs: set[int] = set()
-        for event in (event for event in record.events(name) if "epoch" in event):
-            detail = f"there were two `{name}` events for epoch {event['epoch']}"
-            verdict.require(event["epoch"] not in epochs, "fencing", event["time"], detail)
-            epochs.add(event["epoch"])
+        generations: set[int] = set()
+        for event in (event for event in record.events(name) if "generation" in event):
+            detail = f"there were two `{name}` events for generation {event['generation']}"
+            verdict.require(event["generation"] not in generations, "fencing", event["time"], detail)
+            generations.add(event["generation"])
 
 
 def check_exports(record: Record, verdict: Verdict) -> None:

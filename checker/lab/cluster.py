@@ -115,7 +115,7 @@ class Cluster:
 
     def leader(self) -> Machine:
         self.mark()
-        return self._named(max(self.events("leading"), key=lambda event: event["epoch"])["host"])
+        return self._named(max(self.events("leading"), key=lambda event: event["generation"])["host"])
 
     def pid_of(self, role: str, machine: Machine) -> int:
         """NO_PROCESS if there has been none."""

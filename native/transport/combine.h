@@ -10,7 +10,7 @@ namespace meshcut {
 // Writes ((terms[0] op terms[1]) op terms[2]) ... to `out`. There are two terms or more, of `bytes` each.
 using Combine = void (*)(std::byte* out, std::span<const std::byte* const> terms, size_t bytes);
 
-// By NumPy's name for the dtype, and the value of a layout.Combiner. Null if there is none.
+// By NumPy's name for the dtype, and the value of a sharding.Combiner. Null if there is none.
 Combine find_combine(std::string_view dtype, std::string_view combiner);
 
 }  // namespace meshcut

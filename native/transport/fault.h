@@ -1,4 +1,4 @@
-// How an epoch ends. The first fault wins, wakes every thread that waits, and is never cleared.
+// How a generation ends. The first fault wins, wakes every thread that waits, and is never cleared.
 #pragma once
 
 #include <sys/eventfd.h>

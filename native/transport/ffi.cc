@@ -1,6 +1,6 @@
 #include "ffi.h"
 
-#include "epoch.h"
+#include "generation.h"
 #include "xla/ffi/api/ffi.h"
 
 namespace meshcut {
@@ -11,7 +11,7 @@ using Token = ffi::Buffer<ffi::S32>;
 
 struct Registry {
   std::mutex mutex;
-  std::map<int32_t, std::shared_ptr<Epoch>> epochs;
+  std::map<int32_t, std::shared_ptr<Generation>> generations;
 };
 
 Registry& registry() {
@@ -19,10 +19,10 @@ Registry& registry() {
   return *instance;
 }
 
-std::shared_ptr<Epoch> find_epoch(Token token) {
+std::shared_ptr<Generation> find_generation(Token token) {
   std::lock_guard lock(registry().mutex);
-  auto found = registry().epochs.find(*token.typed_data());
-  return found == registry().epochs.end() ? nullptr : found->second;
+  auto found = registry().generations.find(*token.typed_data());
+  return found == registry().generations.end() ? nullptr : found->second;
 }
 
 Bytes memory(ffi::AnyBuffer buffer) { return {static_cast<std::byte*>(buffer.untyped_data()), buffer.size_bytes()}; }
@@ -37,11 +37,11 @@ Buffers buffers(ffi::RemainingArgs operands, size_t sources, ffi::RemainingRets 
 }
 
 template <typename Action>
-ffi::Error on_epoch(Token token, Action action) {
-  std::shared_ptr<Epoch> epoch = find_epoch(token);
-  if (!epoch) return {ffi::ErrorCode::kFailedPrecondition, "The transport is not connected"};
-  if (action(*epoch)) return ffi::Error::Success();
-  return {ffi::ErrorCode::kAborted, epoch->fault()->reason};
+ffi::Error on_generation(Token token, Action action) {
+  std::shared_ptr<Generation> generation = find_generation(token);
+  if (!generation) return {ffi::ErrorCode::kFailedPrecondition, "The transport is not connected"};
+  if (action(*generation)) return ffi::Error::Success();
+  return {ffi::ErrorCode::kAborted, generation->fault()->reason};
 }
 
 // The operand that follows the sources.
@@ -54,18 +54,18 @@ ffi::Error transfer(Token token, ffi::RemainingArgs operands, ffi::Result<Token>
                     uint64_t key, uint32_t site) {
   size_t moves = results.size() - 1;
   if (!is_wanted(operands, moves)) return ffi::Error::Success();
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.transfer({key, site}, buffers(operands, moves, results)); });
+  return on_generation(token, [&](Generation& generation) { return generation.transfer({key, site}, buffers(operands, moves, results)); });
 }
 
 // The results are the sources, the targets, then scratch.
 ffi::Error begin(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results, uint64_t key,
                  uint32_t site) {
   bool wanted = is_wanted(operands, results.size() / 2);
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.begin({key, site}, buffers(operands, 0, results), wanted); });
+  return on_generation(token, [&](Generation& generation) { return generation.begin({key, site}, buffers(operands, 0, results), wanted); });
 }
 
 ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results) {
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.finish(buffers(operands, 0, results)); });
+  return on_generation(token, [&](Generation& generation) { return generation.finish(buffers(operands, 0, results)); });
 }
 
 // The results are the sources, the targets, then scratch. `table` has the five fields of each slab.
@@ -75,9 +75,9 @@ ffi::Error open_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Tok
   slabs.clear();
   auto at = [&](size_t i) { return static_cast<uint64_t>(table[i]); };
   for (size_t i = 0; i < table.size(); i += 5) slabs.push_back({at(i), at(i + 1), at(i + 2), at(i + 3), at(i + 4)});
-  return on_epoch(token, [&](Epoch& epoch) {
-    epoch.stream(site).open(site, slabs, buffers(operands, 0, results));
-    return leaves || epoch.stream(site).send_all(epoch);
+  return on_generation(token, [&](Generation& generation) {
+    generation.stream(site).open(site, slabs, buffers(operands, 0, results));
+    return leaves || generation.stream(site).send_all(generation);
   });
 }
 
@@ -89,18 +89,18 @@ int32_t row_number(ffi::RemainingArgs operands) {
 ffi::Error take(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                 uint32_t site) {
   Buffers rows = buffers(operands, 0, results);
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).take(epoch, row_number(operands), rows); });
+  return on_generation(token, [&](Generation& generation) { return generation.stream(site).take(generation, row_number(operands), rows); });
 }
 
 ffi::Error give(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                 uint32_t site) {
   Buffers rows = buffers(operands, operands.size() - 2, results);
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).give(epoch, row_number(operands), rows); });
+  return on_generation(token, [&](Generation& generation) { return generation.stream(site).give(generation, row_number(operands), rows); });
 }
 
 ffi::Error close_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                         uint32_t site) {
-  return on_epoch(token, [&](Epoch& epoch) { return epoch.stream(site).close(epoch, buffers(operands, 0, results)); });
+  return on_generation(token, [&](Generation& generation) { return generation.stream(site).close(generation, buffers(operands, 0, results)); });
 }
 
 auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
@@ -116,12 +116,12 @@ XLA_FFI_DEFINE_HANDLER(kCloseStream, close_stream, signature().Attr<uint32_t>("s
 
 }  // namespace
 
-void bind_token(int32_t token, std::shared_ptr<Epoch> epoch) {
+void bind_token(int32_t token, std::shared_ptr<Generation> generation) {
   std::lock_guard lock(registry().mutex);
-  if (epoch) {
-    registry().epochs[token] = std::move(epoch);
+  if (generation) {
+    registry().generations[token] = std::move(generation);
   } else {
-    registry().epochs.erase(token);
+    registry().generations.erase(token);
   }
 }
 

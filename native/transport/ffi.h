@@ -1,4 +1,4 @@
-// The custom calls that engines/native/collectives.py traces.
+// The custom calls that backends/cpu/transport/ops.py traces.
 #pragma once
 
 #include <map>
@@ -7,10 +7,10 @@
 
 namespace meshcut {
 
-class Epoch;
+class Generation;
 
-// From now on, calls whose token holds this number run on `epoch`. Null makes them fail.
-void bind_token(int32_t token, std::shared_ptr<Epoch> epoch);
+// From now on, calls whose token holds this number run on `generation`. Null makes them fail.
+void bind_token(int32_t token, std::shared_ptr<Generation> generation);
 
 // XLA FFI handlers, by name.
 std::map<std::string, void*> ffi_targets();

@@ -21,12 +21,12 @@ std::string describe_difference(const Header& expected, const Header& found, int
   if (found.sender != expected.sender) return sender + " calls itself rank " + to_string(found.sender);
   if (found.identity.run != expected.identity.run) return sender + " belongs to another run than " + self;
   if (found.identity.plan != expected.identity.plan) return sender + " runs another plan than " + self;
-  if (found.identity.epoch != expected.identity.epoch) {
-    return sender + " is in epoch " + to_string(found.identity.epoch) + ", but " + self + " is in epoch " +
-           to_string(expected.identity.epoch);
+  if (found.identity.generation != expected.identity.generation) {
+    return sender + " is in generation " + to_string(found.identity.generation) + ", but " + self + " is in generation " +
+           to_string(expected.identity.generation);
   }
   if (found.invocation != expected.invocation) {
-    return sender + " is in call " + to_string(found.invocation) + " of this epoch, but " + self + " is in call " +
+    return sender + " is in call " + to_string(found.invocation) + " of this generation, but " + self + " is in call " +
            to_string(expected.invocation) + ", so they issued different numbers of collectives";
   }
   if (found.sequence != expected.sequence || found.site != expected.site) {

@@ -14,11 +14,11 @@
 
 namespace meshcut {
 
-// What all workers of an epoch agree on. The run and the plan are hashes.
+// What all workers of a generation agree on. The run and the plan are hashes.
 struct Identity {
   uint64_t run;
   uint64_t plan;
-  uint64_t epoch;
+  uint64_t generation;
 
   bool operator==(const Identity&) const = default;
 };
@@ -34,7 +34,7 @@ struct Header {
   int32_t sender;
   Identity identity;
   uint32_t sequence;    // How many collectives the lane has begun in this invocation, this one included.
-  uint32_t invocation;  // How many times a function, such as the step, has been called in this epoch.
+  uint32_t invocation;  // How many times a function, such as the step, has been called in this generation.
   uint64_t key;
   uint32_t site;
   uint32_t round;

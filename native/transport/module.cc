@@ -1,4 +1,4 @@
-// meshcut._transport. Its only users are in engines/native/, which documents what crosses this boundary.
+// meshcut._transport. Its only users are in backends/cpu/, which documents what crosses this boundary.
 #include <fcntl.h>
 #include <nanobind/nanobind.h>
 #include <nanobind/ndarray.h>
@@ -7,7 +7,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "checksum.h"
-#include "epoch.h"
+#include "generation.h"
 #include "ffi.h"
 
 namespace nb = nanobind;
@@ -37,8 +37,8 @@ Regions to_regions(nb::handle described) {
 }
 
 Receive to_receive(nb::handle described) {
-  nb::object target = described.attr("target");
-  Combine combine = find_combine(field<std::string>(described, "dtype"), field<std::string>(described, "combiner"));
+  nb::object target = described.attr("destination");
+  Combine combine = find_combine(field<std::string>(described, "dtype"), field<std::string>(described, "reduce_op"));
   Receive receive{to_regions(target), {}, field<size_t>(target, "itemsize"), combine};
   for (nb::handle term : described.attr("terms")) {
     receive.terms.push_back(nb::isinstance<int>(term) ? Term(nb::cast<int>(term)) : Term(to_regions(term)));
@@ -91,8 +91,8 @@ struct Program {
 struct StatusHandle {
   std::shared_ptr<Status> status = std::make_shared<Status>();
 };
-struct EpochHandle {
-  std::shared_ptr<Epoch> epoch;
+struct GenerationHandle {
+  std::shared_ptr<Generation> generation;
 };
 
 using Block = nb::ndarray<uint8_t, nb::ndim<1>, nb::c_contig>;
@@ -117,37 +117,37 @@ void bind_status(nb::module_& module) {
       });
 }
 
-void bind_epoch(nb::module_& module) {
-  auto make = [](EpochHandle* self, Program& program, StatusHandle& status, nb::list connections, uint64_t run,
-                 uint64_t plan, uint64_t epoch, int rank, int64_t spin_ns, int64_t silence_ns, bool lend) {
-    EpochOptions options{{run, plan, epoch}, rank, spin_ns, silence_ns};
+void bind_generation(nb::module_& module) {
+  auto make = [](GenerationHandle* self, Program& program, StatusHandle& status, nb::list connections, uint64_t run,
+                 uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, int64_t silence_ns, bool lend) {
+    GenerationOptions options{{run, plan, generation}, rank, spin_ns, silence_ns};
     new (self)
-        EpochHandle{std::make_shared<Epoch>(options, program.schedules, to_channels(connections, false, rank, lend),
+        GenerationHandle{std::make_shared<Generation>(options, program.schedules, to_channels(connections, false, rank, lend),
                                             to_channels(connections, true, rank, lend), status.status)};
   };
-  auto abort = [](EpochHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
-    self.epoch->abort({kind, reason, suspect});
+  auto abort = [](GenerationHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
+    self.generation->abort({kind, reason, suspect});
   };
-  auto transfer = [](EpochHandle& self, uint64_t key, uint32_t site, const std::vector<Block>& blocks) {
+  auto transfer = [](GenerationHandle& self, uint64_t key, uint32_t site, const std::vector<Block>& blocks) {
     std::vector<Bytes> buffers;
     for (const Block& block : blocks) buffers.push_back(std::as_writable_bytes(std::span(block.data(), block.size())));
     nb::gil_scoped_release unlocked;
-    return self.epoch->transfer({key, site}, buffers);
+    return self.generation->transfer({key, site}, buffers);
   };
-  nb::class_<EpochHandle>(module, "Epoch")
-      .def("__init__", make, "program"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "epoch"_a, "rank"_a,
+  nb::class_<GenerationHandle>(module, "Generation")
+      .def("__init__", make, "program"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "generation"_a, "rank"_a,
            "spin_ns"_a, "silence_ns"_a, "lend"_a)
       .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
-      .def("next_invocation", [](EpochHandle& self) { self.epoch->next_invocation(); })
+      .def("next_invocation", [](GenerationHandle& self) { self.generation->next_invocation(); })
       .def("transfer", transfer)
-      .def("bind", [](EpochHandle& self, int32_t token) { bind_token(token, self.epoch); })
+      .def("bind", [](GenerationHandle& self, int32_t token) { bind_token(token, self.generation); })
       .def("fault",
-           [](EpochHandle& self) -> nb::object {
-             std::optional<Fault> fault = self.epoch->fault();
+           [](GenerationHandle& self) -> nb::object {
+             std::optional<Fault> fault = self.generation->fault();
              return fault ? nb::object(nb::make_tuple(fault->kind, fault->reason, fault->suspect)) : nb::none();
            })
-      .def("progress", [](EpochHandle& self) {
-        Progress progress = self.epoch->progress();
+      .def("progress", [](GenerationHandle& self) {
+        Progress progress = self.generation->progress();
         return nb::make_tuple(progress.sequence, progress.site, progress.waiting_for, progress.waiting_since_ns);
       });
 }
@@ -173,7 +173,7 @@ NB_MODULE(_transport, module) {
         self.schedules->emplace(key, to_schedule(schedule, padding));
       });
   bind_status(module);
-  bind_epoch(module);
+  bind_generation(module);
   module.def("set_hash_functions", set_hash_functions);
   module.def("unbind", [](int32_t token) { bind_token(token, nullptr); });
   module.def("can_combine",

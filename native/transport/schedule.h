@@ -1,4 +1,4 @@
-// One device's part in a collective, as engines/native/schedule.py works it out.
+// One device's part in a collective, as backends/cpu/transport/message_plan.py works it out.
 #pragma once
 
 #include <map>

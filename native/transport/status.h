@@ -1,4 +1,4 @@
-// What outlives an epoch: the lease that lets a worker send, and what it tells about itself. Any thread may use it.
+// What outlives a generation: the lease that lets a worker send, and what it tells about itself. Any thread may use it.
 #pragma once
 
 #include <atomic>

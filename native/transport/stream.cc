@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "epoch.h"
+#include "generation.h"
 
 namespace meshcut {
 namespace {
 
-bool misused(Epoch& epoch) {
-  epoch.abort({"diverged", "a loop did not keep to the rows or buffers of its stream", std::nullopt});
+bool misused(Generation& generation) {
+  generation.abort({"diverged", "a loop did not keep to the rows or buffers of its stream", std::nullopt});
   return false;
 }
 
@@ -22,34 +22,34 @@ void Stream::open(uint32_t first_site, std::span<const Slab> slabs, Buffers buff
   for (const Slab& slab : slabs_) rows_ += slab.rows;
 }
 
-bool Stream::send_all(Epoch& epoch) {
+bool Stream::send_all(Generation& generation) {
   while (begun_ < slabs_.size()) {
-    if (!begin_next(epoch)) return false;
+    if (!begin_next(generation)) return false;
   }
   return true;
 }
 
-bool Stream::take(Epoch& epoch, uint64_t row, Buffers rows) {
+bool Stream::take(Generation& generation, uint64_t row, Buffers rows) {
   bool has_arrived = finished_ > 0 && slabs_[finished_ - 1].holds(row);
   bool is_next = finished_ < begun_ && slabs_[finished_].holds(row);
-  if (!(has_arrived || is_next) || !fits(stacks(), rows)) return misused(epoch);
-  if (is_next && !finish_next(epoch)) return false;
+  if (!(has_arrived || is_next) || !fits(stacks(), rows)) return misused(generation);
+  if (is_next && !finish_next(generation)) return false;
   for (size_t i = 0; i < rows.size(); ++i) std::ranges::copy(rows_of(stacks() + i, row, 1), rows[i].begin());
   return true;
 }
 
-bool Stream::give(Epoch& epoch, uint64_t row, Buffers rows) {
-  if (begun_ == slabs_.size() || !slabs_[begun_].holds(row) || !fits(0, rows)) return misused(epoch);
+bool Stream::give(Generation& generation, uint64_t row, Buffers rows) {
+  if (begun_ == slabs_.size() || !slabs_[begun_].holds(row) || !fits(0, rows)) return misused(generation);
   for (size_t i = 0; i < rows.size(); ++i) std::ranges::copy(rows[i], rows_of(i, row, 1).begin());
   if (++rows_given_ < slabs_[begun_].rows) return true;
   rows_given_ = 0;
-  return begin_next(epoch);
+  return begin_next(generation);
 }
 
-bool Stream::close(Epoch& epoch, Buffers buffers) {
-  if (begun_ < slabs_.size() || !same_memory(buffers, buffers_)) return misused(epoch);
+bool Stream::close(Generation& generation, Buffers buffers) {
+  if (begun_ < slabs_.size() || !same_memory(buffers, buffers_)) return misused(generation);
   while (finished_ < begun_) {
-    if (!finish_next(epoch)) return false;
+    if (!finish_next(generation)) return false;
   }
   open(0, {}, {});  // XLA may now use the memory for something else.
   return true;
@@ -72,11 +72,11 @@ Buffers Stream::buffers_of(const Slab& slab) {
   return slab_buffers_;
 }
 
-bool Stream::begin_next(Epoch& epoch) {
+bool Stream::begin_next(Generation& generation) {
   Call call{slabs_[begun_].key, first_site_ + static_cast<uint32_t>(begun_)};
-  return epoch.begin(call, buffers_of(slabs_[begun_++]));
+  return generation.begin(call, buffers_of(slabs_[begun_++]));
 }
 
-bool Stream::finish_next(Epoch& epoch) { return epoch.finish(buffers_of(slabs_[finished_++])); }
+bool Stream::finish_next(Generation& generation) { return generation.finish(buffers_of(slabs_[finished_++])); }
 
 }  // namespace meshcut

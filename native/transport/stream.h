@@ -11,7 +11,7 @@
 
 namespace meshcut {
 
-class Epoch;
+class Generation;
 
 struct Slab {
   uint64_t key;
@@ -21,26 +21,26 @@ struct Slab {
   bool holds(uint64_t row) const { return row - first_row < rows; }
 };
 
-// Each call returns false after a fault, like those of the Epoch.
+// Each call returns false after a fault, like those of the Generation.
 class Stream {
  public:
   // The slabs are in the order of the loop, and have consecutive sites. The buffers are sources, targets and scratch.
   void open(uint32_t first_site, std::span<const Slab> slabs, Buffers buffers);
   // For sources that are complete already.
-  bool send_all(Epoch& epoch);
-  bool take(Epoch& epoch, uint64_t row, Buffers rows);
+  bool send_all(Generation& generation);
+  bool take(Generation& generation, uint64_t row, Buffers rows);
   // A slab leaves once all its rows have been given.
-  bool give(Epoch& epoch, uint64_t row, Buffers rows);
+  bool give(Generation& generation, uint64_t row, Buffers rows);
   // Waits for every slab. The buffers must be those that it was opened with.
-  bool close(Epoch& epoch, Buffers buffers);
+  bool close(Generation& generation, Buffers buffers);
 
  private:
   size_t stacks() const { return buffers_.size() / 2; }
   Bytes rows_of(size_t buffer, uint64_t first, uint64_t count) const;
   bool fits(size_t first_buffer, Buffers rows) const;
   Buffers buffers_of(const Slab& slab);
-  bool begin_next(Epoch& epoch);
-  bool finish_next(Epoch& epoch);
+  bool begin_next(Generation& generation);
+  bool finish_next(Generation& generation);
 
   uint32_t first_site_ = 0;
   std::vector<Slab> slabs_;

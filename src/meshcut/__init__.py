@@ -14,10 +14,11 @@ show_logs_if_asked()
 
 _HOMES = {
     "meshcut.errors": ["BadInput", "DoesNotFit", "MeshcutError"],
-    "meshcut.layout": ["Combiner", "Link", "Links"],
+    "meshcut.sharding": ["ReduceOp"],
+    "meshcut.target": ["Link", "Target"],
     "meshcut.ir": ["constrain"],
-    "meshcut.rules": ["Factor", "Rule", "expansion", "rule"],
-    "meshcut.job": ["Job"],
+    "meshcut.rules": ["Factor", "Rule", "decomposition", "rule"],
+    "meshcut.frontend": ["Job"],
     "meshcut.runtime": ["Cluster"],
     "meshcut.api.partitioned": ["jit"],
     "meshcut.api.planning": ["plan"],

@@ -16,7 +16,7 @@ import meshcut
 from meshcut.api.check import check_job
 from meshcut.api.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
-from meshcut.ir import importer
+from meshcut.frontend import from_jaxpr
 from tests.runtime.commands import JOB
 
 MESH = {"data": 3, "model": 2}
@@ -81,21 +81,21 @@ def test_refusals(flags, exit_code):
 
 
 def test_the_reference_does_not_go_through_the_importer(monkeypatch):
-    monkeypatch.setattr(importer, "IDENTITIES", importer.IDENTITIES | {"tanh"})
+    monkeypatch.setattr(from_jaxpr, "IDENTITIES", from_jaxpr.IDENTITIES | {"tanh"})
     result = check_job(small_job(), 1, 0, Options(cache=False), virtual=True)
     assert [(each.stage, each.leaf) for each in result.failures] == [("step 1", "w")]
 
 
 @pytest.mark.parametrize(
-    "layout",
+    "sharding",
     [
         P(None, "model"),
         NamedSharding(AbstractMesh((3, 2), tuple(MESH)), P(None, "model")),
         NamedSharding(Mesh(np.full((3, 2), jax.devices()[0]), tuple(MESH)), P(None, "model")),
     ],
 )
-def test_constraints_bind_the_plan_and_not_the_reference(layout):
-    job = small_job(jax.jit(lambda x: jax.lax.with_sharding_constraint(x, layout)))
+def test_constraints_bind_the_plan_and_not_the_reference(sharding):
+    job = small_job(jax.jit(lambda x: jax.lax.with_sharding_constraint(x, sharding)))
     first, second = (meshcut.check(job, virtual=True) for _ in range(2))
     assert first.passed and second.passed
     assert (

@@ -10,7 +10,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-import meshcut.rules.families
+import meshcut.rules.ops
 from meshcut.api.rounding import perturbed
 from meshcut.rules.registry import RULES
 

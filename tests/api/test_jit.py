@@ -18,8 +18,8 @@ def test_pytrees_keys_and_scalars_go_in_and_come_out_as_on_one_device():
         return {"y": inputs["x"] @ inputs["w"] * scale + counts, "key": key}
 
     rng = np.random.default_rng(0)
-    layouts = ({"x": P("a"), "w": P("b")}, None, None)
-    with meshcut.jit(function, AbstractMesh((3, 2), ("a", "b")), layouts) as partitioned:
+    shardings = ({"x": P("a"), "w": P("b")}, None, None)
+    with meshcut.jit(function, AbstractMesh((3, 2), ("a", "b")), shardings) as partitioned:
         for rows in (7, 2, 7):
             arguments = (
                 {"x": rng.integers(0, 9, (rows, 11)), "w": jnp.arange(55).reshape(11, 5)},

@@ -16,8 +16,8 @@ def saw(time, name, **keys):
     return {"time": time, "saw": name, **keys}
 
 
-def abort(time, rank, epoch=1):
-    return event(time, "abort", rank=rank, step=3, reason="", epoch=epoch)
+def abort(time, rank, generation=1):
+    return event(time, "abort", rank=rank, step=3, reason="", generation=generation)
 
 
 def step(time, number, loss=None):
@@ -59,7 +59,7 @@ def history(**changes):
         "abort0": abort(115, 0),
         "abort1": abort(116, 1),
         "new_worker": event(117, "worker_started", rank=2, host="a", pid=13),
-        "resume": event(118, "resume", step=2, epoch=2),
+        "resume": event(118, "resume", step=2, generation=2),
         "step3": step(119, 3),
         "step4": step(120, 4),
         "commit4": commit(121, 4),
@@ -87,17 +87,17 @@ SPOILED = {
     "missing abort": ("abort", {"abort1": None}),
     "a woken worker carries on": ("abort", {"woken": None, "alive": usage(150, 100, pid=12)}),
     "a woken worker's report hides nothing": ("abort", {"kill": KILL_AFTER_WAKING}),
-    "abort for no reason": ("no-false-abort", {"extra": abort(145, 0, epoch=2)}),
-    "abort after the recovery": ("no-false-abort", {"c": commit(131, 6), "extra": abort(132, 0, epoch=2)}),
+    "abort for no reason": ("no-false-abort", {"extra": abort(145, 0, generation=2)}),
+    "abort after the recovery": ("no-false-abort", {"c": commit(131, 6), "extra": abort(132, 0, generation=2)}),
     "abort for a brief pause": (
         "no-false-abort",
-        {"pause": {"fault": "brief-pause", "time": 133, "until": 135}, "extra": abort(134, 0, epoch=2)},
+        {"pause": {"fault": "brief-pause", "time": 133, "until": 135}, "extra": abort(134, 0, generation=2)},
     ),
     "abort for an idle thread": (
         "no-false-abort",
         {"hold": {"fault": "hang-spare-thread", "time": 133, "until": 135, "idle": True}, "extra": abort(134, 0, 2)},
     ),
-    "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, epoch=2)}),
+    "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, generation=2)}),
     "silent fresh start": ("no-lost-commit", {"again": step(140, 1)}),
     "stale export": ("no-lost-commit", {"stale": export(125, 2)}),
     "etcd forgets": (
@@ -109,7 +109,7 @@ SPOILED = {
     "other metrics": ("same-bits", {"step3": step(119, 3, loss=0.3)}),
     "other digest": ("same-bits", {"commit4": commit(121, 4, "other")}),
     "commit by a replaced leader": ("fencing", {"zombie": commit(131, 3)}),
-    "two leaders": ("fencing", {n: event(t, "leading", host=n, epoch=2) for n, t in (("a", 117), ("b", 118))}),
+    "two leaders": ("fencing", {n: event(t, "leading", host=n, generation=2) for n, t in (("a", 117), ("b", 118))}),
     "over process_bytes": ("memory", {"usage": usage(140, 201)}),
     "over peak_bytes": ("memory", {"idle": saw(0, "idle", bytes=99)}),
     "commit without a sync": ("synced-first", {"disk": {"fault": "failing-disk", "time": 105, "until": 125}}),
@@ -153,7 +153,7 @@ def test_a_recovery_that_is_stamped_just_before_its_crash_counts_only_for_that_c
         skewed = {
             "fault": {"fault": "kill-worker", "time": 110, "ranks": [2]},
             **{f"abort{rank}": abort(109.9, rank) | {"suspect": 2} for rank in (0, 1)},
-            "resume": event(109.95, "resume", step=2, epoch=2),
+            "resume": event(109.95, "resume", step=2, generation=2),
             "woken": None,
         }
         return any(each.promise == "abort" for each in judge(history(**skewed | changes), UNDISTURBED).violations)
@@ -177,19 +177,19 @@ def test_a_replacement_need_not_report_a_fault_until_it_has_resumed():
         }
         return any(each.promise == "abort" for each in judge(history(**quick | changes), UNDISTURBED).violations)
 
-    resumed = {"resume": event(110.025, "resume", step=2, epoch=2), "again0": abort(111, 0, epoch=2)}
+    resumed = {"resume": event(110.025, "resume", step=2, generation=2), "again0": abort(111, 0, generation=2)}
     assert not late()
     assert late(abort0=None)
     assert late(second_replaced=None)
     assert late(**resumed)
-    assert not late(**resumed, again2=abort(111, 2, epoch=2))
+    assert not late(**resumed, again2=abort(111, 2, generation=2))
     assert not late(new_worker=event(110.005, "worker_started", rank=2, host="a", pid=13))
 
     cut = {"second": {"fault": "partition", "time": 110.03, "until": 110.5, "hosts": ["a"]}, "second_replaced": None}
     assert not late(**cut)
     assert late(**cut, abort0=None)
     assert late(**cut, commit4=None)
-    assert late(**cut, again0=abort(119, 0, epoch=2))
+    assert late(**cut, again0=abort(119, 0, generation=2))
 
 
 def test_an_empty_record_proves_nothing():

@@ -19,10 +19,10 @@ def line_of(mistake):
 IN_THE_JOB = {
     "unknown_axis": ('"modle"', "correct the name"),
     "repeated_axis": ('"w"', "at most once"),
-    "long_layout": ('"w" (f32[1024, 512])', "at most one entry"),
+    "long_sharding": ('"w" (f32[1024, 512])', "at most one entry"),
     "unmatched_rule": ('"^weights$"', "Correct or remove"),
     "bad_pattern": ("'w('", "Correct it"),
-    "tuple_layout": ('"w"', "PartitionSpec"),
+    "tuple_sharding": ('"w"', "PartitionSpec"),
     "rules_list": ("state_rules", "Write it like"),
     "step_not_function": ("`step`", "Make it a function"),
     "memory_text": ("memory_per_device", "bytes"),

@@ -9,21 +9,21 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.layout import Link, Links
-from meshcut.partition import Begin, Compute, Control, Finish, Program, Stream, overlap, partition
-from meshcut.partition.overlap import streams
-from meshcut.partition.schedule import schedule
-from meshcut.partition.traffic import traffic
-from meshcut.partition.verifier import InvalidProgram, verify
-from meshcut.planner.fitting import Fitter
-from meshcut.planner.search import Search
-from meshcut.runtime import Workers
+from meshcut.planner.memory_budget import MemoryBudgetSearch
+from meshcut.planner.solver import Search
+from meshcut.runtime import LocalPool
+from meshcut.spmd import AsyncDone, AsyncStart, Compute, Control, Program, Stream, overlap, partition
+from meshcut.spmd.bucketing import schedule
+from meshcut.spmd.overlap import streams
+from meshcut.spmd.traffic import traffic
+from meshcut.spmd.verifier import InvalidProgram, verify
+from meshcut.target import Link, Target
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, problem_of, run_on_one_device, run_poisoned
 
 MESH = {"data": 3, "model": 2}
 # Arithmetic is so slow that even these tiny programs are worth overlapping.
-LINKS = Links(2, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)
+LINKS = Target(2, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)
 LAYERS, WIDTH, BATCH = 5, 12, 60
 
 
@@ -34,8 +34,8 @@ def layer(x, weights):
 
 def gathering(layer_function):
     """Holds each layer's weights split until they are inside the loop."""
-    layouts = [P("data", "model"), P("model", "data")]
-    return lambda x, weights: layer_function(x, list(map(meshcut.constrain, weights, layouts)))
+    shardings = [P("data", "model"), P("model", "data")]
+    return lambda x, weights: layer_function(x, list(map(meshcut.constrain, weights, shardings)))
 
 
 def scanned(reverse: bool, wrap=lambda function: function):
@@ -67,11 +67,11 @@ def draw(*shape: int) -> np.ndarray:
 
 
 STACKS = [draw(LAYERS, WIDTH, 14), draw(LAYERS, 14, WIDTH), draw(BATCH, WIDTH)]
-STACK_LAYOUTS = [P(None, "data", "model"), P(None, "model", "data"), P("data")]
+STACK_SHARDINGS = [P(None, "data", "model"), P(None, "model", "data"), P("data")]
 CASES = {
-    "scan": (scanned(False), STACKS, STACK_LAYOUTS),
-    "reversed checkpointed scan": (scanned(True, jax.checkpoint), STACKS, STACK_LAYOUTS),
-    "scan that gathers": (scanned(False, lambda each: jax.checkpoint(gathering(each))), STACKS, STACK_LAYOUTS),
+    "scan": (scanned(False), STACKS, STACK_SHARDINGS),
+    "reversed checkpointed scan": (scanned(True, jax.checkpoint), STACKS, STACK_SHARDINGS),
+    "scan that gathers": (scanned(False, lambda each: jax.checkpoint(gathering(each))), STACKS, STACK_SHARDINGS),
     "unrolled": (unrolled, [*(stack[n] for n in range(3) for stack in STACKS[:2]), STACKS[2]], [P("data")] * 7),
     "keys": (noisy, [jax.random.split(jax.random.key(0), LAYERS), draw(LAYERS, WIDTH, WIDTH), STACKS[2]], None),
 }
@@ -79,11 +79,11 @@ CASES = {
 
 def programs(case: str, seed: int | None) -> tuple[Program, Program]:
     """Without and with overlap, as planned or under random strategies."""
-    function, arguments, layouts = CASES[case]
-    problem = problem_of(function, arguments, MESH, layouts, layouts and [P(), *layouts[:-1]])
+    function, arguments, shardings = CASES[case]
+    problem = problem_of(function, arguments, MESH, shardings, shardings and [P(), *shardings[:-1]])
     if seed is None:
         search = Search(problem, LINKS)
-        strategies = search.strategies(Fitter(search).fastest.choice)
+        strategies = search.strategies(MemoryBudgetSearch(search).fastest.choice)
     else:
         strategies = problem.random_strategies(random.Random(seed))
     plain, overlapped = (partition(problem.plan(strategies, LINKS)) for _ in range(2))
@@ -117,8 +117,8 @@ def test_stacks_of_weights_stream_in_and_their_gradients_stream_out(case):
 def test_a_loops_own_reshards_come_ahead_and_go_behind():
     plain, overlapped = programs("scan that gathers", None)
     forward, backward = loops(overlapped)
-    assert any(isinstance(each, Begin) for each in forward.bodies[0].instructions)
-    assert any(isinstance(each, Begin) for each in backward.bodies[2].instructions)
+    assert any(isinstance(each, AsyncStart) for each in forward.bodies[0].instructions)
+    assert any(isinstance(each, AsyncStart) for each in backward.bodies[2].instructions)
     assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
 
 
@@ -127,7 +127,7 @@ def test_a_loops_own_reshards_come_ahead_and_go_behind():
 def test_real_workers_get_the_answer_and_send_exactly_what_was_planned(case, monkeypatch):
     monkeypatch.setattr(streams, "MOST_SLABS", 3)  # Of five layers, so they are uneven.
     function, arguments, _ = CASES[case]
-    with Workers() as workers:
+    with LocalPool() as workers:
         for seed in (None, 0, 1):
             program = programs(case, seed)[1]
             got = run_on_workers(program, arguments, LINKS, workers)
@@ -163,7 +163,7 @@ def test_the_verifier_rejects_a_stream_that_does_not_suit_its_loop(spoil, leaves
 def test_products_run_while_an_unrolled_programs_transfers_travel():
     flying, products_in_flight = 0, []
     for instruction in programs("unrolled", None)[1].main.instructions:
-        flying += isinstance(instruction, Begin) - isinstance(instruction, Finish)
+        flying += isinstance(instruction, AsyncStart) - isinstance(instruction, AsyncDone)
         if isinstance(instruction, Compute) and instruction.rule.flops:
             products_in_flight.append(flying > 0)
     assert np.mean(products_in_flight) > 0.5
@@ -171,7 +171,7 @@ def test_products_run_while_an_unrolled_programs_transfers_travel():
 
 def test_the_verifier_rejects_a_result_that_is_used_before_it_has_arrived():
     program = programs("unrolled", None)[1]
-    finish = next(each for each in program.main.instructions if isinstance(each, Finish))
+    finish = next(each for each in program.main.instructions if isinstance(each, AsyncDone))
     user = next(each for each in program.main.instructions if finish.results[0] in each.operands)
     user.operands[user.operands.index(finish.results[0])] = finish.operands[0]
     with pytest.raises(InvalidProgram, match="before it is defined"):

@@ -23,12 +23,12 @@ def run_batch(way: str, seed: int, shrink: bool) -> Tally | str:
     """In a pool of its own, so that a crash inside XLA ends only this batch."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=faulthandler.enable) as process:
         try:
-            return process.submit(_search, way, seed, shrink).result()
+            return process.submit(_solver, way, seed, shrink).result()
         except BrokenProcessPool:
             return "Its process crashed.\n"
 
 
-def _search(way: str, seed: int, shrink: bool) -> Tally | str:
+def _solver(way: str, seed: int, shrink: bool) -> Tally | str:
     try:
         return search(way, BATCH, seed, shrink)
     except Exception:

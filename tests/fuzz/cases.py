@@ -1,4 +1,4 @@
-"""One case of the fuzzer: a program, its inputs, a mesh and some layouts, and what counts as the right answer."""
+"""One case of the fuzzer: a program, its inputs, a mesh and some shardings, and what counts as the right answer."""
 
 import contextlib
 import math
@@ -31,8 +31,8 @@ class Case:
     has_64_bits: bool
     draws: Draws
     outputs: list[Var]
-    layouts: list[PartitionSpec | None]
-    out_layouts: list[PartitionSpec | None]
+    shardings: list[PartitionSpec | None]
+    out_shardings: list[PartitionSpec | None]
     seed: int
     """For whatever else a test draws, such as strategies."""
 
@@ -73,9 +73,7 @@ class Case:
 
     def __repr__(self) -> str:
         with precision(self.has_64_bits):
-            return (
-                f"{self.mesh} {self.layouts} -> {self.out_layouts}\n{jax.make_jaxpr(self.function)(*self.arguments())}"
-            )
+            return f"{self.mesh} {self.shardings} -> {self.out_shardings}\n{jax.make_jaxpr(self.function)(*self.arguments())}"  # noqa: E501
 
 
 def draw_case(source: random.Random, featuring: Generator | None = None) -> Case:
@@ -93,10 +91,10 @@ def draw_case(source: random.Random, featuring: Generator | None = None) -> Case
     unused = d.unused()
     outputs = unused + [var for step in d.steps for var in step.results if var not in unused and d.integer(0, 5) == 5]
 
-    def layouts(variables: Sequence[Var]) -> list[PartitionSpec | None]:
+    def shardings(variables: Sequence[Var]) -> list[PartitionSpec | None]:
         return [draw_spec(d, var.rank) if d.flag() else None for var in variables]
 
-    return Case(mesh, has_64_bits, d, outputs, layouts(list(d.inputs)), layouts(outputs), d.integer(0, 1 << 16))
+    return Case(mesh, has_64_bits, d, outputs, shardings(list(d.inputs)), shardings(outputs), d.integer(0, 1 << 16))
 
 
 @contextlib.contextmanager

@@ -8,12 +8,14 @@ from unittest import mock
 import jax
 import numpy as np
 
+from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
-from meshcut.engines.jax.virtual import poison_padding
 from meshcut.ir.keys import to_stored
-from meshcut.layout import Combiner, Link, Links
-from meshcut.partition import Array, Program, overlap
-from meshcut.planner import Problem, reuse
+from meshcut.passes import keep_activations
+from meshcut.planner import Problem
+from meshcut.sharding import ReduceOp
+from meshcut.spmd import Array, Program, overlap
+from meshcut.target import Link, Target
 from tests.fuzz.cases import Case, precision
 from tests.fuzz.draws import COMPLEX, INTEGERS, WIDE_FLOATS
 from tests.support import native, partitioned
@@ -44,8 +46,8 @@ def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
 
 def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray], Program]:
     """Exactly what a user gets. Poisoning keeps operations apart, which can hide what XLA does when it merges them."""
-    options = Options(links=_links(case), engine=engine, cache=False)
-    compiled = compile_function(case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, options)
+    options = Options(target=_links(case), engine=engine, cache=False)
+    compiled = compile_function(case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, options)
     native.shared_workers(engine).load(compiled.bundle)
     return native.shared_workers(engine).call([to_stored(argument) for argument in case.arguments()]), compiled.program
 
@@ -69,7 +71,10 @@ def check(case: Case, way: str) -> None:
         except Exception as error:
             raise NoReference from error
         # Among arrays as small as these, nothing would be worth keeping from a checkpoint, or have room to overlap.
-        with mock.patch.object(reuse, "LEAST_FLOPS_PER_BYTE", 0), mock.patch.object(overlap, "MEMORY_SHARE", 2):
+        with (
+            mock.patch.object(keep_activations, "LEAST_FLOPS_PER_BYTE", 0),
+            mock.patch.object(overlap, "MEMORY_SHARE", 2),
+        ):
             got, program = WAYS[way](case)
         case.assert_right(got, wanted, partitioned.outline(program))
 
@@ -81,9 +86,9 @@ def _disturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Ar
     """
     is_rounded = any(var.epsilon for step in case.draws.steps for var in step.results)
     shifted = INTEGERS if is_rounded else INTEGERS + WIDE_FLOATS + COMPLEX
-    if array.layout.combiner is Combiner.SUM and array.type.dtype in shifted:
-        for part in array.layout.partial:
-            place = part.coordinate(backend.rank())
+    if array.sharding.reduce_op is ReduceOp.SUM and array.type.dtype in shifted:
+        for sub_axis in array.sharding.partial:
+            place = sub_axis.coordinate(backend.rank())
             block += (place == 0).astype(block.dtype) - (place == 1).astype(block.dtype)
     return poison_padding(backend, array, block)
 
@@ -91,7 +96,7 @@ def _disturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Ar
 def _problem(case: Case) -> Problem:
     kept_bytes = random.Random(f"keep {case.seed}").choice([0, 1 << 30])
     return partitioned.problem_of(
-        case.function, case.arguments(), case.mesh, case.layouts, case.out_layouts, kept_bytes
+        case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, kept_bytes
     )
 
 
@@ -99,8 +104,8 @@ def _overlaps(case: Case) -> bool:
     return random.Random(f"overlap {case.seed}").random() < 0.5
 
 
-def _links(case: Case) -> Links:
+def _links(case: Case) -> Target:
     """With realistic figures, such small arrays would be replicated, and take the route with fewest messages."""
     rng = random.Random(case.seed)
     latency_s, flops_per_s = rng.choice([0, 0, 5e-6]), rng.choice([1e4, 1e7, 1e11])
-    return Links(rng.choice([1, 2, 4, 6]), Link(1e9, latency_s), Link(1e8, latency_s), flops_per_s, flops_per_s / 5)
+    return Target(rng.choice([1, 2, 4, 6]), Link(1e9, latency_s), Link(1e8, latency_s), flops_per_s, flops_per_s / 5)

@@ -15,21 +15,25 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshcut import store, wire
+from meshcut import checkpoint as store
+from meshcut import rpc
+from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.formats import orbax, tensor_format
+from meshcut.checkpoint.log import entries
+from meshcut.checkpoint.shards import shard_file
 from meshcut.cli.options import read_links
 from meshcut.compiler import Options, cache, compile_function
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.planning import Planner, replayed
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
-from meshcut.job.tracing import trace_function
-from meshcut.layout import Links, Mesh
-from meshcut.runtime import events
+from meshcut.frontend.trace import trace_function
+from meshcut.rpc import frames
 from meshcut.runtime.protocol import messages as m
-from meshcut.store import entries, orbax, shard_file, tensor_format
-from meshcut.store.failures import BadCopy
-from meshcut.wire import frames
-from tests.store.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
+from meshcut.runtime.telemetry import events
+from meshcut.sharding import Mesh
+from meshcut.target import Target
+from tests.checkpoint.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
 
 fuzz = settings(max_examples=300, deadline=None, derandomize=True)
 MOST_GROWTH_KB = 500_000
@@ -76,11 +80,11 @@ def garbled_json(choices, text: bytes) -> bytes:
 
 
 CHECKPOINT = store.Checkpoint(store.Commit(1, 2, bytes(32)), small_schema())
-START = m.Start(2, CHECKPOINT, store.Placement((store.Machine("m", wire.Address(), (0,)),)), (b"endpoint",))
+START = m.Start(2, CHECKPOINT, store.Placement((store.Machine("m", rpc.Address(), (0,)),)), (b"endpoint",))
 CONTROL_MESSAGES = [
-    m.Orders(1, 1, 5.0, 0.0, "program", (0,), m.Pace(4, (4,), 2, 2), START, m.Fault(m.Cause.LINK, "cut")),
+    m.Assignment(1, 1, 5.0, 0.0, "program", (0,), m.Pace(4, (4,), 2, 2), START, m.Fault(m.Cause.LINK, "cut")),
     m.Status("agent", "m", 1, endpoints={0: b"e"}, metrics=(m.StepMetrics(1, {"loss": 1.0}),)),
-    m.Join(0, START, m.Permit(1, 5.0, 4, (4,)), (0,)),
+    m.Join(0, START, m.Lease(1, 5.0, 4, (4,)), (0,)),
     m.Saved(1, m.SaveReport(4, {0: 1})),
     m.Finish("program", m.Outcome(4, "digest"), store.Retained(1, None, store.Save(1, 4))),
 ]
@@ -93,7 +97,7 @@ def test_a_control_message_is_well_typed_or_closes_the_channel(message, choices)
     body = msgspec.msgpack.encode(message)
     fields = altered(choices, msgspec.msgpack.decode(body))
     for garbage in (spliced(choices, body), msgspec.msgpack.encode(fields)):
-        with contextlib.suppress(wire.ChannelClosed):
+        with contextlib.suppress(rpc.ChannelClosed):
             assert isinstance(frames.decode(garbage, type(message)), type(message))
 
 
@@ -167,11 +171,11 @@ def test_a_plan_file_gives_a_verified_program_or_bad_input(compiled, traced, cho
 @given(CHOICES)
 def test_a_links_file_gives_a_plan_or_bad_input(tmp_path_factory, traced, choices):
     path = tmp_path_factory.getbasetemp() / "links.json"
-    path.write_bytes(garbled_json(choices, msgspec.json.encode(Links.for_machines(2))))
+    path.write_bytes(garbled_json(choices, msgspec.json.encode(Target.for_machines(2))))
     with contextlib.suppress(BadInput):
-        links, mesh = read_links(path), Mesh.of(MESH)
-        assert sorted(links.placement(mesh)) == list(range(mesh.size))
-        assert Planner(traced, mesh, links).within(None)[0]["call"].program
+        target, mesh = read_links(path), Mesh.of(MESH)
+        assert sorted(target.placement(mesh)) == list(range(mesh.size))
+        assert Planner(traced, mesh, target).within(None)[0]["call"].program
 
 
 @fuzz
@@ -235,8 +239,8 @@ def test_a_frame_that_only_claims_to_be_large_gets_little_memory():
     ours, theirs = socket.socketpair()
     with theirs:
         theirs.sendall(frames.LENGTH.pack(frames.MAX_FRAME_BYTES) + b"little")
-    with allocating_under(10**7), pytest.raises(wire.ChannelClosed):
-        wire.BlockingChannel(ours, m.ToWorker).receive()
+    with allocating_under(10**7), pytest.raises(rpc.ChannelClosed):
+        rpc.BlockingChannel(ours, m.ToWorker).receive()
 
 
 def test_a_shard_header_that_only_claims_to_be_large_gets_little_memory(tmp_path, monkeypatch):

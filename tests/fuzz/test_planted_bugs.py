@@ -6,16 +6,16 @@ import jax.numpy as jnp
 import pytest
 from jax import lax
 
-from meshcut.engines import emit
-from meshcut.engines.blocks import ReplicasDiffer
-from meshcut.engines.jax import collectives, exchange
-from meshcut.layout import Kind
-from meshcut.partition import partitioner
-from meshcut.partition.verifier import InvalidProgram
+from meshcut.backends import emit
+from meshcut.backends.blocks import ReplicasDiffer
+from meshcut.backends.xla import collectives, exchange
 from meshcut.planner import route
-from meshcut.rules import Placed
-from meshcut.rules.families.elementwise import additive, elementwise
+from meshcut.rules import ShardInfo
+from meshcut.rules.ops.elementwise import additive, elementwise
 from meshcut.rules.registry import RULES
+from meshcut.sharding import Kind
+from meshcut.spmd import partitioner
+from meshcut.spmd.verifier import InvalidProgram
 from tests.fuzz.cases import draw_case
 from tests.fuzz.checks import check
 from tests.fuzz.draws import GENERATORS
@@ -34,25 +34,25 @@ def drop_all_reduces_in_the_engine(patch):
 
 
 def skip_padding_masks(patch):
-    patch.setattr(Placed, "mask", lambda _, block, *args, **kwargs: block)
+    patch.setattr(ShardInfo, "mask", lambda _, block, *args, **kwargs: block)
 
 
 def mask_by_multiplying(patch):
-    mask = Placed.mask
+    mask = ShardInfo.mask
 
     def multiply(placed, block, dims, fill):
         if not jnp.issubdtype(block.dtype, jnp.floating) or fill != 0:
             return mask(placed, block, dims, fill)
         return block * mask(placed, lax.full_like(block, 1), dims, 0)
 
-    patch.setattr(Placed, "mask", multiply)
+    patch.setattr(ShardInfo, "mask", multiply)
 
 
 def count_a_replicated_term_on_every_device(patch):
     execute = emit._Emitter.execute
 
     def without_unreduce(emitter, instruction, blocks, when):
-        return blocks if isinstance(instruction, emit.Unreduce) else execute(emitter, instruction, blocks, when)
+        return blocks if isinstance(instruction, emit.MakePartial) else execute(emitter, instruction, blocks, when)
 
     patch.setattr(emit._Emitter, "execute", without_unreduce)
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from meshcut.rules.registry import EXPANSIONS, RULES
+from meshcut.rules.registry import DECOMPOSITIONS, RULES
 from tests.fuzz.cases import draw_case, precision
 from tests.fuzz.checks import WAYS, check
 from tests.fuzz.draws import GENERATORS
@@ -16,7 +16,7 @@ ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax")
 
 def test_every_rule_has_a_generator():
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
-    built_in = {name for name, rule in (RULES | EXPANSIONS).items() if rule.__module__.startswith("meshcut.")}
+    built_in = {name for name, rule in (RULES | DECOMPOSITIONS).items() if rule.__module__.startswith("meshcut.")}
     assert built_in - claimed == set()
 
 

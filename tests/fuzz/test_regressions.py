@@ -8,7 +8,7 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.compiler import compile_function
-from meshcut.layout import Link, Links
+from meshcut.target import Link, Target
 from tests.support.partitioned import assert_all_close, forced_program, problem_of, run_on_one_device, run_poisoned
 
 
@@ -20,7 +20,7 @@ def test_replicas_get_the_same_bits_from_an_exchange(seed):
         return lax.lgamma(jnp.minimum(abs(x), 4) + 1)
 
     x = np.random.default_rng(0).integers(-4, 5, (3, 7, 3)).astype(np.float32)
-    program = forced_program(problem_of(function, [x], {"x": 8}), seed, Links(1, Link(1e9, 0), Link(1e8, 0)))
+    program = forced_program(problem_of(function, [x], {"x": 8}), seed, Target(1, Link(1e9, 0), Link(1e8, 0)))
     assert_all_close(run_poisoned(program, [x], disturb=None), run_on_one_device(function, [x]), None, "")
 
 
@@ -45,6 +45,6 @@ def test_a_reduce_scatter_of_what_a_branch_returns():
     arrays.append(-arrays[0])
     with jax.enable_x64():
         program = forced_program(
-            problem_of(function, arrays, {"x": 8, "z": 2}), 0, Links(1, Link(1e9, 0), Link(1e8, 0))
+            problem_of(function, arrays, {"x": 8, "z": 2}), 0, Target(1, Link(1e9, 0), Link(1e8, 0))
         )
         assert_all_close(run_poisoned(program, arrays, disturb=None), run_on_one_device(function, arrays), 0, "")

@@ -1,20 +1,21 @@
-"""Resharding between every two layouts of a rank-2 array on a 2x3x2 mesh, partial ones included."""
+"""Resharding between every two shardings of a rank-2 array on a 2x3x2 mesh, partial ones included."""
 
 import math
 
 import numpy as np
 import pytest
 
-from meshcut.engines.bundle import Bucket, Move
-from meshcut.layout import Link, Links, Mesh, Transfer
+from meshcut.backends.executable import Bucket, Move
 from meshcut.planner import route
+from meshcut.sharding import Mesh, Transfer
+from meshcut.target import Link, Target
 from tests.support import transfers
 from tests.support.ranks import Ranks
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
-LAYOUTS = list(transfers.all_layouts(MESH, rank=2, partial=True))
-PAIRS = [(old, new) for old in LAYOUTS for new in LAYOUTS if {*new.partial} <= {*old.partial}]
-LINKS = Links(2, Link(1e10, latency_s=0), Link(1e8, latency_s=0))
+SHARDINGS = list(transfers.all_shardings(MESH, rank=2, partial=True))
+PAIRS = [(old, new) for old in SHARDINGS for new in SHARDINGS if {*new.partial} <= {*old.partial}]
+LINKS = Target(2, Link(1e10, latency_s=0), Link(1e8, latency_s=0))
 """With no latency, routes of several steps win even for small arrays."""
 DTYPE = np.dtype(np.int32)
 
@@ -22,11 +23,11 @@ every_shape = pytest.mark.parametrize("shape", [(12, 24), (10, 7)], ids=["even",
 
 
 def routes(shape, pairs):
-    for source, target in pairs:
-        steps = route(shape, DTYPE.itemsize, source, target, MESH, LINKS)
-        larger_end = max(math.prod(layout.block_shape(shape)) for layout in (source, target))
-        assert all(math.prod(step.target_shape) <= larger_end for step in steps)
-        yield Transfer(shape, source, target), steps, DTYPE
+    for source, destination in pairs:
+        steps = route(shape, DTYPE.itemsize, source, destination, MESH, LINKS)
+        larger_end = max(math.prod(sharding.block_shape(shape)) for sharding in (source, destination))
+        assert all(math.prod(step.destination_shape) <= larger_end for step in steps)
+        yield Transfer(shape, source, destination), steps, DTYPE
 
 
 @every_shape

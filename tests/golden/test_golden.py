@@ -33,7 +33,7 @@ def plan_of(example: str) -> meshcut.Plan:
 
 
 def summary(plan: meshcut.Plan) -> str:
-    """Lists the graph's operations, the layout of each argument, and the collectives of each source line."""
+    """Lists the graph's operations, the sharding of each argument, and the collectives of each source line."""
     operations = Counter(op.name for op in plan.compiled.main.function.graph.walk())
     collectives = (
         f"{each.source}  {each.after} = {each.kind}({each.before})  {each.bytes_each_time} B x {each.trips}"

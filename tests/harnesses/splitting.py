@@ -17,7 +17,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.layout import Links
+from meshcut.target import Target
 from tests.harnesses import comparison
 from tests.support import native, partitioned
 
@@ -118,5 +118,5 @@ def _run(
     copies = list(arguments) * len(splits)
     program = partitioned.propagated_program(partitioned.problem_of(repeated, copies, MESH, specs, out_specs))
     if engine == "native":
-        return native.run_on_workers(program, copies, Links(), native.shared_workers(engine))
+        return native.run_on_workers(program, copies, Target(), native.shared_workers(engine))
     return partitioned.run_poisoned(program, copies)

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from meshcut.rules import Placed
+from meshcut.rules import ShardInfo
 from tests.harnesses.splitting import all_harnesses, check
 
 SHARDS = 8
@@ -31,6 +31,6 @@ def test_the_harnesses_are_really_split(monkeypatch):
     """If the operands were gathered first, leaving padding unmasked would do no harm."""
     name = next(name for name in all_harnesses() if name.startswith("reduce_sum") and "float32" in name)
     check(name)
-    monkeypatch.setattr(Placed, "mask", lambda _, block, *args: block)
+    monkeypatch.setattr(ShardInfo, "mask", lambda _, block, *args: block)
     with pytest.raises(AssertionError):
         check(name)

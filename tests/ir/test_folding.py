@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.ir.importer import import_jaxpr
-from meshcut.ir.known import Known
+from meshcut.frontend.constants import Known
+from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.rules import expand
 
 TABLE = np.arange(24, dtype=np.int32).reshape(2, 3, 4)

@@ -13,7 +13,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.errors import IgnoredAnnotation
-from meshcut.ir.importer import import_jaxpr
+from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.rules import expand
 
 X = np.arange(8, dtype=np.float32)

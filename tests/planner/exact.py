@@ -7,24 +7,24 @@ from collections.abc import Iterator
 import highspy
 import numpy as np
 
-from meshcut.layout import Mesh
-from meshcut.planner.problem import Site
-from meshcut.planner.search import Search, Solution
+from meshcut.planner.problem import Node
+from meshcut.planner.solver import Search, Solution
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
+from meshcut.sharding import Mesh
 
 
-def all_strategies(site: Site, mesh: Mesh) -> Iterator[Strategy]:
+def all_strategies(site: Node, mesh: Mesh) -> Iterator[Strategy]:
     """Every way to give parts to slots, in every order. It does not share the search's idea of what is worth trying."""
     pinned = site.pinned
-    free = [part for part in mesh.parts if not any(part in (parts or ()) for parts in pinned)]
-    open_slots = [slot for slot, parts in enumerate(pinned) if parts is None]
+    free = [sub_axis for sub_axis in mesh.sub_axes if not any(sub_axis in (sub_axes or ()) for sub_axes in pinned)]
+    open_slots = [slot for slot, sub_axes in enumerate(pinned) if sub_axes is None]
     for slots in itertools.product([None, *open_slots], repeat=len(free)):
         orders = []
-        for slot, parts in enumerate(pinned):
-            given = tuple(part for part, chosen in zip(free, slots, strict=True) if chosen == slot)
+        for slot, sub_axes in enumerate(pinned):
+            given = tuple(sub_axis for sub_axis, chosen in zip(free, slots, strict=True) if chosen == slot)
             is_sum = slot >= len(site.rule.factors)
-            orders.append([parts] if parts is not None else [given] if is_sum else itertools.permutations(given))
+            orders.append([sub_axes] if sub_axes is not None else [given] if is_sum else itertools.permutations(given))
         yield from (strategy for strategy in itertools.product(*orders) if is_valid(site.rule, strategy))
 
 
@@ -52,22 +52,28 @@ def optimum(search: Search, budget_bytes: float | None = None) -> Solution:
                 held[port].append((measured.port_bytes[port], picks[site][-1]))
         solver.addConstr(solver.qsum(picks[site]) == 1)
 
-    def by_layout(site: int, port: int) -> list[list[int]]:
+    def by_sharding(site: int, port: int) -> list[list[int]]:
         groups = defaultdict(list)
         for index, strategy in enumerate(options[site]):
-            groups[search.sites[site].rule.ports[port].layout(strategy)].append(index)
+            groups[search.sites[site].rule.ports[port].sharding(strategy)].append(index)
         return list(groups.values())
 
     for number, edge in enumerate(search.edges):
-        sources, targets = by_layout(edge.producer, edge.producer_port), by_layout(edge.consumer, edge.consumer_port)
-        pairs = np.empty((len(sources), len(targets)), object)
-        for (i, source), (j, target) in itertools.product(enumerate(sources), enumerate(targets)):
+        sources, destinations = (
+            by_sharding(edge.producer, edge.producer_port),
+            by_sharding(edge.consumer, edge.consumer_port),
+        )
+        pairs = np.empty((len(sources), len(destinations)), object)
+        for (i, source), (j, destination) in itertools.product(enumerate(sources), enumerate(destinations)):
             measured = measure(
-                {edge.producer: options[edge.producer][source[0]], edge.consumer: options[edge.consumer][target[0]]}
+                {
+                    edge.producer: options[edge.producer][source[0]],
+                    edge.consumer: options[edge.consumer][destination[0]],
+                }
             )
             pairs[i, j] = solver.addVariable(obj=scale * measured.edge_seconds[number])
             held[port_starts[-1] + number].append((measured.copy_bytes[number], pairs[i, j]))
-        for site, groups, rows in ((edge.producer, sources, pairs), (edge.consumer, targets, pairs.T)):
+        for site, groups, rows in ((edge.producer, sources, pairs), (edge.consumer, destinations, pairs.T)):
             for group, row in zip(groups, rows, strict=True):
                 solver.addConstr(solver.qsum(row) == solver.qsum([picks[site][index] for index in group]))
 

@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
-from meshcut.layout import Links, Mesh
-from meshcut.partition import Compute, Reshard
-from meshcut.partition.traffic import sendings, traffic
 from meshcut.planner import repeats
-from meshcut.planner.search import Search
+from meshcut.planner.solver import Search
+from meshcut.sharding import Mesh
+from meshcut.spmd import Compute, Reshard
+from meshcut.spmd.traffic import sendings, traffic
+from meshcut.target import Target
 from tests.support.partitioned import assert_all_close, planned_program, problem_of, run_on_one_device, run_poisoned
 
 
@@ -67,8 +68,8 @@ def test_small_independent_reductions_share_one_collective():
         return [jnp.sqrt(jnp.square(leaf).sum()) for leaf in leaves]
 
     program = planned_program(problem_of(norms, [array(4096, 512)] * 20, {"x": 8}, [P("x")] * 20))
-    assert traffic(program, Links()).collectives == 1
-    assert len(list(sendings(program, Links()))) == 20
+    assert traffic(program, Target()).collectives == 1
+    assert len(list(sendings(program, Target()))) == 20
 
 
 def test_large_gathers_are_not_bucketed_and_so_are_not_all_held_at_once():
@@ -87,7 +88,7 @@ def test_unrolled_layers_are_solved_once(monkeypatch):
 
     def distinct_sites(layers):
         weights = [array(256, 256)] * layers
-        return len(Search(problem_of(unrolled_gradient, [array(1024, 256), weights], {"x": 4}), Links()).sites)
+        return len(Search(problem_of(unrolled_gradient, [array(1024, 256), weights], {"x": 4}), Target()).sites)
 
     assert distinct_sites(24) == distinct_sites(48)
 
@@ -100,8 +101,12 @@ def test_heavy_traffic_stays_inside_machines():
 
     mesh, arguments = {"x": 4, "y": 4}, [array(16384, 1024), array(1024, 8192), array(8192, 1024)]
     for outer, inner in ("xy", "yx"):
-        links = Links.for_machines(4)
-        links = Links(4, links.inside, links.between, inner_axis=inner)
+        target = Target.for_machines(4)
+        target = Target(4, target.inside, target.between, inner_axis=inner)
         problem = problem_of(mlp, arguments, mesh, [P((outer, inner))] * 3, [P((outer, inner))])
-        reduced = {part for each in sendings(planned_program(problem, links), links) for part in each.transfer.reduced}
-        assert reduced and reduced <= set(Mesh.of(mesh).parts_of(inner))
+        reduced = {
+            sub_axis
+            for each in sendings(planned_program(problem, target), target)
+            for sub_axis in each.transfer.reduced
+        }
+        assert reduced and reduced <= set(Mesh.of(mesh).sub_axes_of(inner))

@@ -5,9 +5,9 @@ import jax.numpy as jnp
 import pytest
 from jax.sharding import PartitionSpec as P
 
-from meshcut.layout import Links
-from meshcut.planner.fitting import Fitter
-from meshcut.planner.search import Search
+from meshcut.planner.memory_budget import MemoryBudgetSearch
+from meshcut.planner.solver import Search
+from meshcut.target import Target
 from tests.planner.exact import optimum
 from tests.support.partitioned import problem_of
 
@@ -56,13 +56,13 @@ CASES = {
 }
 
 
-def search_for(name, mesh, links=Links()):
-    function, arguments, layouts, out_layouts = CASES[name]
-    return Search(problem_of(function, arguments, mesh, layouts, out_layouts), links)
+def search_for(name, mesh, target=Target()):
+    function, arguments, shardings, out_shardings = CASES[name]
+    return Search(problem_of(function, arguments, mesh, shardings, out_shardings), target)
 
 
 def gap(search, budget_bytes=None):
-    found, best = Fitter(search).within(budget_bytes), optimum(search, budget_bytes)
+    found, best = MemoryBudgetSearch(search).within(budget_bytes), optimum(search, budget_bytes)
     assert found.peak_bytes <= (budget_bytes or found.peak_bytes)
     assert best.seconds <= found.seconds * 1.002, "the exact solver is not exact"
     return found.seconds / best.seconds - 1
@@ -72,19 +72,19 @@ def gap(search, budget_bytes=None):
 @pytest.mark.parametrize("name", CASES)
 def test_within_two_percent_of_the_optimum(name, mesh):
     # Slow links, so that the choices being tested are most of the time and the 2% is not hidden in arithmetic.
-    assert gap(search_for(name, mesh, Links(flops_per_s=1e13, memory_bytes_per_s=1e12))) <= 0.02
+    assert gap(search_for(name, mesh, Target(flops_per_s=1e13, memory_bytes_per_s=1e12))) <= 0.02
 
 
 @pytest.mark.parametrize("name", ["mlp, small batch", "mlp, middling batch"])
 def test_within_two_percent_with_three_parts_on_two_kinds_of_link(name):
-    assert gap(search_for(name, {"x": 4, "y": 2}, Links.for_machines(2))) <= 0.02
+    assert gap(search_for(name, {"x": 4, "y": 2}, Target.for_machines(2))) <= 0.02
 
 
 @pytest.mark.parametrize("name", ["mlp, middling batch", "mlp, large batch", "scanned layers"])
 @pytest.mark.parametrize("tightness", [0.3, 0.7])
 def test_within_two_percent_under_a_cap(name, tightness):
     search = search_for(name, {"x": 2, "y": 2})
-    fitter = Fitter(search)
+    fitter = MemoryBudgetSearch(search)
     most, least = fitter.fastest.peak_bytes, fitter.within(0).peak_bytes
     assert least < most, "this cap would not bind"
     assert gap(search, most - tightness * (most - least)) <= 0.02

@@ -42,9 +42,9 @@ def block(a) -> int:
 
 
 def plan(function, *arguments, out, memory=None, mesh=MESH):
-    """Each argument is (array, layout)."""
-    arrays, layouts = zip(*arguments, strict=True)
-    return meshcut.jit(function, mesh=mesh, in_layouts=layouts, out_layouts=out, memory=memory).plan(*arrays)
+    """Each argument is (array, sharding)."""
+    arrays, shardings = zip(*arguments, strict=True)
+    return meshcut.jit(function, mesh=mesh, in_shardings=shardings, out_shardings=out, memory=memory).plan(*arrays)
 
 
 def assert_within(result, *, sent: float, peak: float):
@@ -61,7 +61,7 @@ def through_layers(x, weights):
 ACTIVATION = array(1024, 4096, 5120, dtype=jnp.bfloat16)
 
 
-def test_a_layout_conflict_costs_one_all_to_all_and_not_a_40_gb_gather():
+def test_a_sharding_conflict_costs_one_all_to_all_and_not_a_40_gb_gather():
     result = plan(jnp.multiply, (ACTIVATION, ROWS), (ACTIVATION, COLUMNS), out=ROWS)
     # Two operands, the moved one, its staging and the result.
     assert_within(result, sent=block(ACTIVATION), peak=5 * block(ACTIVATION))
@@ -124,10 +124,10 @@ def test_the_order_of_operands_does_not_decide_what_moves(product):
 # What a tie-break by size overlooks
 
 
-@pytest.mark.parametrize("narrow_layout, wide_layout", [(ROWS, COLUMNS), (COLUMNS, ROWS)])
-def test_the_operand_with_the_narrower_dtype_moves(narrow_layout, wide_layout):
+@pytest.mark.parametrize("narrow_sharding, wide_sharding", [(ROWS, COLUMNS), (COLUMNS, ROWS)])
+def test_the_operand_with_the_narrower_dtype_moves(narrow_sharding, wide_sharding):
     narrow, wide = array(65536, 65536, dtype=jnp.int8), array(65536, 65536)
-    result = plan(lambda a, b: jnp.sum(a * b), (narrow, narrow_layout), (wide, wide_layout), out=WHOLE)
+    result = plan(lambda a, b: jnp.sum(a * b), (narrow, narrow_sharding), (wide, wide_sharding), out=WHOLE)
     assert_within(result, sent=block(narrow), peak=3 * block(narrow) + 2 * block(wide))
 
 
@@ -186,8 +186,8 @@ def plan_unrolled_gradient(memory):
             x = jnp.sin(x @ w)
         return x.sum()
 
-    layouts = [P("x", "y")] * DEPTH
-    return plan(jax.grad(loss), ([LAYER] * DEPTH, layouts), (TOKENS, ROWS), out=layouts, memory=memory)
+    shardings = [P("x", "y")] * DEPTH
+    return plan(jax.grad(loss), ([LAYER] * DEPTH, shardings), (TOKENS, ROWS), out=shardings, memory=memory)
 
 
 def test_gathered_weights_are_kept_for_the_backward_pass_when_there_is_room():

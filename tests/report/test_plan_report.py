@@ -53,10 +53,10 @@ def test_a_good_plan_blames_no_annotation_and_compares_well(plan):
         plan.assert_within(sent="4MB")
 
 
-def test_why_names_the_annotations_that_a_layout_spread_from(plan):
+def test_why_names_the_annotations_that_a_sharding_spread_from(plan):
     answer = plan.why(f"test_plan_report.py:{model.__code__.co_firstlineno + 1}")
     assert "f32[4096/data, 65536/model] = dot_general" in answer
-    assert '"model" comes from in_layouts[1]' in answer
+    assert '"model" comes from in_shardings[1]' in answer
     with pytest.raises(meshcut.BadInput, match="No array is called"):
         plan.why("nothing")
 

@@ -23,7 +23,7 @@ MANY_POINTS = jax.ShapeDtypeStruct((1 << 24, 64), np.float32)
 @pytest.fixture
 def page():
     names = {}
-    with mock.patch.dict(registry.RULES), mock.patch.dict(registry.EXPANSIONS):
+    with mock.patch.dict(registry.RULES), mock.patch.dict(registry.DECOMPOSITIONS):
         exec("".join(re.findall(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)), names)
         yield names
 
@@ -35,7 +35,7 @@ def test_the_rules_give_the_right_answers(page):
 
 
 def test_a_rule_splits_the_work(page):
-    assert_holds_a_share(page["decayed_sum_p"].bind, MANY_POINTS, layouts=[P("all")])
+    assert_holds_a_share(page["decayed_sum_p"].bind, MANY_POINTS, shardings=[P("all")])
 
 
 def test_without_a_rule_only_small_arrays_run(page):

@@ -49,7 +49,7 @@ OF_ONE_ARRAY = {
 @pytest.mark.parametrize("dim", range(3))
 @pytest.mark.parametrize("name", OF_ONE_ARRAY)
 def test_one_array(name, dim):
-    assert_holds_a_share(OF_ONE_ARRAY[name], CUBE, layouts=[split_on(dim)])
+    assert_holds_a_share(OF_ONE_ARRAY[name], CUBE, shardings=[split_on(dim)])
 
 
 @pytest.mark.parametrize("dim", range(3))
@@ -60,13 +60,13 @@ def test_one_array(name, dim):
 )
 def test_an_array_that_is_made_in_place(make, dim):
     vector = jax.ShapeDtypeStruct((N,), jnp.float32)
-    assert_holds_a_share(make, vector, layouts=[split_on(0)], out_layouts=split_on(dim), slack=1.1)
+    assert_holds_a_share(make, vector, shardings=[split_on(0)], out_shardings=split_on(dim), slack=1.1)
 
 
 @pytest.mark.parametrize("right", range(3))
 @pytest.mark.parametrize("left", range(3))
 def test_batched_product(left, right):
-    assert_holds_a_share(jnp.matmul, CUBE, CUBE, layouts=[split_on(left), split_on(right)])
+    assert_holds_a_share(jnp.matmul, CUBE, CUBE, shardings=[split_on(left), split_on(right)])
 
 
 @pytest.mark.parametrize("split", range(2))
@@ -74,4 +74,4 @@ def test_batched_product(left, right):
 def test_product_with_one_long_dimension(long, split):
     m, k, n = (1 << 24 if name == long else 512 for name in "mkn")
     operands = [jax.ShapeDtypeStruct(shape, jnp.float32) for shape in ((m, k), (k, n))]
-    assert_holds_a_share(jnp.matmul, *operands, layouts=[split_on(split)] * 2)
+    assert_holds_a_share(jnp.matmul, *operands, shardings=[split_on(split)] * 2)

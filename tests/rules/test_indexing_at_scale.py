@@ -25,15 +25,17 @@ PERMUTATIONS = {
 @pytest.mark.parametrize("dim", range(2))
 @pytest.mark.parametrize("name", PERMUTATIONS)
 def test_rows_of_a_large_table(name, dim):
-    layouts = [split_on(dim), P("all"), split_on(dim)]
-    assert_holds_a_share(PERMUTATIONS[name], TABLE, INDICES, TABLE, layouts=layouts, out_layouts=split_on(dim))
+    shardings = [split_on(dim), P("all"), split_on(dim)]
+    assert_holds_a_share(PERMUTATIONS[name], TABLE, INDICES, TABLE, shardings=shardings, out_shardings=split_on(dim))
 
 
 @pytest.mark.parametrize("name", PERMUTATIONS)
 def test_elements_of_a_long_vector(name):
     """There is no other dimension to move the split to, so points must be routed. Each needs a few indices."""
     indices = Array(SIGNAL.shape, "int32")
-    assert_holds_a_share(PERMUTATIONS[name], SIGNAL, indices, SIGNAL, layouts=P("all"), out_layouts=P("all"), slack=5)
+    assert_holds_a_share(
+        PERMUTATIONS[name], SIGNAL, indices, SIGNAL, shardings=P("all"), out_shardings=P("all"), slack=5
+    )
 
 
 ALONG_THE_LAST_AXIS = {
@@ -50,13 +52,13 @@ ALONG_THE_LAST_AXIS = {
 @pytest.mark.parametrize("dim", range(3))
 @pytest.mark.parametrize("name", ALONG_THE_LAST_AXIS)
 def test_a_cube(name, dim):
-    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], CUBE, layouts=[split_on(dim)], slack=4)
+    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], CUBE, shardings=[split_on(dim)], slack=4)
 
 
 @pytest.mark.parametrize(("name", "slack"), {"argmax": 2, "reduce": 2, "top_k": 2, "fft": 7, "argsort": 5}.items())
 def test_one_long_vector(name, slack):
     """The transform works on complex copies. The sort holds two blocks each of keys, positions and payload."""
-    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], SIGNAL, layouts=[P("all")], slack=slack)
+    assert_holds_a_share(ALONG_THE_LAST_AXIS[name], SIGNAL, shardings=[P("all")], slack=slack)
 
 
 @pytest.mark.parametrize("dim", range(3))
@@ -65,13 +67,13 @@ def test_more_than_2_to_the_32_random_numbers(generator, dim):
     def draw(seed):
         return jax.random.normal(jax.random.key(seed, impl=generator), (4096, 4096, 1024))
 
-    assert_holds_a_share(draw, Array((), "int32"), layouts=None, out_layouts=split_on(dim), slack=2)
+    assert_holds_a_share(draw, Array((), "int32"), shardings=None, out_shardings=split_on(dim), slack=2)
 
 
 @pytest.mark.parametrize("dim", range(3))
 @pytest.mark.parametrize("function", [jnp.linalg.cholesky, jnp.linalg.inv, jnp.linalg.eigh], ids=lambda f: f.__name__)
 def test_batched_linear_algebra(function, dim):
-    assert_holds_a_share(function, Array((8192, 512, 512), "float32"), layouts=[split_on(dim)])
+    assert_holds_a_share(function, Array((8192, 512, 512), "float32"), shardings=[split_on(dim)])
 
 
 @pytest.mark.parametrize(("left", "right"), [(0, 0), (1, 1), (0, 2)], ids=["rows and groups", "contraction", "columns"])
@@ -82,12 +84,12 @@ def test_ragged_dot_and_its_gradients(left, right):
         return jax.grad(lambda *both: (lax.ragged_dot(*both, sizes) ** 2).sum(), (0, 1))(rows, weights)
 
     arguments = Array((1 << 20, 4096), "float32"), Array((512, 4096, 2048), "float32"), Array((512,), "int32")
-    layouts = [split_on(left), split_on(right)]
-    assert_holds_a_share(gradients, *arguments, layouts=[*layouts, P()], out_layouts=layouts, slack=16)
+    shardings = [split_on(left), split_on(right)]
+    assert_holds_a_share(gradients, *arguments, shardings=[*shardings, P()], out_shardings=shardings, slack=16)
 
 
 def test_top_k_of_many_rows_sends_its_candidates_about_once():
     rows, k = 4096, 64
     scores = Array((rows, 1 << 22), "float32")
-    compiled = assert_holds_a_share(lambda x: lax.top_k(x, k), scores, layouts=[split_on(1)])
+    compiled = assert_holds_a_share(lambda x: lax.top_k(x, k), scores, shardings=[split_on(1)])
     assert compiled.sent_bytes <= 1.5 * rows * k * 8, compiled.text()

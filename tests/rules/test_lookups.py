@@ -5,13 +5,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from tests.support.partitioned import (
-    QUICK,
-    assert_matches_one_device,
-    forced_program,
-    problem_of,
-    run_poisoned,
-)
+from tests.support.partitioned import QUICK, assert_matches_one_device, forced_program, problem_of, run_poisoned
 
 RNG = np.random.default_rng(0)
 TABLE = RNG.integers(-9, 10, (13, 5)).astype(np.float32)

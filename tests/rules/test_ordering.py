@@ -9,7 +9,7 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.rules.families.sorting import merge_exchange
+from meshcut.rules.ops.sorting import merge_exchange
 from tests.support.partitioned import QUICK, assert_matches_one_device
 
 SPECIAL = np.array([np.nan, -np.nan, np.inf, -np.inf, 0.0, -0.0, 1.0], np.float32)
@@ -28,9 +28,9 @@ def test_the_network_sorts_every_sequence_of_zeros_and_ones(count):
 
 def on_special_values(function, x, mesh):
     """They travel as bits, because a sum that is left for later may turn -0.0 into 0.0."""
-    layouts = [P(*[None] * (x.ndim - 1), tuple(mesh))]
+    shardings = [P(*[None] * (x.ndim - 1), tuple(mesh))]
     assert_matches_one_device(
-        lambda bits: function(bits.view(np.float32)), x.view(np.int32), mesh=mesh, layouts=layouts, seeds=range(2)
+        lambda bits: function(bits.view(np.float32)), x.view(np.int32), mesh=mesh, shardings=shardings, seeds=range(2)
     )
 
 

@@ -4,8 +4,8 @@ import jax
 import jax.extend.core.primitives
 from jax.extend.core import Primitive
 
-from meshcut.ir import importer
-from meshcut.rules.registry import EXPANSIONS, RULES
+from meshcut.frontend import from_jaxpr
+from meshcut.rules.registry import DECOMPOSITIONS, RULES
 
 REASONS = {
     "It communicates by hand, and a single-device program has no named axes to do that over.": (
@@ -28,8 +28,8 @@ def public_primitives() -> set[str]:
 
 
 def handled() -> set[str]:
-    by_importer = {*importer.CALLS, *importer.IDENTITIES, *importer.STRUCTURED, *importer.CONSTRAINTS}
-    return {*RULES, *EXPANSIONS, *by_importer}
+    by_importer = {*from_jaxpr.CALLS, *from_jaxpr.IDENTITIES, *from_jaxpr.STRUCTURED, *from_jaxpr.CONSTRAINTS}
+    return {*RULES, *DECOMPOSITIONS, *by_importer}
 
 
 def test_every_public_primitive_has_a_rule_or_a_reason():

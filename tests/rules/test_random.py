@@ -8,8 +8,8 @@ from jax import lax, random
 from jax.sharding import PartitionSpec as P
 
 from meshcut.ir import ArrayType, Op, Value
-from meshcut.layout import Mesh
-from meshcut.rules import Local, rule_for
+from meshcut.rules import ShardContext, rule_for
+from meshcut.sharding import Mesh
 from tests.support.partitioned import QUICK, assert_matches_one_device, assert_planned_matches
 
 GENERATORS = ["threefry2x32", "threefry4x32", "philox2x32", "philox4x32", "rbg", "unsafe_rbg"]
@@ -28,8 +28,8 @@ def draws(key):
 
 
 def assert_same_draws(generator):
-    layouts = [P(("y", "x")), P("x", "y"), P("y", "x"), *[P("y", None, "x")] * 4]
-    assert_planned_matches(draws, random.key(5, impl=generator), mesh={"x": 3, "y": 2}, out_layouts=layouts)
+    shardings = [P(("y", "x")), P("x", "y"), P("y", "x"), *[P("y", None, "x")] * 4]
+    assert_planned_matches(draws, random.key(5, impl=generator), mesh={"x": 3, "y": 2}, out_shardings=shardings)
 
 
 @pytest.mark.parametrize(("generator", "x64"), [("threefry2x32", False), *((name, True) for name in GENERATORS)])
@@ -64,7 +64,7 @@ def test_samplers(name):
 @pytest.mark.parametrize("sampler", [random.gamma, random.poisson], ids=["gamma", "poisson"])
 def test_samplers_with_rejection_loops(sampler):
     rates = np.linspace(0.5, 12, 35, dtype=np.float32).reshape(5, 7)
-    assert_planned_matches(sampler, random.key(2), rates, mesh={"x": 3, "y": 2}, out_layouts=[P("x", "y")])
+    assert_planned_matches(sampler, random.key(2), rates, mesh={"x": 3, "y": 2}, out_shardings=[P("x", "y")])
 
 
 @pytest.mark.parametrize("low_word", [0, 0xFFFFFFFE])
@@ -80,8 +80,8 @@ def test_positions_beyond_32_bits(device):
     """Too large to generate, so we look at one device's block."""
     shape, mesh = (3**7 * 2, 3**12 * 5), Mesh((("rows", 3**7), ("columns", 3**12)))
     op = Op("iota_2x32_shape", [], [Value(ArrayType(shape, np.dtype(np.uint32))) for _ in range(2)])
-    strategy = mesh.parts_of("rows"), mesh.parts_of("columns")
-    local = Local(op, rule_for(op), strategy, jnp.int32(device), transfer=None, kernel={}.get)
+    strategy = mesh.sub_axes_of("rows"), mesh.sub_axes_of("columns")
+    local = ShardContext(op, rule_for(op), strategy, jnp.int32(device), transfer=None, kernel={}.get)
     high, low = (np.asarray(word, np.int64) for word in local.run([]))
-    rows, columns = (np.arange(*span) for span in local.result().layout.box(shape, device))
+    rows, columns = (np.arange(*span) for span in local.result().sharding.box(shape, device))
     np.testing.assert_array_equal(high << 32 | low, rows[:, None] * shape[1] + columns)

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut import layout
-from meshcut.engines.jax.virtual import VirtualMesh, poison_padding
-from meshcut.partition import partition
-from meshcut.partition.verifier import verify
+from meshcut import sharding
+from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
+from meshcut.spmd import partition
+from meshcut.spmd.verifier import verify
 from tests.support import partitioned
 
 
@@ -19,24 +19,26 @@ def numbers(*shape, dtype=np.float32):
     return np.random.default_rng(shape).integers(-9, 10, shape).astype(dtype)
 
 
-def acting_strategy(rule, parts):
+def acting_strategy(rule, sub_axes):
     """The largest factor that must communicate, or that a result lacks, gets all parts that its majors leave."""
     strategy = [()] * (len(rule.factors) + len(rule.linear))
     acting = [slot for slot, factor in enumerate(rule.factors) if factor.moved or slot in rule.ports[-1].partial]
     if acting:
         chosen = max(acting, key=lambda slot: rule.factors[slot].size)
         majors = [slot for dim in rule.products if chosen in dim for slot in dim[: dim.index(chosen)]]
-        for part in parts:
-            slot = next((slot for slot in majors if layout.ways(strategy[slot]) < rule.factors[slot].size), chosen)
-            strategy[slot] += (part,)
+        for sub_axis in sub_axes:
+            slot = next(
+                (slot for slot in majors if sharding.num_shards(strategy[slot]) < rule.factors[slot].size), chosen
+            )
+            strategy[slot] += (sub_axis,)
     return tuple(strategy)
 
 
-def split_where_it_acts(function, arguments, ways):
-    problem = partitioned.problem_of(function, arguments, {"x": ways})
-    strategies = [acting_strategy(site.rule, problem.mesh.parts) for site in problem.sites]
+def split_where_it_acts(function, arguments, num_shards):
+    problem = partitioned.problem_of(function, arguments, {"x": num_shards})
+    strategies = [acting_strategy(site.rule, problem.mesh.sub_axes) for site in problem.sites]
     assert any(map(any, strategies))
-    program = partition(problem.plan(strategies, layout.Links()))
+    program = partition(problem.plan(strategies, sharding.Target()))
     verify(program)
     return VirtualMesh(program, poison_padding, partitioned.QUICK_COMPILE)
 
@@ -83,9 +85,9 @@ CASES = {
 
 @pytest.mark.parametrize("ways", [5, 12])
 @pytest.mark.parametrize("name", CASES)
-def test_matches_one_device_exactly(name, ways):
+def test_matches_one_device_exactly(name, num_shards):
     function, *arguments = CASES[name]
-    got = split_where_it_acts(function, arguments, ways)(*map(partitioned.to_stored, arguments))
+    got = split_where_it_acts(function, arguments, num_shards)(*map(partitioned.to_stored, arguments))
     partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, name)
 
 
@@ -102,7 +104,7 @@ def test_a_cropping_convolution_equals_cropping_and_then_convolving():
 
 @pytest.mark.parametrize("ways", [5, 12])
 @pytest.mark.parametrize("length", [1, 3, 8, 9, 30])
-def test_dynamic_slices_keep_every_bit_at_every_start(length, ways):
+def test_dynamic_slices_keep_every_bit_at_every_start(length, num_shards):
     def swap(x, update, start):
         return (
             lax.dynamic_slice_in_dim(x, start, length, allow_negative_indices=False),
@@ -112,7 +114,7 @@ def test_dynamic_slices_keep_every_bit_at_every_start(length, ways):
     x, update = numbers(37, 2), numbers(length, 2)
     x[::2, 0], x[::3, 1], update[0] = -0.0, np.nan, -0.0
     with jax.enable_x64():
-        run, alone = split_where_it_acts(swap, [x, update, np.int64(0)], ways), jax.jit(swap)
+        run, alone = split_where_it_acts(swap, [x, update, np.int64(0)], num_shards), jax.jit(swap)
         for start in map(np.int64, [*range(-1, 39), 1 << 32, -(1 << 32) + 5]):
             got, wanted = run(x, update, start), alone(x, update, start)
             assert [each.tobytes() for each in got] == [np.asarray(each).tobytes() for each in wanted], start

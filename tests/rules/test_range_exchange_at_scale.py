@@ -69,7 +69,7 @@ CASES = {
 
 def check(function, shapes, dim):
     arguments = [jax.ShapeDtypeStruct(shape, np.float32 if shape else np.int32) for shape in shapes]
-    assert_holds_a_share(function, *arguments, layouts=[split_on(dim), *[None] * (len(shapes) - 1)], slack=SLACK)
+    assert_holds_a_share(function, *arguments, shardings=[split_on(dim), *[None] * (len(shapes) - 1)], slack=SLACK)
 
 
 @pytest.mark.parametrize(("name", "dim"), [(name, dim) for name in CASES for dim in range(len(CASES[name][1]))])
@@ -102,5 +102,5 @@ def test_updating_the_interior_in_a_loop_sends_only_edges():
         return lax.fori_loop(0, 4, jax.checkpoint(lambda _, x: x.at[1:-1].add(x[2:] - x[:-2])), x)
 
     field = jax.ShapeDtypeStruct((1 << 30,), np.float32)
-    compiled = assert_holds_a_share(gradients(smooth), field, layouts=[split_on(0)], slack=2 * SLACK)
+    compiled = assert_holds_a_share(gradients(smooth), field, shardings=[split_on(0)], slack=2 * SLACK)
     assert compiled.sent_bytes < 1000

@@ -4,11 +4,11 @@ import jax
 import numpy as np
 import pytest
 
-from meshcut.engines import emit
-from meshcut.layout import Links
-from meshcut.partition import partition
+from meshcut.backends import emit
 from meshcut.rules.factors import AnyOf
-from meshcut.runtime import Workers
+from meshcut.runtime import LocalPool
+from meshcut.spmd import partition
+from meshcut.target import Target
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, problem_of, run_on_one_device, run_poisoned
 
@@ -38,9 +38,9 @@ def routed_program(function, arguments, mesh=MESH):
     def strategy(rule):
         rows = rule.operands[0][0] if rule.operands and rule.operands[0] else None
         routed = rows[-1] if isinstance(rows, AnyOf) else None
-        return tuple(problem.mesh.parts if slot is routed else () for slot in (*rule.factors, *rule.linear))
+        return tuple(problem.mesh.sub_axes if slot is routed else () for slot in (*rule.factors, *rule.linear))
 
-    return partition(problem.plan([strategy(site.rule) for site in problem.sites], Links()))
+    return partition(problem.plan([strategy(site.rule) for site in problem.sites], Target()))
 
 
 @pytest.fixture
@@ -75,7 +75,7 @@ def test_several_rounds_on_workers():
 
     table, rows = RNG.integers(-1000, 1000, (2, ROWS, 2), np.int32)
     arguments = table, PATTERNS["one owner"][0].astype(np.int32), rows
-    with Workers() as workers:
+    with LocalPool() as workers:
         program = routed_program(both, arguments, {"x": 2, "y": 3})
-        got = run_on_workers(program, arguments, Links(devices_per_machine=3), workers)
+        got = run_on_workers(program, arguments, Target(devices_per_machine=3), workers)
     assert_all_close(got, run_on_one_device(both, arguments), None, "on workers")

@@ -10,19 +10,19 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.engines.jax.virtual import VirtualMesh
-from meshcut.ir.importer import import_jaxpr
-from meshcut.layout import Links
+from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.rules import expand, rule_for
+from meshcut.target import Target
 from tests.support import native, partitioned
 
 FLOAT8 = [jnp.float8_e5m2, jnp.float8_e4m3fn, jnp.float8_e4m3fnuz, jnp.float8_e5m2fnuz, jnp.float8_e8m0fnu]
 
 
-def assert_same(function, *arguments, layouts, devices=2, seeds=()):
-    """Runs the function with shardings propagated from `layouts`, and under random strategies for each seed."""
+def assert_same(function, *arguments, shardings, devices=2, seeds=()):
+    """Runs the function with shardings propagated from `shardings`, and under random strategies for each seed."""
     wanted = partitioned.run_on_one_device(function, arguments)
-    problem = partitioned.problem_of(function, arguments, {"a": devices}, layouts)
+    problem = partitioned.problem_of(function, arguments, {"a": devices}, shardings)
     forced = [partitioned.forced_program(problem, seed) for seed in seeds]
     for program in [partitioned.propagated_program(problem), *forced]:
         partitioned.assert_all_close(partitioned.run_poisoned(program, arguments), wanted, None, "")
@@ -92,13 +92,13 @@ def test_sums_are_still_deferred_where_that_is_safe():
 def test_top_k_never_returns_padding(dtype):
     x = np.float32([1, 2, 0.5, 4, 2, 1, 0.5]).astype(dtype)
     problem = partitioned.problem_of(lambda x: lax.top_k(x, 7), [x], {"a": 2}, [P("a")])
-    got = native.run_on_workers(partitioned.propagated_program(problem), [x], Links(), native.shared_workers("native"))
+    got = native.run_on_workers(partitioned.propagated_program(problem), [x], Target(), native.shared_workers("native"))
     partitioned.assert_all_close(got, jax.device_get(lax.top_k(x, 7)), 0, "")
 
 
 def test_top_k_prefers_minus_infinity_and_nan_to_padding():
     x = np.float32([-np.inf, -np.nan, np.nan, -np.inf, 0.0, -0.0, -np.inf])
-    assert_same(lambda x: lax.top_k(x, 7), x, layouts=[P("a")], devices=3)
+    assert_same(lambda x: lax.top_k(x, 7), x, shardings=[P("a")], devices=3)
 
 
 @pytest.mark.parametrize("dtype", FLOAT8)
@@ -114,7 +114,7 @@ def test_top_k_prefers_minus_infinity_and_nan_to_padding():
 def test_elements_of_any_type_survive_being_combined_by_or(function, dtype):
     """float8_e8m0fnu has no zero, so 0.0 becomes its NaN, in which every bit is set."""
     x = np.float32([1, 2, 0.5, 4, 8, 0.25, 16]).astype(dtype)
-    assert_same(function, x, np.int32([5, 0, 2]), layouts=[P("a"), None], seeds=range(2))
+    assert_same(function, x, np.int32([5, 0, 2]), shardings=[P("a"), None], seeds=range(2))
 
 
 @pytest.mark.parametrize("dilation", [1, 2])
@@ -128,18 +128,18 @@ def test_padding_in_a_filter_meets_no_input(place, dilation):
     def convolve(image, taps):
         return lax.conv_general_dilated(image, taps, [2], [(0, 0)], lhs_dilation=[dilation])
 
-    assert_same(convolve, image, taps, layouts=[P(None, None, "a"), None], devices=4)
+    assert_same(convolve, image, taps, shardings=[P(None, None, "a"), None], devices=4)
 
 
 def test_a_cumulative_product_does_not_multiply_an_infinity_by_complex_one():
     x = np.complex64([complex(np.inf, 0), 2])
-    assert_same(lambda x: lax.cumprod(x)[:1].imag, x, layouts=[P("a")])
+    assert_same(lambda x: lax.cumprod(x)[:1].imag, x, shardings=[P("a")])
 
 
 @pytest.mark.parametrize("devices", [2, 3, 8])
 def test_the_initial_value_of_a_reduction_counts_once(devices):
     x = np.arange(20, dtype=np.int32).reshape(4, 5)
-    assert_same(lambda x: lax.reduce(x, 3, lax.add, [1]), x, layouts=[P(None, "a")], devices=devices)
+    assert_same(lambda x: lax.reduce(x, 3, lax.add, [1]), x, shardings=[P(None, "a")], devices=devices)
 
 
 def test_a_long_maximum_keeps_its_nan_on_virtual_devices():
@@ -189,10 +189,10 @@ ON_WORKERS = {
 @pytest.mark.parametrize("name", ON_WORKERS)
 def test_kernels_and_transport_keep_special_values(name):
     function, arguments = ON_WORKERS[name]
-    layouts = [P("a") if x.shape[0] == arguments[0].shape[0] else None for x in arguments]
-    problem = partitioned.problem_of(function, arguments, {"a": 2}, layouts, kept_bytes=1 << 30)
+    shardings = [P("a") if x.shape[0] == arguments[0].shape[0] else None for x in arguments]
+    problem = partitioned.problem_of(function, arguments, {"a": 2}, shardings, kept_bytes=1 << 30)
     program = partitioned.propagated_program(problem)
-    got = native.run_on_workers(program, arguments, Links(), native.shared_workers("native"))
+    got = native.run_on_workers(program, arguments, Target(), native.shared_workers("native"))
     partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, name)
 
 
@@ -204,5 +204,5 @@ def test_a_slice_folded_into_a_product_clamps_a_huge_unsigned_index():
     arguments = [np.arange(3 * 256.0).reshape(3, 16, 16), np.uint64(1 << 63), np.ones((16, 16))]
     with jax.enable_x64():
         program = partitioned.propagated_program(partitioned.problem_of(function, arguments, {"a": 2}))
-        got = native.run_on_workers(program, arguments, Links(), native.shared_workers("native"))
+        got = native.run_on_workers(program, arguments, Target(), native.shared_workers("native"))
         partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, "")

@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.ir.importer import import_jaxpr
-from meshcut.layout import Mesh, Window, ceil_div
-from meshcut.rules import Local, expand, rule_for
-from meshcut.rules.windows import Sweep, positions_moved
+from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.rules import ShardContext, expand, rule_for
+from meshcut.rules.helpers.halo import Sweep, positions_moved
+from meshcut.sharding import Mesh, Window, ceil_div
 
 WAYS = 4
 
@@ -20,22 +20,22 @@ WAYS = 4
 def test_traffic_counts_the_busiest_device():
     rng = random.Random(0)
     for _ in range(500):
-        size, ways = rng.randint(0, 30), rng.randint(1, 9)
-        window = Window(tuple(rng.randint(-10, 35) for _ in range(ways)), rng.randint(1, 12))
+        size, num_shards = rng.randint(0, 30), rng.randint(1, 9)
+        window = Window(tuple(rng.randint(-10, 35) for _ in range(num_shards)), rng.randint(1, 12))
         counts = Counter()
         for device, start in enumerate(window.starts):
             for position in range(max(start, 0), min(start + window.size, size)):
-                if (owner := position // ceil_div(size, ways)) != device:
+                if (owner := position // ceil_div(size, num_shards)) != device:
                     counts.update([("receives", device), ("sends", owner)])
         assert positions_moved(window, size) == max(counts.values(), default=0), (window, size)
 
 
 def test_every_step_reads_the_same_positions_locally():
-    for low, stride, extent, dilation, ways in itertools.product(
+    for low, stride, extent, dilation, num_shards in itertools.product(
         (-3, 0, 5), (1, 2, 3), (1, 4), (1, 2, 3, 4), (2, 3, 7)
     ):
         sweep = Sweep(20, 11, low, stride, extent, dilation)
-        reach, own = sweep.reach(ways), ceil_div(sweep.steps, ways)
+        reach, own = sweep.reach(num_shards), ceil_div(sweep.steps, num_shards)
         for step, tap in itertools.product(range(sweep.steps), range(extent)):
             device, local_step = divmod(step, own)
             position, hole = divmod((local_step + reach.skips[device]) * stride + tap - reach.padding[0], dilation)
@@ -50,18 +50,18 @@ def lowered(function, *shapes, dim):
     rule, transfers = rule_for(op), []
     slot = rule.ports[0].dims[dim][0]
     strategy = tuple(
-        Mesh.of({"x": WAYS}).parts if index == slot else () for index in range(len(rule.factors) + len(rule.linear))
+        Mesh.of({"x": WAYS}).sub_axes if index == slot else () for index in range(len(rule.factors) + len(rule.linear))
     )
 
     def transfer(move, block):
         transfers.append(move)
-        return np.zeros(move.target_shape, block.dtype)
+        return np.zeros(move.destination_shape, block.dtype)
 
     def run(device, *blocks):
-        return Local(op, rule, strategy, device, transfer, kernel=lambda _: None).run(blocks)
+        return ShardContext(op, rule, strategy, device, transfer, kernel=lambda _: None).run(blocks)
 
     blocks = [
-        jax.ShapeDtypeStruct(port.layout(strategy).block_shape(value.shape), value.dtype)
+        jax.ShapeDtypeStruct(port.sharding(strategy).block_shape(value.shape), value.dtype)
         for port, value in zip(rule.ports, op.operands, strict=False)
     ]
     names = [equation.primitive.name for equation in jax.make_jaxpr(run)(np.int32(0), *blocks).eqns]

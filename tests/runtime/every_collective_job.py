@@ -8,15 +8,15 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 SIDE = 96
-LAYOUTS = [P("model", "data"), P(None, ("data", "model")), P(("data", "model")), P(("model", "data")), P()]
+SHARDINGS = [P("model", "data"), P(None, ("data", "model")), P(("data", "model")), P(("model", "data")), P()]
 
 
 def build(mesh):
     def step(state, batch):
         x = state["x"]
         x += x.sum()
-        for layout in LAYOUTS:
-            x = meshcut.constrain(x * 3 + (x >> 7) + batch["salt"], layout)
+        for sharding in SHARDINGS:
+            x = meshcut.constrain(x * 3 + (x >> 7) + batch["salt"], sharding)
         terms = state["terms"] * 5 + batch["salt"]
         return {"x": x, "terms": terms, "sums": state["sums"] * 3 + terms.sum(axis=0)}, {}
 

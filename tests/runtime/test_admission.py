@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import safetensors.numpy
 
-from meshcut.runtime import admission
-from meshcut.runtime.program import JobSource
-from meshcut.runtime.request import Cluster, Training
+from meshcut.runtime.config import JobSource
+from meshcut.runtime.launch import resume_check
+from meshcut.runtime.launch.request import Cluster, Training
 from tests.runtime.commands import JOB
 
 
@@ -17,7 +17,7 @@ def test_an_agent_that_outlived_a_command_cannot_take_the_next_ones_program_for_
 
     def program_id(**changes) -> str:
         source = JobSource(str(JOB), {}, dict(training.mesh))
-        return admission.prepare(replace(training, **changes), Cluster(), source, say=print).program.id
+        return resume_check.prepare(replace(training, **changes), Cluster(), source, say=print).program.id
 
     assert program_id() == program_id(commit_every=2)
     assert len({program_id(), program_id(init_from=weights), program_id(step_deadline_s=60.0)}) == 3

@@ -6,14 +6,15 @@ import sys
 import msgspec
 import pytest
 
-from meshcut.layout import Layout, Link, Links, Mesh, Transfer
+from meshcut.calibration import fit, probes
 from meshcut.planner.cost import transfer_seconds
-from meshcut.runtime.calibration import fit, probes
+from meshcut.sharding import Mesh, Sharding, Transfer
+from meshcut.target import Link, Target
 
 
 def test_the_fit_recovers_the_links_behind_the_times():
-    mesh, true = Mesh.of({"between": 4, "inside": 8}), Links(8, Link(5e9, 3e-6), Link(4e7, 7e-4), 9e10, 3e10)
-    between, inside = mesh.parts_of("between"), mesh.parts_of("inside")
+    mesh, true = Mesh.of({"between": 4, "inside": 8}), Target(8, Link(5e9, 3e-6), Link(4e7, 7e-4), 9e10, 3e10)
+    between, inside = mesh.sub_axes_of("between"), mesh.sub_axes_of("inside")
     each_s = {
         "products": 2 * probes.WIDTH**3 / true.flops_per_s,
         "memory": 8 * probes.STREAMED_ELEMENTS / true.memory_bytes_per_s,
@@ -21,16 +22,16 @@ def test_the_fit_recovers_the_links_behind_the_times():
     for axis, gathered, other in (("inside", inside, between), ("between", between, inside)):
         for name in (f"{axis} small", f"{axis} large"):
             shape = probes.probes(mesh.sizes)[name].shape
-            gather = Transfer(shape, Layout((other, gathered, ())), Layout((other, (), ())))
+            gather = Transfer(shape, Sharding((other, gathered, ())), Sharding((other, (), ())))
             each_s[name] = transfer_seconds(gather, 4, mesh, true)
-    assert fit(each_s, mesh, Links(8, inner_axis="inside")) == true
+    assert fit(each_s, mesh, Target(8, inner_axis="inside")) == true
 
 
 @pytest.mark.processes
 def test_the_command_measures_this_machine(tmp_path):
     command = [sys.executable, "-m", "meshcut.cli", "calibrate", tmp_path / "links.json", "--workers-per-machine", "2"]
     subprocess.run(command, check=True, timeout=300)
-    links, guess = msgspec.json.decode((tmp_path / "links.json").read_bytes(), type=Links), Links.for_machines(2)
+    links, guess = msgspec.json.decode((tmp_path / "links.json").read_bytes(), type=Target), Target.for_machines(2)
     assert (links.devices_per_machine, links.between) == (2, guess.between)
     assert links.inside != guess.inside
     # No core comes near these. A probe that had been optimised away would.

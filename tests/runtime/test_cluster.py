@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from meshcut import wire
+from meshcut import rpc
 from tests.runtime.commands import RANKS, STEPS, Command, eventually, train
 from tests.runtime.hosts import Hosts
 from tests.support.needs import needs_etcd, needs_namespaces
@@ -29,7 +29,7 @@ class Lab(contextlib.ExitStack):
         self.hosts = self.enter_context(Hosts(hosts))
         self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(seats)]
         self.etcd_flags: tuple = ()
-        wire.Secret.generate().write(root / "secret")
+        rpc.Secret.generate().write(root / "secret")
 
     def start_etcd(self) -> None:
         members = [f"{self.hosts.switch.address}:{port}" for port in (2370, 2372, 2374)]

@@ -2,14 +2,14 @@
 
 from msgspec.structs import replace
 
-from meshcut.runtime.protocol import Agent, Coordinator, Mission, Timing
+from meshcut.checkpoint import Placement, Retained, Save
+from meshcut.runtime.protocol import Agent, Coordinator, CoordinatorConfig, Timing
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
-from meshcut.runtime.protocol.pacing import Cadence, Pacer
-from meshcut.store import Placement, Retained, Save
+from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
 
 
-def run_without_commits(pacer: Pacer) -> None:
+def run_without_commits(pacer: StepWindow) -> None:
     now = 0.0
     while pacer.extend(now, batches_until=pacer.last_step):
         for step in range(pacer.finished + 1, pacer.run_until + 1):
@@ -18,7 +18,7 @@ def run_without_commits(pacer: Pacer) -> None:
 
 
 def test_training_waits_at_the_third_save_point_when_commits_fall_behind():
-    pacer = Pacer(None, 1000, 10, Cadence(0.0))
+    pacer = StepWindow(None, 1000, 10, CheckpointInterval(0.0))
     run_without_commits(pacer)
     assert (pacer.saves, pacer.run_until) == ([10, 20], 29)
     pacer.settle(60.0, 10)
@@ -27,7 +27,7 @@ def test_training_waits_at_the_third_save_point_when_commits_fall_behind():
 
 
 def test_automatic_saves_are_left_out_instead_of_waited_for():
-    pacer = Pacer(None, 1000, None, Cadence(0.0))
+    pacer = StepWindow(None, 1000, None, CheckpointInterval(0.0))
     run_without_commits(pacer)
     assert (len(pacer.saves), pacer.run_until) == (2, 999)
 
@@ -39,8 +39,8 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
         return [effect for event in events for effect in agent.handle(0.0, event) if isinstance(effect, kind)]
 
     def orders(serial: int, **fields) -> s.CoordinatorSaid:
-        given = {"epoch": 1, "serial": serial, "lease_until": 5.0, "program": "program", "ranks": (0,)}
-        return s.CoordinatorSaid(0, m.Orders(**given, sent_at=0.0, retained=retained, **fields))
+        given = {"generation": 1, "serial": serial, "lease_until": 5.0, "program": "program", "ranks": (0,)}
+        return s.CoordinatorSaid(0, m.Assignment(**given, sent_at=0.0, retained=retained, **fields))
 
     worker = next(spawn.child for spawn in handle(s.Spawn, orders(1)) if spawn.role is s.Role.WORKER)
     assert handle(s.Collect, s.ProgramFetched("program", 8, 100)) == [s.Collect(retained)]
@@ -53,7 +53,7 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
 
 def test_an_agent_without_a_lease_starts_no_worker_for_the_ranks_that_it_had():
     agent = Agent("agent", "here", 1, Timing())
-    orders = m.Orders(epoch=1, serial=1, lease_until=5.0, sent_at=0.0, program="program", ranks=(0,))
+    orders = m.Assignment(generation=1, serial=1, lease_until=5.0, sent_at=0.0, program="program", ranks=(0,))
     spawns = [effect for effect in agent.handle(0.0, s.CoordinatorSaid(0, orders)) if isinstance(effect, s.Spawn)]
     agent.handle(0.0, s.ProgramFetched("program", 8, 100))
     effects = [effect for spawn in spawns for effect in agent.handle(60.0, s.ChildStarted(spawn.child, 1))]
@@ -63,8 +63,8 @@ def test_an_agent_without_a_lease_starts_no_worker_for_the_ranks_that_it_had():
 
 
 def test_a_standby_does_not_depose_a_leader_of_whom_only_one_agent_has_told_it_yet():
-    standby = Coordinator(0.0, Mission("program", (0, 1), last_step=10, seat=1, seats=2))
+    standby = Coordinator(0.0, CoordinatorConfig("program", (0, 1), last_step=10, seat=1, seats=2))
     statuses = [m.Status(name, name, slots=1) for name in ("first", "second", "spare")]
     effects = [effect for status in statuses for effect in standby.handle(0.0, status)]
-    effects += standby.handle(0.9, replace(statuses[0], epoch=2, led=True, ranks=(0,)))
-    assert not any(isinstance(effect, s.BeginEpoch) for effect in effects)
+    effects += standby.handle(0.9, replace(statuses[0], generation=2, led=True, ranks=(0,)))
+    assert not any(isinstance(effect, s.BeginGeneration) for effect in effects)

@@ -7,11 +7,11 @@ import time
 
 import pytest
 
-from meshcut import store
-from meshcut.runtime import events
-from meshcut.runtime.status import run_status
+from meshcut import checkpoint
+from meshcut.runtime.telemetry import events
+from meshcut.runtime.telemetry.status import run_status
+from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.runtime.commands import eventually
-from tests.store.support import save_step, small_schema, start_run
 
 
 @pytest.mark.parametrize("locked", ["events.jsonl", "events.lock"])
@@ -60,7 +60,7 @@ def test_lines_that_the_history_has_are_not_added_again(tmp_path):
 def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
     """Each step takes 1 s, and 40 s are lost after step 60."""
     began = time.time()
-    save_step(start_run(tmp_path, small_schema()), store.Shards(tmp_path), 100)
+    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 100)
     steps = [{"time": began + n + 40 * (n > 60), "event": "step", "step": n, "metrics": {}} for n in kept]
     events.events_path(tmp_path).write_text("".join(f"{json.dumps(step)}\n" for step in steps))
     status = run_status(tmp_path)

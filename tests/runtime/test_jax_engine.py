@@ -13,8 +13,8 @@ from jax.sharding import PartitionSpec as P
 
 from checker.lab import shim
 from meshcut.compiler import Options, compile_function
-from meshcut.runtime import Workers
-from meshcut.runtime.processes import threads
+from meshcut.runtime import LocalPool
+from meshcut.runtime.os.processes import threads
 from meshcut.runtime.protocol import Timing
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.test_cluster import Lab, ranks_on
@@ -175,7 +175,7 @@ def test_timeouts_do_not_add_up_when_machines_are_unplugged_just_before_a_cut_li
 
 def test_plain_functions_on_one_mesh_after_another():
     x = np.arange(35, dtype=np.int32).reshape(7, 5)
-    with Workers("jax") as workers:
+    with LocalPool("jax") as workers:
         for size in (3, 1, 2):
             compiled = compile_function(lambda x: x.T @ x, [x], {"a": size}, (P("a"),), None, Options(engine="jax"))
             workers.load(compiled.bundle)

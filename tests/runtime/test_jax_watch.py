@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from meshcut.runtime import processes
+from meshcut.runtime.os import processes
 from meshcut.runtime.protocol import Timing
 from meshcut.runtime.worker import jax_sockets
 from meshcut.runtime.worker.jax_watch import Watch

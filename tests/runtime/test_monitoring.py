@@ -18,10 +18,10 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.result import Tally
+from meshcut.report.run_metrics import Vitals
+from meshcut.runtime.launch.result import Tally
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, STEPS, eventually, train
-from tests.store.etcd_cluster import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -5,16 +5,16 @@ import functools
 
 import pytest
 
-from meshcut import wire
-from meshcut.runtime.addresses import open_listener
-from meshcut.runtime.agent import AgentShell
-from meshcut.runtime.coordinator import CoordinatorShell
-from meshcut.runtime.program import AgentSetup, CoordinatorSetup, FetchProgram
-from meshcut.runtime.protocol import Mission
-from meshcut.runtime.protocol.messages import Finish, FromCoordinator, Orders, Status
+from meshcut import rpc
+from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram
+from meshcut.runtime.os.addresses import open_listener
+from meshcut.runtime.protocol import CoordinatorConfig
+from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
+from meshcut.runtime.services.agent import AgentService
+from meshcut.runtime.services.coordinator import CoordinatorService
 
 
-async def next_of(channel: wire.Channel, kind: type):
+async def next_of(channel: rpc.Channel, kind: type):
     async with asyncio.timeout(10):
         while not isinstance(message := await channel.receive(), kind):
             pass
@@ -25,15 +25,17 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
     """After a partition heals, TCP still delivers what the agent sent on the connection that it has given up."""
 
     async def scenario() -> None:
-        secret, listener, stop = wire.Secret.generate(), open_listener(wire.Address()), asyncio.Event()
-        setup = CoordinatorSetup(Mission("program", (0,), 10), b"", secret, "here", str(tmp_path), 2, None, ())
-        shell = CoordinatorShell(setup, listener)
+        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
+        setup = CoordinatorSetup(
+            CoordinatorConfig("program", (0,), 10), b"", secret, "here", str(tmp_path), 2, None, ()
+        )
+        shell = CoordinatorService(setup, listener)
         running = asyncio.create_task(shell.run(stop))
         old, new, late = [
-            await wire.connect(wire.Address(*listener.getsockname()), secret, FromCoordinator) for _ in "123"
+            await rpc.connect(rpc.Address(*listener.getsockname()), secret, FromCoordinator) for _ in "123"
         ]
         new.send(Status("agent", "there", 1, serial=5))
-        await next_of(new, Orders)
+        await next_of(new, Assignment)
         old.send(Status("agent", "there", 1, serial=4))
         old.close()
         await asyncio.sleep(0.5)
@@ -49,22 +51,24 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
 @pytest.mark.processes
 def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_path):
     async def scenario() -> None:
-        secret, asked = wire.Secret.generate(), [asyncio.Event(), asyncio.Event()]
+        secret, asked = rpc.Secret.generate(), [asyncio.Event(), asyncio.Event()]
 
-        async def lead(seat: int, channel: wire.Channel) -> None:
+        async def lead(seat: int, channel: rpc.Channel) -> None:
             """Neither ever sends the program. The second takes over once the first has been asked for it."""
             async for message in channel:
                 if isinstance(message, FetchProgram):
                     asked[seat].set()
                 elif seat == asked[0].is_set():
                     lease = {"lease_until": message.sent_at + 5, "sent_at": 0.0}
-                    channel.send(Orders(epoch=seat + 1, serial=message.serial, program="program", ranks=(), **lease))
+                    channel.send(
+                        Assignment(generation=seat + 1, serial=message.serial, program="program", ranks=(), **lease)
+                    )
 
         servers = [
-            await wire.listen(wire.Address(), secret, Status | FetchProgram, functools.partial(lead, seat))
+            await rpc.listen(rpc.Address(), secret, Status | FetchProgram, functools.partial(lead, seat))
             for seat in (0, 1)
         ]
-        shell = AgentShell(AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path)))
+        shell = AgentService(AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path)))
         running = asyncio.create_task(shell.run(asyncio.Event()))
         try:
             await asyncio.wait_for(asked[1].wait(), 30)

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from meshcut.runtime.supervisor import Interrupted, Signals
+from meshcut.runtime.os.supervisor import Interrupted, Signals
 
 
 def test_a_signal_that_lands_in_a_destructor_still_interrupts(capsys):

@@ -8,8 +8,8 @@ import psutil
 import pytest
 
 from meshcut.runtime import read_events
+from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
-from tests.store.support import meshcut, meshcut_json
 from tests.support.needs import needs_slurm
 from tests.support.slurm import TrialSlurm
 

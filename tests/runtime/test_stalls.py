@@ -13,8 +13,8 @@ import time
 import pytest
 
 from checker.lab import shim, threads
+from meshcut.checkpoint import Disk
 from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
-from meshcut.store import Disk
 from tests.runtime.commands import ABORT_BOUND_S, RANKS, eventually, train
 
 pytestmark = pytest.mark.processes
@@ -115,12 +115,12 @@ def test_training_works_with_standard_streams_closed(tmp_path, closing):
 BROKEN_CONTROL_THREAD = """
 import socket, time
 from meshcut import wire
-from meshcut.runtime.program import ChildSetup
-from meshcut.runtime.worker.tether import Tether
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.worker.agent_link import AgentLink
 
-Tether._beat = lambda self: 1 / 0
+AgentLink._beat = lambda self: 1 / 0
 ours, theirs = socket.socketpair()
-Tether(theirs, ChildSetup("agent", wire.Secret.of(b"x" * 32), "native", slots=1))
+AgentLink(theirs, ChildSetup("agent", wire.Secret.of(b"x" * 32), "native", slots=1))
 time.sleep(60)
 """
 

@@ -8,9 +8,9 @@ import time
 import psutil
 import pytest
 
-from meshcut import wire
+from meshcut import rpc
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import train
-from tests.store.etcd_cluster import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -21,7 +21,7 @@ def listening(run):
 
 
 def test_strangers_learn_nothing_and_disturb_neither_steps_nor_recovery(tmp_path, slowly, hurry, undisturbed):
-    secret_file, coordinator = tmp_path / "secret", wire.Address(port=free_ports(1))
+    secret_file, coordinator = tmp_path / "secret", rpc.Address(port=free_ports(1))
     with contextlib.ExitStack() as stack:
         run = stack.enter_context(
             train(tmp_path / "run", *slowly, "--secret-file", secret_file, "--listen", coordinator)
@@ -32,8 +32,8 @@ def test_strangers_learn_nothing_and_disturb_neither_steps_nor_recovery(tmp_path
         for process in run.family():
             assert key.decode() not in str([process.cmdline(), process.environ()])
 
-        with pytest.raises(wire.ChannelClosed, match="different secret"):
-            wire.connect_blocking(coordinator, wire.Secret.generate(), bytes, 60)
+        with pytest.raises(rpc.ChannelClosed, match="different secret"):
+            rpc.connect_blocking(coordinator, rpc.Secret.generate(), bytes, 60)
         for address in ports:
             for noise in [b"", b"\x16\x03\x01\x02\x00", b"GET / HTTP/1.0\r\n\r\n", b"\xff" * 64, os.urandom(4096)] * 10:
                 stack.enter_context(socket.create_connection(address)).sendall(noise)

@@ -19,7 +19,7 @@ def bundle_for(function, mesh):
 
 
 def test_one_set_of_workers_runs_many_bundles_on_many_meshes():
-    with runtime.Workers() as workers:
+    with runtime.LocalPool() as workers:
         for mesh in ({"a": 2}, {"a": 2, "b": 3}, {"a": 3}):
             workers.load(bundle_for(lambda x: (x @ x.T, jnp.cumsum(x, 0), x.sum()), mesh))
             for x in (X, -X):
@@ -30,10 +30,10 @@ def test_one_set_of_workers_runs_many_bundles_on_many_meshes():
 
 def test_a_dead_worker_fails_one_call_and_no_process_is_left():
     before = set(psutil.Process().children(recursive=True))
-    with runtime.Workers() as workers:
+    with runtime.LocalPool() as workers:
         workers.load(bundle_for(jnp.sum, {"a": 3}))
         started = set(psutil.Process().children(recursive=True)) - before
-        family = [process for process in started if "meshcut.runtime.fork_server" in process.cmdline()]
+        family = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
         next(process for process in family if not process.children()).kill()
         with pytest.raises(MeshcutError, match="killed by SIGKILL"):
             workers.call([X])

@@ -1,12 +1,12 @@
-"""The real Agent, in a stand-in for `meshcut.runtime.agent.AgentShell`."""
+"""The real Agent, in a stand-in for `meshcut.runtime.services.agent.AgentService`."""
 
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from meshcut.rpc import Address
 from meshcut.runtime.protocol import Agent
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
-from meshcut.wire import Address
 from tests.simulation.children import ChildProcess, FeederProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.copies import Copies

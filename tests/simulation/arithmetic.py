@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from meshcut import store
-from meshcut.layout import Mesh
-from meshcut.store import shard_file
-from tests.store.support import leaf
+from meshcut import checkpoint
+from meshcut.checkpoint.shards import shard_file
+from meshcut.sharding import Mesh
+from tests.checkpoint.support import leaf
 
 
 def initial(rank: int) -> int:
@@ -20,9 +20,9 @@ def advance(own: int, total: int) -> int:
 
 
 @functools.cache
-def schema(ranks: int) -> store.Schema:
+def schema(ranks: int) -> checkpoint.Schema:
     mesh = Mesh.of({"data": ranks})
-    return store.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data")])
+    return checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data")])
 
 
 @functools.cache
@@ -51,8 +51,8 @@ def shards(ranks: int, step: int) -> dict[int, int]:
 def digest(ranks: int, step: int) -> str:
     """As one device that held the whole state would report it."""
     mesh = Mesh.of({"data": 1})
-    whole = store.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
-    return store.digest.spell(store.digest.share(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)]))
+    whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
+    return checkpoint.digest.spell(checkpoint.digest.share(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)]))
 
 
 @dataclass
@@ -67,7 +67,7 @@ class Collective:
 
 
 class DataPlane:
-    """Stands in for the transport, whose frames carry their epoch and whose watchdog finds a silent link."""
+    """Stands in for the transport, whose frames carry their generation and whose watchdog finds a silent link."""
 
     def __init__(self, ranks: int) -> None:
         self._ranks = ranks
@@ -87,9 +87,9 @@ class DataPlane:
         since = next((since for machine, since in self._cuts if machine is worker.machine), None)
         return 0.0 if since is None else worker.kernel.now - max(since, joined_at)
 
-    def contribute(self, worker, epoch: int, step: int, value: int) -> Collective:
-        self._collectives.pop((epoch, step - 2), None)
-        collective = self._collectives.setdefault((epoch, step), Collective())
+    def contribute(self, worker, generation: int, step: int, value: int) -> Collective:
+        self._collectives.pop((generation, step - 2), None)
+        collective = self._collectives.setdefault((generation, step), Collective())
         collective.total += value
         collective.workers.append(worker)
         if worker.diverges and step > 0:

@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut import store
+from meshcut import checkpoint as store
 from meshcut.runtime.protocol import WorkerLease
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
 from tests.simulation import arithmetic
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, park, sleep
@@ -22,7 +22,7 @@ if TYPE_CHECKING:
     from tests.simulation.agent import AgentProcess
 
 
-class EpochOver(Exception):
+class GenerationOver(Exception):
     pass
 
 
@@ -51,7 +51,7 @@ class ChildProcess(Process):
         self.pulse += not (self.hangs or self._computing)
         self.saver_hung_s = self.saver_hung_s + self.world.timing.heartbeat_s if self.saver_hangs else 0.0
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, self.disk_call_s
-        self.tell(m.Beat(self.pulse, self.clock.read(), *waits))
+        self.tell(m.Heartbeat(self.pulse, self.clock.read(), *waits))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -83,7 +83,7 @@ class FeederProcess(ChildProcess):
 
     def receive(self, message: m.ToFeeder) -> None:
         if isinstance(message, m.Feed):
-            is_continued = self._feed and self._feed.epoch == message.epoch
+            is_continued = self._feed and self._feed.generation == message.generation
             self._feed = replace(message, first=self._feed.first) if is_continued else message
             self._make_batches()
 
@@ -93,7 +93,7 @@ class FeederProcess(ChildProcess):
         obstacle = next((step for step in steps if step in (machine.stuck_batch, machine.crashing_batch)), None)
         made_until = feed.last if obstacle is None else obstacle - 1
         if made_until >= feed.first:
-            self.tell(m.Fed(feed.epoch, made_until))
+            self.tell(m.BatchesReady(feed.generation, made_until))
         self._feed = None if obstacle is None else replace(feed, first=obstacle)
         if obstacle is not None and obstacle == machine.crashing_batch:
             self.kill()
@@ -116,8 +116,8 @@ class WorkerProcess(ChildProcess):
         self.thread = self.start_thread(self._serve)
 
     @property
-    def epoch(self) -> int | None:
-        return self.lease.permit.epoch if self.lease.permit else None
+    def generation(self) -> int | None:
+        return self.lease.permit.generation if self.lease.permit else None
 
     @property
     def link_silence_s(self) -> float:
@@ -129,7 +129,7 @@ class WorkerProcess(ChildProcess):
             self.kernel.now - self._waits_since if self._waits_since and self.lease.permit and not self.hangs else 0.0
         )
 
-    # The tether's thread.
+    # The agent_link's thread.
 
     def tick(self) -> None:
         if permit := self.lease.permit:
@@ -137,7 +137,7 @@ class WorkerProcess(ChildProcess):
             if left_s < self.world.timing.heartbeat_s:
                 self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
             if self.link_silence_s >= self.world.timing.silence_s:
-                self.apply(m.Failed(permit.epoch, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
+                self.apply(m.Failed(permit.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
         super().tick()
 
     def receive(self, message: m.ToWorker) -> None:
@@ -166,12 +166,12 @@ class WorkerProcess(ChildProcess):
 
     # The working thread.
 
-    def _wait(self, ready: Callable[[], object], epoch: int | None = None):
+    def _wait(self, ready: Callable[[], object], generation: int | None = None):
         while True:
             if not self.hangs:
                 self.pulse += 1
-                if epoch is not None and not self.lease.holds(epoch):
-                    raise EpochOver
+                if generation is not None and not self.lease.holds(generation):
+                    raise GenerationOver
                 if result := ready():
                     return result
             park()
@@ -182,45 +182,45 @@ class WorkerProcess(ChildProcess):
         while True:
             self.tell(m.Ready(str(self.pid).encode()))
             join = self._wait(lambda: self._requests and self._requests.pop(0))
-            epoch = join.permit.epoch
+            generation = join.permit.generation
             try:
-                self._run_epoch(epoch, join.rank, join.start)
-            except EpochOver:
+                self._run_generation(generation, join.rank, join.start)
+            except GenerationOver:
                 pass
             except store.Unreachable as error:
-                self.apply(m.Failed(epoch, m.Fault(m.Cause.MACHINE, str(error))))
+                self.apply(m.Failed(generation, m.Fault(m.Cause.MACHINE, str(error))))
             except store.Damaged as error:
-                self.apply(m.Failed(epoch, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
+                self.apply(m.Failed(generation, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
             if not self.world.setup.survives_abort:
-                self.tell(m.Spent())
+                self.tell(m.NeedsRestart())
                 self._wait(lambda: None)
 
-    def _run_epoch(self, epoch: int, rank: int, start: m.Start) -> None:
-        self._all_reduce(epoch, -1, 0)  # Connecting.
-        state = self._restore(epoch, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
+    def _run_generation(self, generation: int, rank: int, start: m.Start) -> None:
+        self._all_reduce(generation, -1, 0)  # Connecting.
+        state = self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
         step, saved = start.step, False
         while True:
-            if self._await_turn(epoch, step, saved) == "save":
-                self._snapshot[0], self._snapshot_of = state, (rank, store.Save(epoch, step))
+            if self._await_turn(generation, step, saved) == "save":
+                self._snapshot[0], self._snapshot_of = state, (rank, store.Save(generation, step))
                 self._saving = saved = True
-                self.start_thread(self._write, rank, store.Save(epoch, step))
+                self.start_thread(self._write, rank, store.Save(generation, step))
                 continue
             step, saved = step + 1, False
             if step == self.world.raises_at:
-                self.apply(m.Failed(epoch, m.Fault(m.Cause.ERROR, "boom", rank)))
+                self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
             self._compute(self.world.setup.step_s)
-            state = arithmetic.advance(state, self._all_reduce(epoch, step, state))
+            state = arithmetic.advance(state, self._all_reduce(generation, step, state))
             self.world.oracle.stepped(rank, step, state)
-            self.apply(m.StepDone(epoch, step, m.StepMetrics(step, {}) if rank == 0 else None))
+            self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None))
 
-    def _await_turn(self, epoch: int, step: int, saved: bool) -> str:
+    def _await_turn(self, generation: int, step: int, saved: bool) -> str:
         def turn() -> str | None:
             now = self.clock.read()
             if step in self.lease.permit.saves and not saved:
-                return "save" if self.lease.allows(now, epoch, 0) and not self._saving else None
-            return "step" if self.lease.allows(now, epoch, step + 1) else None
+                return "save" if self.lease.allows(now, generation, 0) and not self._saving else None
+            return "step" if self.lease.allows(now, generation, step + 1) else None
 
-        return self._wait(turn, epoch)
+        return self._wait(turn, generation)
 
     def _compute(self, seconds: float) -> None:
         """A kernel gives no pulse, and cannot be interrupted."""
@@ -228,21 +228,21 @@ class WorkerProcess(ChildProcess):
         sleep(seconds)
         self._computing = False
 
-    def _all_reduce(self, epoch: int, step: int, value: int) -> int:
-        self._wait(lambda: self.lease.allows(self.clock.read(), epoch, 0), epoch)
-        collective = self.world.data_plane.contribute(self, epoch, step, value)
+    def _all_reduce(self, generation: int, step: int, value: int) -> int:
+        self._wait(lambda: self.lease.allows(self.clock.read(), generation, 0), generation)
+        collective = self.world.data_plane.contribute(self, generation, step, value)
         self._waits_since = self.kernel.now
         try:
-            self._wait(lambda: self.world.data_plane.is_complete(collective) and collective.reaches(self), epoch)
+            self._wait(lambda: self.world.data_plane.is_complete(collective) and collective.reaches(self), generation)
         finally:
             self._waits_since = None
         if collective.diverged and len(collective.workers) > 1:
-            self.world.oracle.expect_deadlock_found(epoch)
+            self.world.oracle.expect_deadlock_found(generation)
         return collective.total
 
-    def _restore(self, epoch: int, rank: int, checkpoint: store.Checkpoint) -> int:
+    def _restore(self, generation: int, rank: int, checkpoint: store.Checkpoint) -> int:
         if self._snapshot_of != (rank, checkpoint.commit.save):
-            self._wait(lambda: not self._saving, epoch)
+            self._wait(lambda: not self._saving, generation)
             self._snapshot_of = None
             peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
             reader = store.Reader(checkpoint, lambda shard: self._shards.sources(checkpoint, peers, shard))
@@ -262,5 +262,5 @@ class WorkerProcess(ChildProcess):
             error = str(failure)
         share = store.digest.share(self.world.schema, rank, [self._snapshot])
         self._saving = False
-        self.tell(m.Saved(save.epoch, m.SaveReport(save.step, checksums, error, cost_s=0.002, digest_share=share)))
+        self.tell(m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, digest_share=share)))
         self.thread.unpark()

@@ -1,13 +1,13 @@
-"""The real Coordinator and commit log, in a stand-in for `meshcut.runtime.coordinator.CoordinatorShell`."""
+"""The real Coordinator and commit log, in a stand-in for `meshcut.runtime.services.coordinator.CoordinatorService`."""
 
 from typing import TYPE_CHECKING
 
-from meshcut import store
-from meshcut.runtime.coordinator import READ_LOG_EVERY_S, answer
+from meshcut import checkpoint
 from meshcut.runtime.protocol import Coordinator
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
-from meshcut.runtime.protocol.coordinator import Phase
+from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S, answer
 from tests.simulation.kernel import Process, sleep
 
 if TYPE_CHECKING:
@@ -24,7 +24,7 @@ class CoordinatorProcess(Process):
         self._routes: dict[str, Connection] = {}
         self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
-        self._log: store.CommitLog | None = None
+        self._log: checkpoint.CommitLog | None = None
         self.later(0, self.tick)
         if self.world.setup.seats > 1:
             self.start_thread(self._notice_the_end)
@@ -40,7 +40,7 @@ class CoordinatorProcess(Process):
                     self.world.network.send(self, route.agent, route, message)
                 case s.Record(name, fields):
                     self.world.record(name, fields)
-                case s.BeginEpoch() | s.RecordPlacement() | s.WriteCommit():
+                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit():
                     self.start_thread(self._ask_log, effect)
                 case s.Discard(save):
                     self.start_thread(self._shards.discard, save)
@@ -72,11 +72,11 @@ class CoordinatorProcess(Process):
         try:
             self._log = self._log or self.world.open_log()
             result = answer(self._log, request, self.machine.name, self.world.setup.keep)
-        except store.Fenced:
+        except checkpoint.Fenced:
             result = s.Fenced()
-        except (store.LogUnavailable, OSError) as error:
+        except (checkpoint.LogUnavailable, OSError) as error:
             result = s.LogFailed(str(error))
-        if isinstance(result, s.EpochBegun | s.Committed):
+        if isinstance(result, s.GenerationBegun | s.Committed):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
             self.start_thread(self._shards.collect, result.log.retained)
         self.later(0, self.feed, result)
@@ -86,7 +86,7 @@ class CoordinatorProcess(Process):
             sleep(READ_LOG_EVERY_S)
             try:
                 latest = self.world.open_log().latest if self.core.phase is Phase.STANDBY else None
-            except store.LogUnavailable:
+            except checkpoint.LogUnavailable:
                 continue
             if latest and latest.step >= self.world.setup.last_step:
                 self.later(0, self.feed, m.Finish(self.world.PROGRAM, m.Outcome(latest.step, latest.digest)))

@@ -5,10 +5,11 @@ from typing import TYPE_CHECKING
 
 import greenlet
 
-from meshcut import store, wire
-from meshcut.runtime.protocol import signals as s
-from meshcut.store import peers
-from meshcut.store.failures import BadCopy
+from meshcut import checkpoint as store
+from meshcut import rpc
+from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.replication import peers
+from meshcut.runtime.protocol import events as s
 from tests.simulation.kernel import park, sleep
 
 if TYPE_CHECKING:
@@ -29,7 +30,7 @@ def reach(caller: "Machine", target: store.Machine) -> "Copies":
             if not agent.pauses:
                 return agent.copies
         sleep(1.0)
-    raise wire.ChannelClosed("no answer")
+    raise rpc.ChannelClosed("no answer")
 
 
 class SimulatedPeers(peers.Peers):
@@ -43,9 +44,9 @@ class SimulatedPeers(peers.Peers):
             try:
                 yield _Channel(reach(self._machine, machine).shards)
                 return
-            except wire.ChannelClosed:
+            except rpc.ChannelClosed:
                 self._failures[machine.address] = f"{machine.name} does not answer"
-        raise wire.ChannelClosed(self._failures[machine.address])
+        raise rpc.ChannelClosed(self._failures[machine.address])
 
 
 class _Channel:
@@ -69,7 +70,7 @@ class _Channel:
 
 
 class Copies(store.CopyService):
-    def __init__(self, agent: "AgentProcess", location: wire.Address) -> None:
+    def __init__(self, agent: "AgentProcess", location: rpc.Address) -> None:
         self.agent, self.location = agent, location
         self.name = agent.machine.name
         self.shards = self._shards = agent.machine.open_shards()
@@ -95,7 +96,7 @@ class Copies(store.CopyService):
         made = 1
         for machine in others:
             if made < placement.copies:
-                with contextlib.suppress(wire.ChannelClosed):
+                with contextlib.suppress(rpc.ChannelClosed):
                     made += self._have_pulled(
                         reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)
                     )

@@ -4,8 +4,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from meshcut import store
-from meshcut.runtime.protocol import signals as s
+from meshcut import checkpoint
+from meshcut.runtime.protocol import events as s
+from tests.checkpoint.support import Node
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import ChildProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
@@ -13,7 +14,6 @@ from tests.simulation.kernel import Process
 from tests.simulation.network import Condition
 from tests.simulation.oracle import ABORT_WITHIN_S
 from tests.simulation.world import Machine, World
-from tests.store.support import Node
 
 REPLACED_AFTER_S = 5.5
 """A command kills its coordinator or agent when that has been paused for this long, unless it is paused too."""
@@ -36,8 +36,10 @@ class Strike:
     def must_abort(self, processes: list[Process], permanent: bool = False) -> None:
         """Call before harming them."""
         if permanent or self.lasts_s >= ABORT_WITHIN_S:
-            for epoch in sorted({epoch for process in processes for epoch in _epochs_needing(process)}):
-                self.world.oracle.expect_abort(epoch, f"the fault at {self.world.kernel.now:.2f} s")
+            for generation in sorted(
+                {generation for process in processes for generation in _generations_needing(process)}
+            ):
+                self.world.oracle.expect_abort(generation, f"the fault at {self.world.kernel.now:.2f} s")
 
     def impose(self, *conditions: Condition) -> None:
         for condition in conditions:
@@ -51,14 +53,14 @@ class Strike:
         return Condition(source, target, cut=True, held_until=self.world.kernel.now + self.lasts_s if held else None)
 
 
-def _epochs_needing(process: Process) -> list[int]:
+def _generations_needing(process: Process) -> list[int]:
     match process:
-        case WorkerProcess() if process.epoch:
-            return [process.epoch]
+        case WorkerProcess() if process.generation:
+            return [process.generation]
         case AgentProcess():
-            return [worker.epoch for worker in process.workers if worker.epoch]
-        case CoordinatorProcess() if process.core.epoch:
-            return [process.core.epoch]
+            return [worker.generation for worker in process.workers if worker.generation]
+        case CoordinatorProcess() if process.core.generation:
+            return [process.core.generation]
     return []
 
 
@@ -122,7 +124,7 @@ def read_status(strike: Strike) -> None:
     reader.machine = strike.machine
 
     def read() -> None:
-        with suppress(store.LogUnavailable):
+        with suppress(checkpoint.LogUnavailable):
             if latest := world.open_log().latest:
                 world.operator.later(0, world.oracle.committed, latest.step, latest.digest)
 
@@ -250,11 +252,11 @@ def cut_one_link(strike: Strike) -> None:
 
 def _isolate(strike: Strike, *cuts: Condition) -> None:
     world = strike.world
-    leaders = {seat.coordinator.core.epoch: seat.name for seat in world.seats if seat.coordinator}
+    leaders = {seat.coordinator.core.generation: seat.name for seat in world.seats if seat.coordinator}
     parted = [
         worker
         for worker in world.running_workers()
-        if (leader := leaders.get(worker.epoch))
+        if (leader := leaders.get(worker.generation))
         and any(cut.applies(worker.machine.name, leader) or cut.applies(leader, worker.machine.name) for cut in cuts)
     ]
     strike.must_abort(parted)

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshcut import store
+from meshcut import checkpoint as store
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
 from tests.simulation import arithmetic
 
 if TYPE_CHECKING:
@@ -31,7 +31,7 @@ class Oracle:
         self.disks_lost = 0
         self.slowest_abort_s = 0.0
         self._reported_before: dict[int, int] = {}
-        """The latest step that had been reported when each epoch began."""
+        """The latest step that had been reported when each generation began."""
         self._members: dict[int, dict[int, WorkerProcess]] = {}
         self._joined_at: dict[tuple[int, int], float] = {}
         self._aborted_at: dict[int, dict[int, float]] = {}
@@ -46,31 +46,33 @@ class Oracle:
 
     # Fencing.
 
-    def log_answered(self, answer: s.EpochBegun | s.Committed) -> None:
-        if isinstance(answer, s.EpochBegun):
-            if answer.epoch in self._reported_before:
-                raise Violation("fencing", f"epoch {answer.epoch} was begun twice")
-            self._reported_before[answer.epoch] = self.reported_step
+    def log_answered(self, answer: s.GenerationBegun | s.Committed) -> None:
+        if isinstance(answer, s.GenerationBegun):
+            if answer.generation in self._reported_before:
+                raise Violation("fencing", f"generation {answer.generation} was begun twice")
+            self._reported_before[answer.generation] = self.reported_step
         backend = self.world.backend()
         for index in range(self._entries_checked, backend.last() + 1):
             entry = store.entries.decode(backend.read(index), index)
             self._entries_checked = index + 1
-            if isinstance(entry.body, store.entries.Epoch) and entry.head.epoch > self._writer[0]:
-                self._writer = entry.head.epoch, entry.writer
-            elif (entry.head.epoch, entry.writer) != self._writer:
-                raise Violation("fencing", f"entry {index} is not from the leader of epoch {self._writer[0]}")
+            if isinstance(entry.body, store.entries.Generation) and entry.head.generation > self._writer[0]:
+                self._writer = entry.head.generation, entry.writer
+            elif (entry.head.generation, entry.writer) != self._writer:
+                raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
             body, ranks = entry.body, self.world.setup.ranks
             if isinstance(body, store.Commit) and body.shards != arithmetic.shards(ranks, body.step):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
 
     def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
-        epoch = join.permit.epoch
-        if self._members.setdefault(epoch, {}).setdefault(join.rank, worker) is not worker or worker.epoch:
-            raise Violation("fencing", f"rank {join.rank} of epoch {epoch} was given twice, or to a busy worker")
-        self._joined_at[epoch, join.rank] = self.world.kernel.now
+        generation = join.permit.generation
+        if self._members.setdefault(generation, {}).setdefault(join.rank, worker) is not worker or worker.generation:
+            raise Violation(
+                "fencing", f"rank {join.rank} of generation {generation} was given twice, or to a busy worker"
+            )
+        self._joined_at[generation, join.rank] = self.world.kernel.now
         resumed = join.start.step if join.start.checkpoint else -1
-        if resumed < self._reported_before[epoch]:
-            raise Violation("durability", f"epoch {epoch} goes on from {resumed}, before a reported commit")
+        if resumed < self._reported_before[generation]:
+            raise Violation("durability", f"generation {generation} goes on from {resumed}, before a reported commit")
 
     # No reported commit is lost.
 
@@ -104,32 +106,36 @@ class Oracle:
 
     # Every running worker aborts in time.
 
-    def aborted(self, epoch: int, rank: int) -> None:
-        if epoch not in self._aborted_at:
-            self.expect_abort(epoch, "the first abort", measured=False)
-        self._aborted_at.setdefault(epoch, {})[rank] = self.world.kernel.now
+    def aborted(self, generation: int, rank: int) -> None:
+        if generation not in self._aborted_at:
+            self.expect_abort(generation, "the first abort", measured=False)
+        self._aborted_at.setdefault(generation, {})[rank] = self.world.kernel.now
 
-    def expect_abort(self, epoch: int, cause: str, measured: bool = True, lasts: Callable = lambda: True) -> None:
+    def expect_abort(self, generation: int, cause: str, measured: bool = True, lasts: Callable = lambda: True) -> None:
         """From now, unless the fault no longer `lasts` when the time is up."""
         began_at = self.world.kernel.now
-        self.world.operator.later(ABORT_WITHIN_S, lambda: lasts() and self._check(epoch, cause, began_at, measured))
+        self.world.operator.later(
+            ABORT_WITHIN_S, lambda: lasts() and self._check(generation, cause, began_at, measured)
+        )
 
-    def expect_deadlock_found(self, epoch: int) -> None:
+    def expect_deadlock_found(self, generation: int) -> None:
         """From now, unless a thread that waits in it stops for a while. That looks like one that is slow to read."""
-        began_at, workers = self.world.kernel.now, self._members[epoch].values()
-        self.expect_abort(epoch, "a divergence", lasts=lambda: all(one.hung_until < began_at for one in workers))
+        began_at, workers = self.world.kernel.now, self._members[generation].values()
+        self.expect_abort(generation, "a divergence", lasts=lambda: all(one.hung_until < began_at for one in workers))
 
-    def _check(self, epoch: int, cause: str, began_at: float, measured: bool) -> None:
+    def _check(self, generation: int, cause: str, began_at: float, measured: bool) -> None:
         now, frozen = self.world.kernel.now, False
-        for rank, worker in self._members.get(epoch, {}).items():
-            if worker.alive and worker.epoch == epoch:
+        for rank, worker in self._members.get(generation, {}).items():
+            if worker.alive and worker.generation == generation:
                 if not worker.pauses and now > worker.woke_at + WAKING_S:
-                    raise Violation("abort", f"rank {rank} of epoch {epoch} runs {now - began_at:.2f} s after {cause}")
+                    raise Violation(
+                        "abort", f"rank {rank} of generation {generation} runs {now - began_at:.2f} s after {cause}"
+                    )
                 frozen = True
             elif measured and worker.woke_at <= began_at:
-                # One whose agent was paused joins late, and may hear only then that the epoch is over.
-                running_from = max(began_at, self._joined_at[epoch, rank])
-                took_s = self._aborted_at.get(epoch, {}).get(rank, began_at) - running_from
+                # One whose agent was paused joins late, and may hear only then that the generation is over.
+                running_from = max(began_at, self._joined_at[generation, rank])
+                took_s = self._aborted_at.get(generation, {}).get(rank, began_at) - running_from
                 self.slowest_abort_s = max(self.slowest_abort_s, took_s)
         if frozen:
-            self.world.operator.later(1.0, self._check, epoch, cause, began_at, False)
+            self.world.operator.later(1.0, self._check, generation, cause, began_at, False)

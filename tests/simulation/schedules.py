@@ -131,7 +131,7 @@ class Nemesis:
     def __init__(self, world: World, schedule: list[Fault]) -> None:
         self.world = world
         self.struck: Counter = Counter()
-        self.whole_at = 0.0
+        self.all_alive_at = 0.0
         self._waiting = list(schedule)
         self._arm_next()
 
@@ -164,7 +164,7 @@ class Nemesis:
             world.record("fault", {**what, "lasts_s": fault.lasts_s, "at_write": writer and world.writes})
             fault.kind(Strike(world, victim, fault.lasts_s))
             self.struck[fault.kind.__name__] += 1
-        self.whole_at = max(self.whole_at, world.kernel.now + fault.lasts_s)
+        self.all_alive_at = max(self.all_alive_at, world.kernel.now + fault.lasts_s)
         self._arm_next()
         return fault.kind is faults.failed_write
 
@@ -187,7 +187,7 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     with world:
         while not world.kernel.stopped:
             world.run(1.0)
-            if nemesis.is_done and world.kernel.now > nemesis.whole_at + allowed_s:
+            if nemesis.is_done and world.kernel.now > nemesis.all_alive_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
     if (took_s := world.oracle.slowest_abort_s) > world.timing.abort_by_s * (1 + 2 * setup.drift) + SLACK_S:
         raise Violation("slack", f"an abort took {took_s:.2f} s, which is longer than any lease should last")

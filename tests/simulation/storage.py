@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 
 import greenlet
 
-from meshcut import store
+from meshcut import checkpoint
+from tests.checkpoint.support import FragileDisk, Node
 from tests.simulation.kernel import Process, current_process, sleep
-from tests.store.support import FragileDisk, Node
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -128,11 +128,11 @@ class SimulatedEtcd:
             world.operator.later(lands_in_s, self._land, index, data)
             sleep(min(lands_in_s, 0.1) if fails else min(lands_in_s, ETCD_TIMEOUT_S))
             if fails or lands_in_s > ETCD_TIMEOUT_S:
-                raise store.LogUnavailable("etcd does not answer")
+                raise checkpoint.LogUnavailable("etcd does not answer")
         else:
             self._land(index, data)
         if before_write(world):
-            raise store.LogUnavailable("etcd's answer was lost")
+            raise checkpoint.LogUnavailable("etcd's answer was lost")
         return self.entries[index] is data
 
     def read(self, index: int) -> bytes | None:
@@ -155,5 +155,5 @@ class SimulatedEtcd:
         deadline = process.kernel.now + ETCD_TIMEOUT_S
         while self.down or not self._world.network.connects(process.machine.name, "etcd"):
             if process.kernel.now >= deadline:
-                raise store.LogUnavailable("etcd does not answer")
+                raise checkpoint.LogUnavailable("etcd does not answer")
             sleep(1.0)

@@ -1,6 +1,6 @@
 """Batches that block or crash, in the simulator. No step that was reported may be lost to them."""
 
-from meshcut.runtime.protocol import signals as s
+from meshcut.runtime.protocol import events as s
 from tests.simulation.test_scripted_faults import Scripted
 
 

@@ -11,14 +11,14 @@ from checker import report
 from checker.campaign import run_campaign
 from checker.schedule import Scenario
 from checker.system import System
-from meshcut import _search
+from meshcut import _solver
 from tests.support.needs import needs_checker
 
 
 class Bug(NamedTuple):
     file: str
     replacements: dict[str, str]
-    layout: str
+    sharding: str
     faults: list[str]
     promises: set[str]
     """One of these must be found broken."""
@@ -32,11 +32,11 @@ BUGS = {
         ["power-loss-everywhere"] * 2,
         {"synced-first", "no-lost-commit"},
     ),
-    "an unfenced old epoch": Bug(
-        "store/log.py",
+    "an unfenced old generation": Bug(
+        "checkpoint/log/log.py",
         {
-            "if winner.writer != self._writer and (not overtake or winner.head.epoch != self.epoch):": "if False:",
-            "if not overtake and self._own_epoch != self.epoch:": "if False:",
+            "if winner.writer != self._writer and (not overtake or winner.head.generation != self.generation):": "if False:",  # noqa: E501
+            "if not overtake and self._own_generation != self.generation:": "if False:",
             "if self._head.latest and step < self._head.latest.step:": "if False:",
         },
         "shared-spare",
@@ -70,7 +70,7 @@ BUGS = {
 def plant(bug: Bug, source: Path) -> None:
     shutil.copytree(Path(meshcut.__file__).parent, source / "meshcut", ignore=shutil.ignore_patterns("__pycache__"))
     # An editable install keeps the native modules elsewhere, and has a finder that would outrank this copy.
-    for module in Path(_search.__file__).parent.glob("*.so"):
+    for module in Path(_solver.__file__).parent.glob("*.so"):
         shutil.copy(module, source / "meshcut")
     (source / "sitecustomize.py").write_text(
         "import sys\nsys.meta_path[:] = [each for each in sys.meta_path if 'meshcut' not in type(each).__module__]\n"
@@ -90,6 +90,6 @@ def test_the_checker_catches(name, tmp_path):
     bug = BUGS[name]
     plant(bug, tmp_path / "source")
     system = System(source=str(tmp_path / "source"), cache=str(tmp_path / "cache"))
-    scenario = Scenario("planted", bug.layout, [[fault] for fault in bug.faults])
+    scenario = Scenario("planted", bug.sharding, [[fault] for fault in bug.faults])
     verdict = run_campaign(system, [scenario], tmp_path / "records", lanes=2)
     assert {violation.promise for violation in verdict.violations} & bug.promises, report.summary(verdict)

@@ -6,11 +6,11 @@ import textwrap
 
 import pytest
 
+from meshcut.checkpoint import CommitLog, Retained, Shards
+from meshcut.checkpoint.log.files import FileLog
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
-from meshcut.runtime.protocol.crew import Child
-from meshcut.runtime.protocol.roster import Roster
-from meshcut.store import CommitLog, Retained, Shards
-from meshcut.store.file_log import FileLog
+from meshcut.runtime.protocol.agent.process_table import Child
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from tests.simulation import faults
 from tests.simulation.oracle import Violation
 from tests.simulation.schedules import play_at_every_write, play_seed
@@ -27,7 +27,7 @@ BUGS = {
         (Agent, "_saved", "shift.start.placement is None", "True"),
         "durability",
     ),
-    "the latest commit is collected when its epoch ends": (
+    "the latest commit is collected when its generation ends": (
         (Retained, "is_garbage", "save > self.latest", "save >= self.latest"),
         "progress",
     ),
@@ -39,7 +39,7 @@ BUGS = {
         (Coordinator, "_settle_save", "tuple(report.checksums[rank] for", "tuple(report.checksums[0] for"),
         "same bits",
     ),
-    "an epoch starts from its commit's state, but not at its step": (
+    "a generation starts from its commit's state, but not at its step": (
         (Coordinator, "_start", "m.Start(self._committed or 0,", "m.Start(max((self._committed or 0) - 1, 0),"),
         "same bits",
     ),
@@ -56,11 +56,11 @@ BUGS = {
         "abort",
     ),
     "a worker is given up too soon": (
-        (Roster, "hear", "heard_at = status, now", "heard_at = status, now - 3"),
+        (Membership, "hear", "heard_at = status, now", "heard_at = status, now - 3"),
         "no false alarm",
     ),
     "spares are not asked for shards": (
-        (Roster, "spares", "if not one.ranks and", "if False and"),
+        (Membership, "spares", "if not one.ranks and", "if False and"),
         "progress",
     ),
     "a machine that has rebooted is its own twin": (

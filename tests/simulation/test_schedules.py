@@ -63,7 +63,7 @@ def test_every_worker_of_4096_aborts_in_time_though_each_fault_hides_the_last():
         while not world.events("commit"):
             world.run(0.1)
         victim = world.running_workers()[-1]
-        leader = next(seat.coordinator for seat in world.seats if seat.coordinator.core.epoch)
+        leader = next(seat.coordinator for seat in world.seats if seat.coordinator.core.generation)
         began_at = world.kernel.now
         faults.pause(Strike(world, victim, 30))
         world.run(4.0)

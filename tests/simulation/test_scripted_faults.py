@@ -4,10 +4,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshcut.runtime.protocol import signals as s
-from meshcut.runtime.protocol.coordinator import Phase
+from meshcut.checkpoint import Damaged, SaveFailed, Shards
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome
-from meshcut.store import Damaged, SaveFailed, Shards
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
 from tests.simulation.kernel import current_process, sleep
@@ -289,7 +289,7 @@ def test_a_dead_coordinators_last_write_does_not_end_the_run_by_landing_late():
 
     def overtaken(index: int, data: bytes) -> bool:
         etcd.create = create
-        world.operator.later(0, predecessor.begin_epoch, "a coordinator that has died since")
+        world.operator.later(0, predecessor.begin_generation, "a coordinator that has died since")
         sleep(0.01)
         return create(index, data)
 

@@ -5,12 +5,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
-from meshcut import store
-from meshcut.runtime.program import ADMISSION
-from meshcut.runtime.protocol import Mission, Timing
+from meshcut import checkpoint
+from meshcut.checkpoint.log.files import FileLog
+from meshcut.runtime.config import ADMISSION
+from meshcut.runtime.protocol import CoordinatorConfig, Timing
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol import signals as s
-from meshcut.store.file_log import FileLog
+from tests.checkpoint.support import run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import WorkerProcess
@@ -19,7 +20,6 @@ from tests.simulation.kernel import Clock, Kernel, Process
 from tests.simulation.network import Network
 from tests.simulation.oracle import Oracle, Violation
 from tests.simulation.storage import RUN_DIR, SimulatedDisk, SimulatedEtcd
-from tests.store.support import run_of
 
 RERUN_AFTER_S = 1.0
 
@@ -75,8 +75,8 @@ class Machine:
         found = [self.coordinator, self.agent, *(self.agent.children.values() if self.agent else ())]
         return [process for process in found if process and process.alive]
 
-    def open_shards(self) -> store.Shards:
-        return store.Shards(RUN_DIR, self.disk)
+    def open_shards(self) -> checkpoint.Shards:
+        return checkpoint.Shards(RUN_DIR, self.disk)
 
     def start(self) -> None:
         """Starts whatever should be running and is not, as the command's supervisor or the user would."""
@@ -135,7 +135,7 @@ class World:
         self.seats = [machine for machine in self.machines.values() if machine.seat is not None]
         self.disks = [self.shared_disk] if self.shared_disk else [machine.disk for machine in self.machines.values()]
         log = self.open_log()
-        log.begin_epoch(ADMISSION)
+        log.begin_generation(ADMISSION)
         log.record_run(run_of(self.schema))
         self.disks[0].restart(lambda: True)
         for machine in self.machines.values():
@@ -153,16 +153,16 @@ class World:
         hosts = [Machine(self, f"host{n}", setup.slots, n if n < sharing else None) for n in range(setup.hosts)]
         return hosts + [Machine(self, f"seat{seat}", 0, seat) for seat in range(sharing, setup.seats)]
 
-    def mission(self, seat: int) -> Mission:
+    def mission(self, seat: int) -> CoordinatorConfig:
         setup, ranks = self.setup, tuple(range(self.setup.ranks))
         course = self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies
-        return Mission(*course, seat, setup.seats, self.timing, setup.stall_limit_s, self.seats[seat].name)
+        return CoordinatorConfig(*course, seat, setup.seats, self.timing, setup.stall_limit_s, self.seats[seat].name)
 
-    def backend(self) -> store.entries.Backend:
+    def backend(self) -> checkpoint.entries.Backend:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd
 
-    def open_log(self) -> store.CommitLog:
-        return store.CommitLog(self.backend())
+    def open_log(self) -> checkpoint.CommitLog:
+        return checkpoint.CommitLog(self.backend())
 
     def run(self, seconds: float) -> None:
         """Or until the last step is reported as committed."""
@@ -173,7 +173,7 @@ class World:
 
     def running_workers(self) -> list[WorkerProcess]:
         agents = [machine.agent for machine in self.machines.values() if machine.agent]
-        return [worker for agent in agents for worker in agent.workers if worker.epoch]
+        return [worker for agent in agents for worker in agent.workers if worker.generation]
 
     # What the processes report.
 
@@ -182,7 +182,7 @@ class World:
         if event == "commit":
             self.oracle.committed(fields["step"], fields["digest"])
         elif event == "abort":
-            self.oracle.aborted(fields["epoch"], fields["rank"])
+            self.oracle.aborted(fields["generation"], fields["rank"])
         if self.on_event:
             self.on_event(event)
 

@@ -1,6 +1,6 @@
 """Compiles for 512 devices from shapes alone, and checks that a device holds about a 512th of the data.
 
-assert_holds_a_share(jnp.exp, ShapeDtypeStruct((1 << 20, 1 << 14), "float32"), layouts=[P("all")])
+assert_holds_a_share(jnp.exp, ShapeDtypeStruct((1 << 20, 1 << 14), "float32"), shardings=[P("all")])
 
 Use arrays of several gigabytes, so that fixed buffers do not matter. Nothing is allocated.
 """
@@ -13,7 +13,7 @@ from jax.sharding import PartitionSpec
 
 from meshcut.compiler import Compiled, Options, compile_function
 from meshcut.ir import ArrayType
-from meshcut.layout import Mesh
+from meshcut.sharding import Mesh
 
 MESH = {"all": 512}
 FIXED_BYTES = 12 << 20
@@ -27,16 +27,16 @@ def split_on(dim: int) -> PartitionSpec:
 def assert_holds_a_share(
     function: Callable[..., Any],
     *arguments: Any,
-    layouts: Any,
-    out_layouts: Any = None,
+    shardings: Any,
+    out_shardings: Any = None,
     slack: float = 3,
     mesh: Mapping[str, int] = MESH,
 ) -> Compiled:
     """The certified peak of the built executable is at most `slack` times an equal share of arguments and results."""
     results = jax.eval_shape(function, *arguments)
-    if isinstance(out_layouts, list):
-        out_layouts = jax.tree.unflatten(jax.tree.structure(results), out_layouts)
-    compiled = compile_function(function, arguments, mesh, layouts, out_layouts, Options(cache=False))
+    if isinstance(out_shardings, list):
+        out_shardings = jax.tree.unflatten(jax.tree.structure(results), out_shardings)
+    compiled = compile_function(function, arguments, mesh, shardings, out_shardings, Options(cache=False))
     whole_bytes = sum(ArrayType(leaf.shape, leaf.dtype).bytes for leaf in jax.tree.leaves((arguments, results)))
     share_bytes = whole_bytes / Mesh.of(mesh).size
     allowed_bytes = slack * share_bytes + FIXED_BYTES

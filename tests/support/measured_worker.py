@@ -11,10 +11,10 @@ import msgspec
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.engines.bundle import Bundle, Leaf
-from meshcut.engines.native import numerics
-from meshcut.engines.native.device import Device
-from meshcut.engines.native.transport import Transport
+from meshcut.backends.cpu import determinism
+from meshcut.backends.cpu.device import Device
+from meshcut.backends.cpu.transport.transport import Transport
+from meshcut.backends.executable import Bundle, Leaf
 
 
 def measure(bundle: Bundle, calls: int = 2, cores: int | None = None) -> dict[str, dict]:
@@ -22,7 +22,7 @@ def measure(bundle: Bundle, calls: int = 2, cores: int | None = None) -> dict[st
     finished = subprocess.run(
         [sys.executable, __file__, str(calls), str(cores or 0)],
         input=msgspec.msgpack.encode(bundle),
-        env=os.environ | numerics.worker_environment(),
+        env=os.environ | determinism.worker_environment(),
         stdout=subprocess.PIPE,
         check=True,
     )

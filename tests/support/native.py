@@ -7,26 +7,26 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.engines.bundle import Bundle, Leaf
-from meshcut.engines.emit import emit
-from meshcut.engines.jax.virtual import Disturb, poison_padding
-from meshcut.engines.native import build, numerics
-from meshcut.ir.keys import from_stored, stored_layout, stored_type, to_stored
-from meshcut.layout import Links
-from meshcut.partition import Array, Program
-from meshcut.runtime import Workers
+from meshcut.backends.cpu import build, determinism
+from meshcut.backends.emit import emit
+from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.xla.virtual import Disturb, poison_padding
+from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
+from meshcut.runtime import LocalPool
+from meshcut.spmd import Array, Program
+from meshcut.target import Target
 
 
 @functools.cache
-def shared_workers(engine: str) -> Workers:
+def shared_workers(engine: str) -> LocalPool:
     """Returns worker processes that last as long as this process, because starting them costs more than a test."""
-    workers = Workers(engine)
+    workers = LocalPool(engine)
     atexit.register(workers.close)
     return workers
 
 
 def run_on_workers(
-    program: Program, arguments: Sequence[Any], links: Links, workers: Workers, disturb: Disturb = poison_padding
+    program: Program, arguments: Sequence[Any], target: Target, workers: LocalPool, disturb: Disturb = poison_padding
 ) -> list[np.ndarray]:
     def trace(backend: Any) -> Any:
         poison = functools.partial(disturb, backend)
@@ -38,12 +38,12 @@ def run_on_workers(
 
         return function
 
-    inputs, outputs, pinned = _leaves(program.main.params), _leaves(program.main.results), numerics.detect()
-    functions = {"call": build.build(trace, inputs, outputs, 0, program.mesh, links, pinned)}
-    workers.load(Bundle("plan", "program", "native", program.mesh, links, pinned, functions, 0, 0, 0, 0))
+    inputs, outputs, pinned = _leaves(program.main.params), _leaves(program.main.results), determinism.detect()
+    functions = {"call": build.build(trace, inputs, outputs, 0, program.mesh, target, pinned)}
+    workers.load(Bundle("plan", "program", "native", program.mesh, target, pinned, functions, 0, 0, 0, 0))
     return workers.call([to_stored(argument) for argument in arguments])
 
 
 def _leaves(arrays: Sequence[Array]) -> list[Leaf]:
-    stored = [(stored_type(array.type), stored_layout(array.layout, array.type)) for array in arrays]
-    return [Leaf(str(index), type.shape, type.dtype.name, layout) for index, (type, layout) in enumerate(stored)]
+    stored = [(stored_type(array.type), stored_sharding(array.sharding, array.type)) for array in arrays]
+    return [Leaf(str(index), type.shape, type.dtype.name, sharding) for index, (type, sharding) in enumerate(stored)]

@@ -1,8 +1,8 @@
 """Runs any JAX function partitioned, with all padding poisoned, and compares it with one device.
 
     assert_matches_one_device(lambda x, w: x @ w, x, w)                   # under random strategies, however bad
-    assert_matches_one_device(f, x, mesh={"a": 5}, layouts=[P("a")])      # the same, with x's layout given
-    assert_planned_matches(f, x, mesh={"a": 5}, layouts=[P("a")])         # as the real planner would run it
+    assert_matches_one_device(f, x, mesh={"a": 5}, shardings=[P("a")])      # the same, with x's sharding given
+    assert_planned_matches(f, x, mesh={"a": 5}, shardings=[P("a")])         # as the real planner would run it
 
 Arguments are arrays (typed keys too), and results may be any pytree.
 """
@@ -16,25 +16,26 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.engines.jax.virtual import KEEPS_NANS, Disturb, VirtualMesh, poison_padding
+from meshcut.backends.xla.virtual import KEEPS_NANS, Disturb, VirtualMesh, poison_padding
+from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.ir import Spec
-from meshcut.ir.importer import import_jaxpr
 from meshcut.ir.keys import to_stored
-from meshcut.ir.simplify import simplify
-from meshcut.layout import Links, Mesh
-from meshcut.partition import Program, partition
-from meshcut.partition.overlap import overlap
-from meshcut.partition.schedule import schedule
-from meshcut.partition.verifier import verify
-from meshcut.planner import Boundary, Pin, Problem, add_shares
-from meshcut.planner.fitting import Fitter
+from meshcut.passes.keep_activations import keep_activations
+from meshcut.passes.simplify import simplify
+from meshcut.planner import Boundary, Constraint, Problem, add_reshard_points
+from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.propagation import propagate
-from meshcut.planner.reuse import keep_products
-from meshcut.planner.search import Search
+from meshcut.planner.solver import Search
 from meshcut.rules import Strategy, expand
+from meshcut.sharding import Mesh
+from meshcut.spmd import Program, partition
+from meshcut.spmd.bucketing import schedule
+from meshcut.spmd.overlap import overlap
+from meshcut.spmd.verifier import verify
+from meshcut.target import Target
 from tests.support.reference import call_on_one_device
 
-Layouts = Sequence[PartitionSpec | None] | None
+Shardings = Sequence[PartitionSpec | None] | None
 """One for each array. None leaves it open."""
 
 AWKWARD_MESH = {"x": 2, "y": 3, "z": 2}
@@ -53,33 +54,33 @@ def problem_of(
     function: Callable[..., Any],
     arguments: Sequence[Any],
     mesh: Mapping[str, int],
-    layouts: Layouts = None,
-    out_layouts: Layouts = None,
+    shardings: Shardings = None,
+    out_shardings: Shardings = None,
     kept_bytes: int = 0,
 ) -> Problem:
     graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand), Mesh.of(mesh)
     simplify(graph)
-    keep_products(graph, kept_bytes)
-    add_shares(graph)
+    keep_activations(graph, kept_bytes)
+    add_reshard_points(graph)
 
-    def pins(values: Sequence[Any], specs: Layouts) -> list[Pin]:
+    def pins(values: Sequence[Any], specs: Shardings) -> list[Constraint]:
         parsed = [
             Spec.open(value.rank) if spec is None else Spec.parse(spec, value.rank, "a test's array")
             for value, spec in zip(values, specs or [None] * len(values), strict=True)
         ]
-        return [Pin(spec.resolve(grid, "a test's array")) for spec in parsed]
+        return [Constraint(spec.resolve(grid, "a test's array")) for spec in parsed]
 
-    return Problem(graph, Boundary(pins(graph.params, layouts), pins(graph.results, out_layouts)), grid)
+    return Problem(graph, Boundary(pins(graph.params, shardings), pins(graph.results, out_shardings)), grid)
 
 
-def forced_program(problem: Problem, seed: int, links: Links = Links(), overlaps: bool = False) -> Program:
-    return _program(problem, problem.random_strategies(random.Random(seed)), links, overlaps)
+def forced_program(problem: Problem, seed: int, target: Target = Target(), overlaps: bool = False) -> Program:
+    return _program(problem, problem.random_strategies(random.Random(seed)), target, overlaps)
 
 
 def propagated_program(problem: Problem) -> Program:
     """Follows the annotations wherever the rules allow, however little it pays to split such small arrays."""
     annotated = [index for index, site in enumerate(problem.sites) if any(site.pinned)]
-    return _program(problem, propagate(problem.sites, problem.edges, [annotated]), Links(), overlaps=False)
+    return _program(problem, propagate(problem.sites, problem.edges, [annotated]), Target(), overlaps=False)
 
 
 def deferring_program(problem: Problem) -> Program:
@@ -90,26 +91,26 @@ def deferring_program(problem: Problem) -> Program:
     for index in later:
         site = problem.sites[index]
         for edge in (edge for edge in problem.edges if edge.consumer == index):
-            made = problem.sites[edge.producer].rule.ports[edge.producer_port].layout(strategies[edge.producer])
+            made = problem.sites[edge.producer].rule.ports[edge.producer_port].sharding(strategies[edge.producer])
             if made.partial and (slots := site.rule.ports[edge.consumer_port].partial):
                 strategies[index] = tuple(made.partial if slot == slots[0] else () for slot in range(len(site.pinned)))
-    return _program(problem, strategies, Links(), overlaps=False)
+    return _program(problem, strategies, Target(), overlaps=False)
 
 
 def planned_program(
-    problem: Problem, links: Links = Links(), memory_share: float | None = None, overlaps: bool = False
+    problem: Problem, target: Target = Target(), memory_share: float | None = None, overlaps: bool = False
 ) -> Program:
     """With a cap of `memory_share` times what the fastest plan needs, or as near to that as the planner can get."""
-    fitter = Fitter(Search(problem, links))
+    fitter = MemoryBudgetSearch(Search(problem, target))
     solution = fitter.within(memory_share and memory_share * fitter.fastest.peak_bytes)
-    return _program(problem, fitter.search.strategies(solution.choice), links, overlaps)
+    return _program(problem, fitter.search.strategies(solution.choice), target, overlaps)
 
 
-def _program(problem: Problem, strategies: Sequence[Strategy], links: Links, overlaps: bool) -> Program:
-    program = partition(problem.plan(strategies, links))
+def _program(problem: Problem, strategies: Sequence[Strategy], target: Target, overlaps: bool) -> Program:
+    program = partition(problem.plan(strategies, target))
     verify(program)
     if overlaps:
-        overlap(program, links)
+        overlap(program, target)
     schedule(program)
     verify(program, whole_routes=not overlaps)
     return program
@@ -130,14 +131,14 @@ def assert_matches_one_device(
     function: Callable[..., Any],
     *arguments: Any,
     mesh: Mapping[str, int] = AWKWARD_MESH,
-    layouts: Layouts = None,
-    out_layouts: Layouts = None,
+    shardings: Shardings = None,
+    out_shardings: Shardings = None,
     seeds: Iterable[int] = range(4),
     rtol: float | None = None,
 ) -> None:
     wanted, problem = (
         run_on_one_device(function, arguments),
-        problem_of(function, arguments, mesh, layouts, out_layouts),
+        problem_of(function, arguments, mesh, shardings, out_shardings),
     )
     assert not problem.unsplit, f"no rule for {[op.name for op in problem.unsplit]}"
     for seed in seeds:
@@ -149,11 +150,11 @@ def assert_planned_matches(
     function: Callable[..., Any],
     *arguments: Any,
     mesh: Mapping[str, int] = AWKWARD_MESH,
-    layouts: Layouts = None,
-    out_layouts: Layouts = None,
+    shardings: Shardings = None,
+    out_shardings: Shardings = None,
     rtol: float | None = None,
 ) -> None:
-    program = planned_program(problem_of(function, arguments, mesh, layouts, out_layouts))
+    program = planned_program(problem_of(function, arguments, mesh, shardings, out_shardings))
     assert_all_close(run_poisoned(program, arguments), run_on_one_device(function, arguments), rtol, outline(program))
 
 

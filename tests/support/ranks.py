@@ -6,9 +6,10 @@ from typing import TypeVar
 
 import numpy as np
 
-from meshcut.engines.bundle import Bucket
-from meshcut.engines.native.transport import Transport, Tuning
-from meshcut.layout import Links, Mesh
+from meshcut.backends.cpu.transport.transport import Transport, Tuning
+from meshcut.backends.executable import Bucket
+from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 SECRET = b"a secret that is 32 bytes long.."
 T = TypeVar("T")
@@ -17,8 +18,8 @@ T = TypeVar("T")
 class Ranks:
     """`per_machine` ranks in a row share memory, and the others talk over TCP."""
 
-    def __init__(self, mesh: Mesh, per_machine: int, links: Links = Links(), tuning: Tuning = Tuning()):
-        self.mesh, self.links, self.epoch = mesh, links, 0
+    def __init__(self, mesh: Mesh, per_machine: int, target: Target = Target(), tuning: Tuning = Tuning()):
+        self.mesh, self.target, self.generation = mesh, target, 0
         self.transports = [Transport(SECRET, f"m{rank // per_machine}", tuning=tuning) for rank in range(mesh.size)]
         self.addresses = [transport.address for transport in self.transports]
         self._threads = ThreadPoolExecutor(mesh.size)
@@ -42,11 +43,11 @@ class Ranks:
 
     def load(self, buckets: Sequence[Bucket]) -> None:
         for rank, transport in enumerate(self.transports):
-            transport.load_buckets(buckets, self.mesh, self.links, rank, "plan")
+            transport.load_buckets(buckets, self.mesh, self.target, rank, "plan")
 
     def connect(self) -> None:
-        self.epoch += 1
-        self.each(lambda _, transport: transport.connect("run", self.epoch, self.addresses))
+        self.generation += 1
+        self.each(lambda _, transport: transport.connect("run", self.generation, self.addresses))
 
     def transfer(self, bucket: Bucket, stacks: Sequence[np.ndarray]) -> list[np.ndarray]:
         """Takes and returns, for each move, the blocks of all ranks."""

@@ -14,7 +14,7 @@ from jax import lax
 from jax._src.interpreters import mlir
 from jax._src.lax.convolution import _conv_general_dilated_lower
 
-from meshcut.engines.jax.build import protect_slices
+from meshcut.backends.xla.build import protect_slices
 
 
 def call_on_one_device(function: Callable[..., Any], arguments: Sequence[Any], compiler_options: dict) -> Any:

@@ -9,30 +9,31 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.engines import blocks
-from meshcut.engines.jax import axes
-from meshcut.engines.jax.backend import Backend
-from meshcut.layout import Combiner, Layout, Mesh, Transfer, block_index, ways
+from meshcut.backends import blocks
+from meshcut.backends.xla import axes
+from meshcut.backends.xla.backend import Backend
+from meshcut.sharding import Mesh, ReduceOp, Sharding, Transfer, block_index, num_shards
 from tests.support.partitioned import QUICK_COMPILE
 
-_ARITHMETIC = {Combiner.SUM: np.add, Combiner.PROD: np.multiply, Combiner.MAX: np.maximum, Combiner.MIN: np.minimum}
-_BITWISE = {Combiner.AND: np.bitwise_and, Combiner.OR: np.bitwise_or, Combiner.XOR: np.bitwise_xor}
+_ARITHMETIC = {ReduceOp.SUM: np.add, ReduceOp.PROD: np.multiply, ReduceOp.MAX: np.maximum, ReduceOp.MIN: np.minimum}
+_BITWISE = {ReduceOp.AND: np.bitwise_and, ReduceOp.OR: np.bitwise_or, ReduceOp.XOR: np.bitwise_xor}
 
 
-def all_layouts(mesh: Mesh, rank: int, partial: bool = False) -> Iterator[Layout]:
+def all_shardings(mesh: Mesh, rank: int, partial: bool = False) -> Iterator[Sharding]:
     """Every way to give each part to a dimension, in any order, to nothing, or to a pending sum."""
-    for roles in itertools.product(range(-1 - partial, rank), repeat=len(mesh.parts)):
+    for roles in itertools.product(range(-1 - partial, rank), repeat=len(mesh.sub_axes)):
         given = {
-            role: [part for part, its in zip(mesh.parts, roles, strict=True) if its == role] for role in range(-2, rank)
+            role: [sub_axis for sub_axis, its in zip(mesh.sub_axes, roles, strict=True) if its == role]
+            for role in range(-2, rank)
         }
         for dims in itertools.product(*(itertools.permutations(given[dim]) for dim in range(rank))):
-            yield Layout(dims, tuple(given[-2]))
+            yield Sharding(dims, tuple(given[-2]))
 
 
 def draw_terms(transfer: Transfer, dtype, rng: np.random.Generator) -> np.ndarray:
     """Whole arrays, one for each term. They are small integers, so that every order of combining is exact."""
-    shape = (ways(transfer.source.partial), *transfer.shape)
-    if transfer.source.combiner is Combiner.PROD and transfer.reduced:
+    shape = (num_shards(transfer.source.partial), *transfer.shape)
+    if transfer.source.reduce_op is ReduceOp.PROD and transfer.reduced:
         return rng.choice([1, 2] if jnp.issubdtype(dtype, jnp.unsignedinteger) else [-1, 1, 2], shape).astype(dtype)
     high = 2 if dtype == np.bool_ else 16 if np.dtype(dtype).itemsize < 4 else 1 << 16
     values = rng.integers(0, high, shape)
@@ -52,22 +53,22 @@ def source_blocks(transfer: Transfer, terms: np.ndarray, mesh: Mesh) -> np.ndarr
 
 def assert_delivered(transfer: Transfer, terms: np.ndarray, got: np.ndarray, mesh: Mesh) -> None:
     """Each device must hold exactly its window of the terms that agree with it, combined."""
-    story = f"{transfer.source.describe(transfer.shape)} -> {transfer.target.describe(transfer.shape)}"
-    assert got.shape == (mesh.size, *transfer.target_shape), story
+    story = f"{transfer.source.describe(transfer.shape)} -> {transfer.destination.describe(transfer.shape)}"
+    assert got.shape == (mesh.size, *transfer.destination_shape), story
     devices = np.arange(mesh.size)
-    term, group = (block_index(layout.partial, devices) for layout in (transfer.source, transfer.target))
-    wholes = {each: _combine(terms[np.unique(term[group == each])], transfer.source.combiner) for each in set(group)}
+    term, group = (block_index(sharding.partial, devices) for sharding in (transfer.source, transfer.destination))
+    wholes = {each: _combine(terms[np.unique(term[group == each])], transfer.source.reduce_op) for each in set(group)}
     for device, (in_whole, in_block) in enumerate(_regions(transfer, devices)):
         held, wanted = got[device, *in_block], wholes[group[device]][in_whole]
         assert _bits(held) == _bits(wanted), f"{story} {transfer.windows}, device {device}:\n{held}\n{wanted}"
 
 
 def _regions(transfer: Transfer, devices: np.ndarray) -> list[tuple[tuple[slice, ...], tuple[slice, ...]]]:
-    """For each device, the part of its target window that is inside the array: in the array, and in its block."""
+    """For each device, the part of its destination window that is inside the array: in the array, and in its block."""
     regions = [((), ())] * len(devices)
     for dim, size in enumerate(transfer.shape):
-        window = transfer.target_window(dim)
-        for device, index in enumerate(block_index(transfer.target.dims[dim], devices)):
+        window = transfer.destination_window(dim)
+        for device, index in enumerate(block_index(transfer.destination.dims[dim], devices)):
             start, (in_whole, in_block) = window.starts[index], regions[device]
             low = max(start, 0)
             high = max(min(start + window.size, size), low)
@@ -109,8 +110,8 @@ def _bits(array: np.ndarray) -> bytes:
         return np.isnan(array).tobytes() + np.asarray(array)[~np.isnan(array)].tobytes()
 
 
-def _combine(terms: np.ndarray, combiner: Combiner) -> np.ndarray:
-    if combiner in _ARITHMETIC:
-        return np.asarray(functools.reduce(_ARITHMETIC[combiner], terms), terms.dtype)
+def _combine(terms: np.ndarray, reduce_op: ReduceOp) -> np.ndarray:
+    if reduce_op in _ARITHMETIC:
+        return np.asarray(functools.reduce(_ARITHMETIC[reduce_op], terms), terms.dtype)
     as_bytes = np.ascontiguousarray(terms).reshape(len(terms), math.prod(terms.shape[1:])).view(np.uint8)
-    return _BITWISE[combiner].reduce(as_bytes).view(terms.dtype).reshape(terms.shape[1:])
+    return _BITWISE[reduce_op].reduce(as_bytes).view(terms.dtype).reshape(terms.shape[1:])

@@ -9,7 +9,7 @@
 #include <source_location>
 
 #include "../checksum.h"
-#include "../epoch.h"
+#include "../generation.h"
 
 namespace meshcut::test {
 

@@ -25,57 +25,57 @@ void check(const Arrays& arrays, int step) {
 }
 
 // A stack of the same sum, one row a slab, is given row by row and then taken likewise.
-bool stream_rows(Epoch& epoch, int rank, int step) {
+bool stream_rows(Generation& generation, int rank, int step) {
   constexpr uint64_t kRows = 3;
   const uint64_t key = step % 4;
   std::vector<Slab> slabs;
   for (uint64_t row = 0; row < kRows; ++row) slabs.push_back({key, row, 1, 0, 0});
   Arrays stacks(kRows * kCases[key].elements());
-  Stream& stream = epoch.stream(3);
+  Stream& stream = generation.stream(3);
   stream.open(3, slabs, stacks.buffers());
   for (uint64_t row = 0; row < kRows; ++row) {
     Arrays given = inputs(kCases[key], rank, step + row);
-    if (!stream.give(epoch, row, std::array{given.buffers()[0]})) return false;
+    if (!stream.give(generation, row, std::array{given.buffers()[0]})) return false;
   }
   for (uint64_t row = 0; row < kRows; ++row) {
     Arrays taken(kCases[key].elements());
-    if (!stream.take(epoch, row, std::array{taken.buffers()[1]})) return false;
+    if (!stream.take(generation, row, std::array{taken.buffers()[1]})) return false;
     check(taken, step + row);
   }
-  return stream.close(epoch, stacks.buffers());
+  return stream.close(generation, stacks.buffers());
 }
 
-void step_until_aborted(Epoch& epoch, int rank) {
+void step_until_aborted(Generation& generation, int rank) {
   for (int step = 0;; ++step) {
     uint32_t slow = step % 4, quick = (step + 1) % 4, last = (step + 2) % 4;
     Arrays first = inputs(kCases[slow], rank, step), second = inputs(kCases[quick], rank, step);
     Arrays third = inputs(kCases[last], rank, step);
-    bool finished = epoch.begin({slow, 0}, first.buffers()) && epoch.begin({last, 1}, third.buffers()) &&
-                    epoch.transfer({quick, 2}, second.buffers()) && epoch.finish(third.buffers()) &&
-                    epoch.finish(first.buffers());
+    bool finished = generation.begin({slow, 0}, first.buffers()) && generation.begin({last, 1}, third.buffers()) &&
+                    generation.transfer({quick, 2}, second.buffers()) && generation.finish(third.buffers()) &&
+                    generation.finish(first.buffers());
     if (!finished) return;
     for (const Arrays* arrays : {&first, &second, &third}) check(*arrays, step);
-    if (!stream_rows(epoch, rank, step)) return;
+    if (!stream_rows(generation, rank, step)) return;
   }
 }
 
-void run_epoch(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
+void run_generation(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
   std::vector<Channels> foreground = wire(wiring), background = wire(wiring);
   auto status = std::make_shared<Status>();
   status->spans.reserve(16);
-  std::vector<std::unique_ptr<Epoch>> epochs;
+  std::vector<std::unique_ptr<Generation>> generations;
   for (int rank = 0; rank < kRanks; ++rank) {
     auto schedules = std::make_shared<Schedules>();
     for (uint64_t key = 0; key < 4; ++key) schedules->emplace(key, kCases[key].schedule(rank));
-    EpochOptions options{{1, 2, 3}, rank, spin_ns, 60'000 * kMillisecondNs};
-    epochs.push_back(
-        std::make_unique<Epoch>(options, schedules, std::move(foreground[rank]), std::move(background[rank]), status));
+    GenerationOptions options{{1, 2, 3}, rank, spin_ns, 60'000 * kMillisecondNs};
+    generations.push_back(
+        std::make_unique<Generation>(options, schedules, std::move(foreground[rank]), std::move(background[rank]), status));
   }
   std::vector<std::jthread> threads;
-  for (int rank = 0; rank < kRanks; ++rank) threads.emplace_back(step_until_aborted, std::ref(*epochs[rank]), rank);
+  for (int rank = 0; rank < kRanks; ++rank) threads.emplace_back(step_until_aborted, std::ref(*generations[rank]), rank);
 
-  for (uint64_t sequence = 6 * kStepsBeforeAbort + random() % 24; epochs[0]->progress().sequence < sequence;) {
-    for (const auto& epoch : epochs) expect(!epoch->fault());
+  for (uint64_t sequence = 6 * kStepsBeforeAbort + random() % 24; generations[0]->progress().sequence < sequence;) {
+    for (const auto& generation : generations) expect(!generation->fault());
     status->spans.take();
     usleep(100);
   }
@@ -83,9 +83,9 @@ void run_epoch(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
     status->lease_end_ns = now_ns();
   } else {
     for (int i = 0, first = random() % kRanks; i < kRanks; ++i) {
-      threads.emplace_back([&epoch = *epochs[(first + i) % kRanks], delay_us = random() % 2000] {
+      threads.emplace_back([&generation = *generations[(first + i) % kRanks], delay_us = random() % 2000] {
         usleep(delay_us);
-        epoch.abort({"aborted", "test", std::nullopt});
+        generation.abort({"aborted", "test", std::nullopt});
       });
     }
   }
@@ -101,7 +101,7 @@ int main() {
   for (int per_machine : {1, 2, 4}) {
     for (size_t budget_bytes : {8 << 10, 20 << 10, 512 << 10}) {
       for (bool borrow : {false, true}) {
-        for (int64_t spin_ns : {0, 20'000}) run_epoch({kRanks, per_machine, budget_bytes, borrow}, spin_ns, random);
+        for (int64_t spin_ns : {0, 20'000}) run_generation({kRanks, per_machine, budget_bytes, borrow}, spin_ns, random);
       }
     }
   }

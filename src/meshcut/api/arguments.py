@@ -6,8 +6,8 @@ from typing import Any
 
 from meshcut.compiler import Options, choose_mesh
 from meshcut.errors import BadInput
-from meshcut.job import Job, JobSpec, load_job
-from meshcut.layout import Mesh
+from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.sharding import Mesh
 
 
 def job_from(job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options) -> Job:

@@ -12,14 +12,14 @@ import numpy as np
 from meshcut.api.arguments import job_from
 from meshcut.api.comparison import Comparison
 from meshcut.api.lockstep import MeshCall, compare_run
+from meshcut.backends.executable import Bundle
+from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job
-from meshcut.engines.bundle import Bundle
-from meshcut.engines.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.errors import BadInput
-from meshcut.job import Job
-from meshcut.layout import Links
-from meshcut.layout.units import parse_cap
-from meshcut.runtime import Workers
+from meshcut.frontend import Job
+from meshcut.runtime import LocalPool
+from meshcut.target import Target
+from meshcut.units import parse_cap
 
 STATE_COPIES = 4
 """The least that a check holds: the state before a step, and after it on one device, on the workers and assembled."""
@@ -88,7 +88,7 @@ def check(
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
     memory: int | str | None = "job",
-    links: Links = Links(),
+    target: Target = Target(),
     engine: str = "native",
     virtual: bool = False,
 ) -> CheckResult:
@@ -96,7 +96,7 @@ def check(
 
     The job and its mesh are given as for `meshcut.plan`.
     """
-    options = Options(parse_cap(memory), links, engine)
+    options = Options(parse_cap(memory), target, engine)
     return check_job(job_from(job, mesh, devices, settings, options), steps, seed, options, virtual)
 
 
@@ -115,7 +115,7 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
 
 @contextlib.contextmanager
 def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
-    with Workers(compiled.bundle.engine) as workers:
+    with LocalPool(compiled.bundle.engine) as workers:
         workers.load(compiled.bundle)
         yield workers.call
 

@@ -20,11 +20,11 @@ from meshcut.api import rounding
 from meshcut.api.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.reference import Reference
 from meshcut.api.variants import is_narrow, with_float32_sums
-from meshcut.engines.bundle import Bundle, Leaf
+from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput
+from meshcut.frontend import Job, named_leaves, user_code
+from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
-from meshcut.job import Job, named_leaves, user_code
-from meshcut.job.retracing import with_checked_batches
 
 logger = logging.getLogger(__name__)
 

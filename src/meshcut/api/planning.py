@@ -6,9 +6,9 @@ from typing import Any
 
 from meshcut.api.arguments import is_file, job_from
 from meshcut.compiler import Options, compile_job
-from meshcut.layout import Links
-from meshcut.layout.units import parse_cap
 from meshcut.report.plan import Plan
+from meshcut.target import Target
+from meshcut.units import parse_cap
 
 
 def plan(
@@ -18,13 +18,13 @@ def plan(
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
     memory: int | str | None = "job",
-    links: Links = Links(),
+    target: Target = Target(),
     engine: str = "native",
 ) -> Plan:
     """`job` is a `meshcut.Job`, or the path of a job file with a `mesh` or a number of `devices`.
 
     `memory` overrides the job's cap. Raises DoesNotFit, which says what takes the room and what would fit.
     """
-    options = Options(parse_cap(memory), links, engine)
+    options = Options(parse_cap(memory), target, engine)
     compiled = compile_job(job_from(job, mesh, devices, settings, options), options)
     return Plan(compiled, os.path.basename(job) if is_file(job) else "job")

@@ -16,7 +16,7 @@ from jax.extend.core import Jaxpr, jaxprs_in_params
 from jax.sharding import Mesh
 
 from meshcut.api.variants import without_constraints
-from meshcut.job import user_code
+from meshcut.frontend import user_code
 
 logger = logging.getLogger(__name__)
 

@@ -7,13 +7,13 @@ from typing import Any
 from meshcut import runtime
 from meshcut.api.arguments import is_file, mesh_for
 from meshcut.compiler import Options
-from meshcut.job import Job
-from meshcut.layout import Links
-from meshcut.layout.units import parse_cap
+from meshcut.frontend import Job
 from meshcut.report.monitor import Monitor
+from meshcut.report.run_metrics import Vitals
 from meshcut.report.trace import tracing_to
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.events import Observer
+from meshcut.runtime.telemetry.events import Observer
+from meshcut.target import Target
+from meshcut.units import parse_cap
 
 
 def train(
@@ -25,7 +25,7 @@ def train(
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
     memory: int | str | None = "job",
-    links: Links = Links(),
+    target: Target = Target(),
     engine: str = "native",
     cluster: runtime.Cluster | None = None,
     observers: Sequence[Observer] | None = None,
@@ -40,7 +40,7 @@ def train(
     The job and its mesh are given as for `meshcut.plan`. Each of the `observers` is called with every event; by default
     one shows the progress. `choices` are the other fields of `runtime.Training`, such as `seed` and `commit_every`.
     """
-    options = Options(parse_cap(memory), links, engine)
+    options = Options(parse_cap(memory), target, engine)
     sizes = mesh_for(job, mesh, devices, settings, options)
     with Monitor(Vitals(steps), observers is None, tensorboard, metrics_port) as monitor:
         training = runtime.Training(
@@ -50,7 +50,7 @@ def train(
             run_dir,
             settings=settings or {},
             engine=engine,
-            compiler_options={"memory": options.memory, "links": links},
+            compiler_options={"memory": options.memory, "target": target},
             tracing=None if trace is None else tracing_to(Path(trace), trace_steps, monitor.say),
             **choices,
         )

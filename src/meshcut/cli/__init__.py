@@ -17,7 +17,7 @@ from meshcut import __version__
 from meshcut.cli.flag_groups import set_parameters
 from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError
 from meshcut.logs import show_logs
-from meshcut.runtime.processes import open_standard_streams
+from meshcut.runtime.os.processes import open_standard_streams
 
 COMMANDS = {
     "plan": "plan",

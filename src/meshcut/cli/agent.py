@@ -7,9 +7,9 @@ from typing import Annotated
 import typer
 
 from meshcut import runtime
-from meshcut.runtime.addresses import parse_ports
-from meshcut.runtime.launch import AGENT_PATIENCE_S
-from meshcut.wire import Address
+from meshcut.rpc import Address
+from meshcut.runtime.launch.train import AGENT_PATIENCE_S
+from meshcut.runtime.os.addresses import parse_ports
 
 PANEL = "Several machines"
 

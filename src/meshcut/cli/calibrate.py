@@ -12,8 +12,8 @@ from meshcut import runtime
 from meshcut.cli import agent as flags
 from meshcut.cli import etcd as disks
 from meshcut.errors import BadInput
-from meshcut.runtime.addresses import parse_ports
-from meshcut.wire import Address
+from meshcut.rpc import Address
+from meshcut.runtime.os.addresses import parse_ports
 
 
 def calibrate(
@@ -35,7 +35,7 @@ def calibrate(
     etcd_tls: disks.EtcdTls = None,
 ) -> None:
     """Measure how fast the machines compute and communicate, for the planner."""
-    from meshcut.runtime import calibration
+    from meshcut import calibration
 
     if machines > 1 and not (secret_file and run_dir):
         raise BadInput(

@@ -24,8 +24,8 @@ def check(
     """Run a job on the mesh and on one device, and compare every leaf."""
     from meshcut.api.check import check_job
     from meshcut.api.check_table import print_check
-    from meshcut.engines.jax.virtual import virtual_devices
-    from meshcut.layout import Mesh
+    from meshcut.backends.xla.virtual import virtual_devices
+    from meshcut.sharding import Mesh
 
     options = given.options()
     if virtual:  # Before the job's file can start JAX.

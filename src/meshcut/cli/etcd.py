@@ -9,10 +9,10 @@ from typing import Annotated
 
 import typer
 
+from meshcut.checkpoint import Etcd, default_etcd_name
+from meshcut.checkpoint.etcd_members import Members, make_certificates
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.store import Etcd, default_etcd_name
-from meshcut.store.etcd_members import Members, make_certificates
-from meshcut.wire import LOOPBACK, Address
+from meshcut.rpc import LOOPBACK, Address
 
 MOST_FAILURES_IN_A_ROW = 5
 STEADY_S = 30.0

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from meshcut import store, wire
+from meshcut import checkpoint, rpc
 from meshcut.api import exporting
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
@@ -34,8 +34,8 @@ def export(
         step,
         orbax=orbax,
         etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
-        secret=wire.Secret.read(secret_file) if secret_file else None,
-        servers=[wire.Address.parse(server) for server in servers.split(",") if server],
+        secret=rpc.Secret.read(secret_file) if secret_file else None,
+        servers=[rpc.Address.parse(server) for server in servers.split(",") if server],
     )
     typer.echo(f"Exported step {exported_step} to {out}.")
 
@@ -48,10 +48,10 @@ def serve(
     """Offer this machine's shards to `meshcut export --from`, after a run on local disks has ended."""
     if not run_dir.is_dir():
         raise BadInput(f"There is no directory {run_dir}. Name the one that this machine's agent used.")
-    secret, address = wire.Secret.read(secret_file), wire.Address.parse(listen)
+    secret, address = rpc.Secret.read(secret_file), rpc.Address.parse(listen)
 
     async def serve_forever() -> None:
-        service = await store.CopyService.start(store.Shards(run_dir), secret, socket.gethostname(), address)
+        service = await checkpoint.CopyService.start(checkpoint.Shards(run_dir), secret, socket.gethostname(), address)
         with contextlib.closing(service):
             typer.echo(f"Serving {run_dir} on {service.address}")
             await asyncio.Event().wait()

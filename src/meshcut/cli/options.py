@@ -7,7 +7,8 @@ import msgspec
 import typer
 
 from meshcut.errors import BadInput
-from meshcut.layout import Links, Mesh
+from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 EngineOption = Annotated[str, typer.Option("--engine", help="native or jax.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="End standard output with one JSON object.")]
@@ -31,11 +32,11 @@ def parse_settings(settings: list[str] | None) -> dict[str, str]:
     return {key: value for key, _, value in (setting.partition("=") for setting in settings or [])}
 
 
-def read_links(path: Path | None) -> Links:
+def read_links(path: Path | None) -> Target:
     try:
         given = msgspec.json.decode(read_file(path, "--links") or b"{}", type=dict[str, Any])
-        _refuse_unknown_fields(given, msgspec.to_builtins(Links()))
-        return msgspec.convert(given, Links)
+        _refuse_unknown_fields(given, msgspec.to_builtins(Target()))
+        return msgspec.convert(given, Target)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadInput(f"{path} does not describe links: {error}. docs/planner.md has an example.") from None
 

@@ -12,12 +12,12 @@ import typer
 
 from meshcut.cli.options import parse_mesh, parse_settings, read_file, read_links
 from meshcut.errors import BadInput
-from meshcut.layout import Links
-from meshcut.layout.units import parse_cap
+from meshcut.target import Target
+from meshcut.units import parse_cap
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
-    from meshcut.job import Job, JobSpec
+    from meshcut.frontend import Job, JobSpec
 
 
 def _flag(name: str, help: str, **more: Any) -> Any:
@@ -42,7 +42,7 @@ class PlanFlags:
 
     def option_fields(self) -> dict[str, Any]:
         """Returns the fields of the compiler's options, apart from the engine."""
-        return {"memory": parse_cap(self.memory), "links": self._links(), "replay": read_file(self.replay, "--plan")}
+        return {"memory": parse_cap(self.memory), "target": self._links(), "replay": read_file(self.replay, "--plan")}
 
     def options(self) -> "Options":
         """Returns the compiler's options."""
@@ -62,21 +62,21 @@ class PlanFlags:
 
     def load_job(self, mesh: dict[str, int] | None = None) -> "Job":
         """Builds the job, by default for the mesh that the flags give."""
-        from meshcut.job import load_job
+        from meshcut.frontend import load_job
 
         return load_job(self._job_spec(), mesh or self.mesh_sizes())
 
     def _job_spec(self) -> "JobSpec":
-        from meshcut.job import JobSpec
+        from meshcut.frontend import JobSpec
 
         return JobSpec(str(self.job.absolute()), parse_settings(self.settings))
 
-    def _links(self) -> Links:
+    def _links(self) -> Target:
         per_machine = self.workers_per_machine
         if per_machine is None:
             return read_links(self.links)
         if per_machine < 1:
             raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
         if self.links is None:
-            return Links.for_machines(per_machine)
+            return Target.for_machines(per_machine)
         return replace(read_links(self.links), devices_per_machine=per_machine)

@@ -11,8 +11,8 @@ import typer
 from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
 from meshcut.errors import MeshcutError
-from meshcut.layout import Mesh
-from meshcut.runtime.status import RunStatus, run_status
+from meshcut.runtime.telemetry.status import RunStatus, run_status
+from meshcut.sharding import Mesh
 
 STEPS_SHOWN = 12
 STATES = {True: "running", False: "not running", None: "unknown, since you may only read this directory"}

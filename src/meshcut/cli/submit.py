@@ -9,11 +9,11 @@ from typing import Annotated, Any
 
 import typer
 
-from meshcut import wire
+from meshcut import rpc
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput, DoesNotFit
-from meshcut.layout import Mesh
-from meshcut.runtime import slurm
+from meshcut.runtime.launch import slurm
+from meshcut.sharding import Mesh
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
@@ -88,7 +88,7 @@ def _write_files(request: slurm.Request) -> Path:
     script = request.run_dir / "job.sbatch"
     try:
         os.makedirs(request.run_dir, exist_ok=True)
-        wire.Secret.read_or_create(request.secret_file)
+        rpc.Secret.read_or_create(request.secret_file)
         script.write_text(slurm.batch_script(request))
     except OSError as error:
         raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None

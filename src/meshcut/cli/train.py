@@ -17,13 +17,13 @@ from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
 from meshcut.report.monitor import Monitor
+from meshcut.report.run_metrics import Vitals
 from meshcut.report.trace import tracing_to
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.addresses import parse_ports
-from meshcut.runtime.processes import process_age_s
+from meshcut.rpc import Address
+from meshcut.runtime.launch.request import CHANGES
+from meshcut.runtime.os.addresses import parse_ports
+from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
-from meshcut.runtime.request import CHANGES
-from meshcut.wire import Address
 
 
 def _saving(help: str, **more: Any) -> Any:

@@ -7,12 +7,12 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from meshcut.compiler.lowered import Lowered
+from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
+from meshcut.backends.interface import engine_named
+from meshcut.compiler.lowered import PlannedFunction
 from meshcut.compiler.planning import follower, main_name
-from meshcut.engines.bundle import MAX_METRIC_SIZE, Bundle, Executable, Leaf
-from meshcut.engines.engine import engine_named
-from meshcut.job.tracing import Function
-from meshcut.partition.traffic import traffic
+from meshcut.frontend.trace import Function
+from meshcut.spmd.traffic import traffic
 
 BATCHES_AHEAD = 2
 SAVE_BUFFER_BYTES = 3 << 19
@@ -20,7 +20,7 @@ SAVE_BUFFER_BYTES = 3 << 19
 
 
 class Built(NamedTuple):
-    functions: dict[str, Lowered]
+    functions: dict[str, PlannedFunction]
     bundle: Bundle
 
 
@@ -30,10 +30,10 @@ class Builder:
     engine: str
     numerics: dict[str, str]
     cap_bytes: int | None
-    _builds: list[tuple[str, Lowered, Future[Executable]]] = field(default_factory=list)
+    _builds: list[tuple[str, PlannedFunction, Future[Executable]]] = field(default_factory=list)
     """A second attempt at the step usually leaves `init` as it was."""
 
-    def build(self, planned: Mapping[str, Lowered]) -> Built:
+    def build(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Functions that are not planned yet follow the main one."""
         engine, main = engine_named(self.engine), planned[main_name(planned)]
         functions, building = {}, {}
@@ -41,18 +41,18 @@ class Builder:
             lowered = functions[name] = planned.get(name) or follower(name, self.traced[name], main, self.cap_bytes)
             building[name] = self._start(name, lowered)
         # The figures are worked out while XLA compiles.
-        mesh, links, sent = main.problem.mesh, main.links, traffic(main.program, main.links)
+        mesh, target, sent = main.problem.mesh, main.target, traffic(main.program, main.target)
         deciding = [each for name, each in functions.items() if name != "evaluate"]
         # Which devices share a machine decides the order of reductions, and so the bits.
-        plan_hash = _joined([repr(links.inside_parts(mesh)), *(each.hash for each in deciding)])
+        plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
         executables = {name: future.result() for name, future in building.items()}
-        peak_bytes = engine.peak_bytes(executables, mesh, links) + _held_by_training(executables)
+        peak_bytes = engine.peak_bytes(executables, mesh, target) + _held_by_training(executables)
         bundle = Bundle(
             plan_hash=plan_hash,
             program_hash=_joined(each.function.fingerprint for each in deciding),
             engine=self.engine,
             mesh=mesh,
-            links=links,
+            target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
             peak_bytes=peak_bytes,
@@ -63,7 +63,7 @@ class Builder:
         )
         return Built(functions, bundle)
 
-    def _start(self, name: str, lowered: Lowered) -> Future[Executable]:
+    def _start(self, name: str, lowered: PlannedFunction) -> Future[Executable]:
         for earlier_name, earlier, build in self._builds:
             if earlier_name == name and earlier.hash == lowered.hash:
                 return build

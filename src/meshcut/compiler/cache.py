@@ -11,8 +11,8 @@ import msgspec
 import xxhash
 
 import meshcut
-from meshcut.engines.bundle import Bundle
-from meshcut.engines.native import numerics
+from meshcut.backends.cpu import determinism
+from meshcut.backends.executable import Bundle
 from meshcut.ir import Region
 from meshcut.rules.registry import RULES
 
@@ -29,7 +29,7 @@ class Entry(msgspec.Struct, frozen=True):
 def key_for(*inputs: object) -> str:
     """`inputs` must have a repr that says everything about them."""
     # XLA uses extensions of the compiling processor beyond the pinned instruction set, and machines may share a cache.
-    compiler = _own_code(Path(meshcut.__file__).parent), sorted(numerics.processor_flags())
+    compiler = _own_code(Path(meshcut.__file__).parent), sorted(determinism.processor_flags())
     return hashlib.sha256(repr((compiler, inputs)).encode()).hexdigest()[:32]
 
 
@@ -66,7 +66,7 @@ def _folder() -> Path:
 
 @cache
 def _own_code(package: Path) -> str:
-    from meshcut import _search
+    from meshcut import _solver
 
-    files = sorted({*package.rglob("*.py"), *Path(_search.__file__).parent.glob("*.so")})
+    files = sorted({*package.rglob("*.py"), *Path(_solver.__file__).parent.glob("*.so")})
     return xxhash.xxh3_128_hexdigest(b"".join(path.read_bytes() for path in files))

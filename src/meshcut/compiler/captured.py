@@ -5,10 +5,10 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.lowered import PlannedFunction
 from meshcut.ir import Region, Source, Value
-from meshcut.layout.units import describe_bytes
 from meshcut.planner.advice import LARGE_BYTES
+from meshcut.units import describe_bytes
 
 _REMEDIES = {
     "init": "Make them inside init from its key, or load them with --init-from.",
@@ -17,7 +17,7 @@ _REMEDIES = {
 _REMEDY = "Put them in the state or the batch, or compute them with jax.numpy inside the function."
 
 
-def captured_warnings(functions: Mapping[str, Lowered]) -> Iterator[str]:
+def captured_warnings(functions: Mapping[str, PlannedFunction]) -> Iterator[str]:
     for name, lowered in functions.items():
         constants = _constants(lowered.function.graph)
         if (total_bytes := sum(value.type.bytes for value, _ in constants)) >= LARGE_BYTES:

@@ -4,13 +4,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
 
-from meshcut.compiler.lowered import Lowered
+from meshcut.backends.emit import emit
+from meshcut.backends.executable import Bundle
+from meshcut.compiler.lowered import PlannedFunction
 from meshcut.compiler.planning import main_name
-from meshcut.engines.bundle import Bundle
-from meshcut.engines.emit import emit
-from meshcut.partition import Program
-from meshcut.partition.printer import print_program
 from meshcut.planner.explanation import Explanation
+from meshcut.spmd import Program
+from meshcut.spmd.printer import print_program
 
 
 @dataclass(frozen=True)
@@ -18,15 +18,15 @@ class Compiled:
     bundle: Bundle
     plan_file: bytes
     cap_bytes: int | None
-    _lowered: Callable[[], Mapping[str, Lowered]]
+    _lowered: Callable[[], Mapping[str, PlannedFunction]]
     """A bundle from the cache needs no program until somebody asks to see it."""
 
     @cached_property
-    def functions(self) -> Mapping[str, Lowered]:
+    def functions(self) -> Mapping[str, PlannedFunction]:
         return self._lowered()
 
     @property
-    def main(self) -> Lowered:
+    def main(self) -> PlannedFunction:
         """The step, or the plain function."""
         return self.functions[main_name(self.functions)]
 
@@ -36,7 +36,7 @@ class Compiled:
 
     @cached_property
     def explanation(self) -> Explanation:
-        return Explanation(self.main.problem, self.main.links, self.main.strategies, self.cap_bytes)
+        return Explanation(self.main.problem, self.main.target, self.main.strategies, self.cap_bytes)
 
     @property
     def peak_bytes(self) -> int:
@@ -51,7 +51,7 @@ class Compiled:
         return self.bundle.collectives
 
     def stablehlo(self, platform: str) -> str:
-        from meshcut.engines.jax.build import lower
+        from meshcut.backends.xla.build import lower
 
         built = self.bundle.functions[main_name(self.bundle.functions)]
         return str(
@@ -60,4 +60,4 @@ class Compiled:
 
     def text(self) -> str:
         """The per-device program."""
-        return print_program(self.program, self.bundle.links)
+        return print_program(self.program, self.bundle.target)

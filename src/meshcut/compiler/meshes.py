@@ -7,13 +7,14 @@ from itertools import pairwise
 
 from meshcut.compiler.options import Options
 from meshcut.errors import BadInput
-from meshcut.job import JobSpec, load_job
-from meshcut.job.tracing import Function, axes_named_by, trace_job
-from meshcut.layout import Links, Mesh
-from meshcut.layout.mesh import prime_factors
+from meshcut.frontend import JobSpec, load_job
+from meshcut.frontend.trace import Function, axes_named_by, trace_job
 from meshcut.planner import Problem
-from meshcut.planner.fitting import QUICK, Fitter
-from meshcut.planner.search import Search
+from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
+from meshcut.planner.solver import Search
+from meshcut.sharding import Mesh
+from meshcut.sharding.mesh import prime_factors
+from meshcut.target import Target
 
 OWN_AXIS = "devices"
 PLACEMENT_MARGIN = 1.2
@@ -36,21 +37,23 @@ def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> di
     scores: dict[Mesh, tuple[float, float]] = {}
     while len(axes) > 1 and (untried := [mesh for mesh in _near(best) if mesh not in scores]):
         with ThreadPoolExecutor(4) as pool:
-            found = pool.map(lambda mesh: _score(step, mesh, options.links, cap_bytes), untried)
+            found = pool.map(lambda mesh: _score(step, mesh, options.target, cap_bytes), untried)
             scores.update(zip(untried, found, strict=True))
         best = min(scores, key=scores.__getitem__)
     return best.sizes
 
 
-def placed(problem: Problem, links: Links) -> Links:
+def placed(problem: Problem, target: Target) -> Target:
     """Decides which axis is packed into machines, unless the user has."""
-    choices = [replace(links, inner_axis=name) for name, size in problem.mesh.axes if size > 1]
-    distinct = {each.inside_parts(problem.mesh): each for each in (*choices, links)}
-    if links.inner_axis or len(distinct) == 1:
-        return links
+    choices = [replace(target, inner_axis=name) for name, size in problem.mesh.axes if size > 1]
+    distinct = {each.inside_sub_axes(problem.mesh): each for each in (*choices, target)}
+    if target.inner_axis or len(distinct) == 1:
+        return target
 
-    def seconds(each: Links) -> float:
-        return Fitter(Search(problem, each), QUICK).fastest.seconds * (1 if each is links else PLACEMENT_MARGIN)
+    def seconds(each: Target) -> float:
+        return MemoryBudgetSearch(Search(problem, each), QUICK).fastest.seconds * (
+            1 if each is target else PLACEMENT_MARGIN
+        )
 
     return min(distinct.values(), key=seconds)
 
@@ -64,6 +67,6 @@ def _near(mesh: Mesh) -> Iterator[Mesh]:
                 yield Mesh.of(mesh.sizes | {giver: size // amount, taker: mesh.sizes[taker] * amount})
 
 
-def _score(step: Function, mesh: Mesh, links: Links, cap_bytes: int | None) -> tuple[float, float]:
-    solution = Fitter(Search(step.problem(mesh), links), QUICK).within(cap_bytes)
+def _score(step: Function, mesh: Mesh, target: Target, cap_bytes: int | None) -> tuple[float, float]:
+    solution = MemoryBudgetSearch(Search(step.problem(mesh), target), QUICK).within(cap_bytes)
     return max(solution.peak_bytes, cap_bytes) if cap_bytes else 0, solution.seconds

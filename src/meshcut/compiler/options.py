@@ -3,14 +3,14 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from meshcut.layout import Links
+from meshcut.target import Target
 
 
 @dataclass(frozen=True)
 class Options:
     memory: int | Literal["job"] | None = "job"
     """The cap on each device, in bytes. None is no cap."""
-    links: Links = Links()
+    target: Target = Target()
     engine: str = "native"
     numerics: dict[str, str] | None = None
     """None takes the best that this machine can do."""

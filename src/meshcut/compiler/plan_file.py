@@ -4,12 +4,13 @@ from collections.abc import Mapping
 
 import msgspec
 
-from meshcut.compiler.lowered import Lowered
+from meshcut.compiler.lowered import PlannedFunction
 from meshcut.errors import BadInput
-from meshcut.layout import Links, Mesh
 from meshcut.planner import Problem
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
+from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 VERSION = 1
 
@@ -33,10 +34,10 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     overlaps: bool = False
 
     @staticmethod
-    def of(lowered: Lowered) -> "FunctionPlan":
-        parts = lowered.problem.mesh.parts
+    def of(lowered: PlannedFunction) -> "FunctionPlan":
+        sub_axes = lowered.problem.mesh.sub_axes
         numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(lowered.strategies))}
-        distinct = [[[parts.index(part) for part in slot] for slot in strategy] for strategy in numbers]
+        distinct = [[[sub_axes.index(sub_axis) for sub_axis in slot] for slot in strategy] for strategy in numbers]
         sites = [numbers[strategy] for strategy in lowered.strategies]
         return FunctionPlan(
             lowered.function.fingerprint, lowered.kept_bytes, lowered.predicted_s, distinct, sites, lowered.overlaps
@@ -44,9 +45,11 @@ class FunctionPlan(msgspec.Struct, frozen=True):
 
     def strategies_for(self, problem: Problem) -> list[Strategy]:
         """Checked against the problem, because any valid choice is correct and an invalid one would not be."""
-        parts = problem.mesh.parts
+        sub_axes = problem.mesh.sub_axes
         try:
-            distinct = [tuple(tuple(parts[part] for part in slot) for slot in each) for each in self.strategies]
+            distinct = [
+                tuple(tuple(sub_axes[sub_axis] for sub_axis in slot) for slot in each) for each in self.strategies
+            ]
             chosen = list(zip(problem.sites, (distinct[number] for number in self.sites), strict=True))
         except (IndexError, ValueError):
             raise PlanDoesNotApply("The stored plan does not cover this program's operations.") from None
@@ -54,21 +57,21 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             if not is_valid(site.rule, strategy):
                 raise PlanDoesNotApply(f"The stored plan is not valid for the operation at {site.source}.")
             if site.pin and any(pinned not in (None, slot) for pinned, slot in zip(site.pinned, strategy, strict=True)):
-                raise PlanDoesNotApply(f"The layouts changed: the stored plan does not honour {site.pin.origin}.")
+                raise PlanDoesNotApply(f"The shardings changed: the stored plan does not honour {site.pin.origin}.")
         return [strategy for _, strategy in chosen]
 
 
 class PlanFile(msgspec.Struct, frozen=True):
     version: int
     mesh: Mesh
-    links: Links
+    target: Target
     functions: dict[str, FunctionPlan]
 
     @staticmethod
-    def of(functions: Mapping[str, Lowered]) -> "PlanFile":
+    def of(functions: Mapping[str, PlannedFunction]) -> "PlanFile":
         any_one = next(iter(functions.values()))
         plans = {name: FunctionPlan.of(lowered) for name, lowered in functions.items()}
-        return PlanFile(VERSION, any_one.problem.mesh, any_one.links, plans)
+        return PlanFile(VERSION, any_one.problem.mesh, any_one.target, plans)
 
     @staticmethod
     def decode(text: bytes) -> "PlanFile":

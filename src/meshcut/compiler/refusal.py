@@ -2,14 +2,14 @@
 
 from collections.abc import Iterator
 
+from meshcut.backends.executable import Bundle
 from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
-from meshcut.engines.bundle import Bundle
 from meshcut.errors import DoesNotFit
-from meshcut.layout import describe_parts, ways
-from meshcut.layout.units import describe_at_least, describe_bytes
 from meshcut.planner.advice import alternatives, suspects
-from meshcut.planner.explanation import Explanation, Held
+from meshcut.planner.explanation import Explanation, LiveBuffer
+from meshcut.sharding import describe_sub_axes, num_shards
+from meshcut.units import describe_at_least, describe_bytes
 
 ARRAYS_LISTED = 5
 CAP_MARGIN = 1.05
@@ -19,7 +19,7 @@ CAP_MARGIN = 1.05
 def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
     lowered, bundle = built
     name = max(lowered, key=lambda name: bundle.functions[name].peak_bytes)
-    explanation = Explanation(lowered[name].problem, bundle.links, lowered[name].strategies, cap_bytes)
+    explanation = Explanation(lowered[name].problem, bundle.target, lowered[name].strategies, cap_bytes)
     held = explanation.held_at()
     subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
     lines = [
@@ -28,14 +28,14 @@ def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
         "Largest at the peak:",
         *(f"  {describe_bytes(each.bytes):>9}  {each}" for each in held[:ARRAYS_LISTED]),
     ]
-    if held and (copies := explanation.replicated_over(held[0].layout)):
-        lines.append(f'The first is copied {ways(copies)} times over "{describe_parts(copies)}".')
+    if held and (copies := explanation.replicated_over(held[0].sharding)):
+        lines.append(f'The first is copied {num_shards(copies)} times over "{describe_sub_axes(copies)}".')
     lines += captured_warnings(lowered)
     lines += _suggestions(explanation, held, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
 
-def _suggestions(explanation: Explanation, held: list[Held], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
+def _suggestions(explanation: Explanation, held: list[LiveBuffer], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built.
     scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
     for other in alternatives(explanation, suspects(explanation), cap_bytes / scale):

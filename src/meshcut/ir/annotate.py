@@ -1,4 +1,4 @@
-"""Annotations: what the user says about an array's layout."""
+"""Annotations: what the user says about an array's sharding."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -9,7 +9,7 @@ from jax.interpreters import ad, batching, mlir
 from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.errors import BadInput
-from meshcut.layout import Mesh, Parts
+from meshcut.sharding import Mesh, SubAxes
 
 
 @dataclass(frozen=True)
@@ -23,17 +23,17 @@ class Spec:
         """`place` names the leaf or line for error messages."""
         spec = spec.spec if isinstance(spec, NamedSharding) else spec
         if not isinstance(spec, PartitionSpec):
-            raise BadInput(f"The layout of {place} is {spec!r}. Write it as a jax.sharding.PartitionSpec.")
+            raise BadInput(f"The sharding of {place} is {spec!r}. Write it as a jax.sharding.PartitionSpec.")
         entries = tuple(spec)
         if len(entries) > rank:
             raise BadInput(
-                f"The layout {spec} of {place} has {len(entries)} entries, but the array has {rank} dimensions.\n"
+                f"The sharding {spec} of {place} has {len(entries)} entries, but the array has {rank} dimensions.\n"
                 "Give at most one entry for each dimension, or narrow the rule so that it skips this array."
             )
         dims = tuple(_parse_entry(entry) for entry in entries) + ((),) * (rank - len(entries))
         names = [name for dim in dims for name in dim or ()]
         if repeated := next((name for name in names if names.count(name) > 1), None):
-            raise BadInput(f'The layout {spec} of {place} uses axis "{repeated}" twice. Use each axis at most once.')
+            raise BadInput(f'The sharding {spec} of {place} uses axis "{repeated}" twice. Use each axis at most once.')
         return Spec(dims)
 
     @staticmethod
@@ -48,14 +48,15 @@ class Spec:
     def axes(self) -> list[str]:
         return [name for dim in self.dims for name in dim or ()]
 
-    def resolve(self, mesh: Mesh, place: str) -> tuple[Parts | None, ...]:
+    def resolve(self, mesh: Mesh, place: str) -> tuple[SubAxes | None, ...]:
         if unknown := next((name for name in self.axes if name not in mesh.sizes), None):
             raise BadInput(
-                f'The layout {self} of {place} names axis "{unknown}", but the mesh is {mesh}.\n'
+                f'The sharding {self} of {place} names axis "{unknown}", but the mesh is {mesh}.\n'
                 f'Add "{unknown}" to the mesh (size 1 will do), or correct the name.'
             )
         return tuple(
-            None if dim is None else tuple(part for name in dim for part in mesh.parts_of(name)) for dim in self.dims
+            None if dim is None else tuple(sub_axis for name in dim for sub_axis in mesh.sub_axes_of(name))
+            for dim in self.dims
         )
 
     def __str__(self) -> str:
@@ -75,21 +76,21 @@ def _parse_entry(entry: Any) -> tuple[str, ...] | None:
     return tuple(entry) if isinstance(entry, tuple | list) else (entry,)
 
 
-def constrain(x: Any, layout: PartitionSpec) -> Any:
-    """Asks for `x` (an array or a pytree), and its gradient, to have this layout. On one device it does nothing."""
-    return jax.tree.map(lambda leaf: constrain_p.bind(leaf, layout=layout), x)
+def constrain(x: Any, sharding: PartitionSpec) -> Any:
+    """Asks for `x` (an array or a pytree), and its gradient, to have this sharding. On one device it does nothing."""
+    return jax.tree.map(lambda leaf: constrain_p.bind(leaf, sharding=sharding), x)
 
 
-def _batch(operands: Any, batch_dims: Any, *, layout: PartitionSpec) -> tuple[Any, int]:
+def _batch(operands: Any, batch_dims: Any, *, sharding: PartitionSpec) -> tuple[Any, int]:
     (x,), (dim,) = operands, batch_dims
-    entries = [*layout, *[None] * (dim - len(layout))]
+    entries = [*sharding, *[None] * (dim - len(sharding))]
     entries.insert(dim, PartitionSpec.UNCONSTRAINED)
-    return constrain_p.bind(x, layout=PartitionSpec(*entries)), dim
+    return constrain_p.bind(x, sharding=PartitionSpec(*entries)), dim
 
 
 constrain_p = Primitive("constrain")
-constrain_p.def_impl(lambda x, *, layout: x)
-constrain_p.def_abstract_eval(lambda x, *, layout: x)
-mlir.register_lowering(constrain_p, lambda context, x, *, layout: [x])
-ad.deflinear2(constrain_p, lambda cotangent, x, *, layout: [constrain_p.bind(cotangent, layout=layout)])
+constrain_p.def_impl(lambda x, *, sharding: x)
+constrain_p.def_abstract_eval(lambda x, *, sharding: x)
+mlir.register_lowering(constrain_p, lambda context, x, *, sharding: [x])
+ad.deflinear2(constrain_p, lambda cotangent, x, *, sharding: [constrain_p.bind(cotangent, sharding=sharding)])
 batching.primitive_batchers[constrain_p] = _batch

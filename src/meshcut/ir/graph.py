@@ -7,7 +7,7 @@ Operations keep JAX's primitive names and parameters, apart from these, which th
                 It has a `length` if its trips can be counted
     cond        (index, operands) -> results; a region for each branch
     barrier     passes its operands through, where `jax.checkpoint` starts to recompute
-    constrain   passes its operand through, in the layout that the user asked for
+    constrain   passes its operand through, in the sharding that the user asked for
     share       passes its operand through; the planner adds these where a reshard may serve several users
 """
 
@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 import jax
 import numpy as np
 
-from meshcut.layout import Layout
+from meshcut.sharding import Sharding
 
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}
 
@@ -65,8 +65,8 @@ class ArrayType(NamedTuple):
     def dtype_name(self) -> str:
         return _short_name(self.dtype)
 
-    def describe(self, layout: Layout) -> str:
-        return self.dtype_name + layout.describe(self.shape)
+    def describe(self, sharding: Sharding) -> str:
+        return self.dtype_name + sharding.describe(self.shape)
 
     def __str__(self) -> str:
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"

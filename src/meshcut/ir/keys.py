@@ -6,7 +6,7 @@ from typing import Any
 import jax
 
 from meshcut.ir.graph import ArrayType
-from meshcut.layout import Layout
+from meshcut.sharding import Sharding
 
 
 @cache
@@ -17,9 +17,11 @@ def stored_type(array: ArrayType) -> ArrayType:
     return ArrayType(data.shape, data.dtype)
 
 
-def stored_layout(layout: Layout, array: ArrayType) -> Layout:
+def stored_sharding(sharding: Sharding, array: ArrayType) -> Sharding:
     """The words of one key are never split."""
-    return Layout(layout.dims + ((),) * (stored_type(array).rank - array.rank), layout.partial, layout.combiner)
+    return Sharding(
+        sharding.dims + ((),) * (stored_type(array).rank - array.rank), sharding.partial, sharding.reduce_op
+    )
 
 
 def to_stored(array: Any) -> Any:

@@ -1,8 +1,8 @@
-"""Chooses a layout for every value: propagation seeds, and predicted time under the memory cap decides."""
+"""Chooses a sharding for every value: propagation seeds, and predicted time under the memory cap decides."""
 
+from meshcut.passes.reshard_points import add_reshard_points
 from meshcut.planner.plan import WHILE_TRIPS, Plan
-from meshcut.planner.problem import Boundary, Pin, Problem
-from meshcut.planner.routes import route
-from meshcut.planner.sharing import add_shares
+from meshcut.planner.problem import Boundary, Constraint, Problem
+from meshcut.planner.reshard import route
 
-__all__ = ["WHILE_TRIPS", "Boundary", "Pin", "Plan", "Problem", "add_shares", "route"]
+__all__ = ["WHILE_TRIPS", "Boundary", "Constraint", "Plan", "Problem", "add_reshard_points", "route"]

@@ -3,11 +3,11 @@
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from meshcut.layout import describe_parts, ways
-from meshcut.layout.units import describe_bytes
-from meshcut.planner.explanation import Explanation, pinned_parts
-from meshcut.planner.fitting import QUICK, Fitter
+from meshcut.planner.explanation import Explanation, pinned_sub_axes
+from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
 from meshcut.planner.traffic import reshard_bytes
+from meshcut.sharding import describe_sub_axes, num_shards
+from meshcut.units import describe_bytes
 
 LARGE_BYTES = 4 << 20
 NOTABLE_SHARE = 0.1
@@ -34,7 +34,7 @@ def warnings(plan: Explanation) -> list[str]:
 def alternatives(plan: Explanation, annotations: list[str], budget_bytes: float | None) -> list[Alternative]:
     def without(annotation: str) -> Alternative:
         search = plan.search.without(annotation)
-        solution = Fitter(search, QUICK, [plan.solution.choice]).within(budget_bytes)
+        solution = MemoryBudgetSearch(search, QUICK, [plan.solution.choice]).within(budget_bytes)
         return Alternative(annotation, reshard_bytes(search, solution.choice), solution.peak_bytes)
 
     with ThreadPoolExecutor() as pool:
@@ -45,7 +45,10 @@ def suspects(plan: Explanation) -> list[str]:
     """Annotations on the largest blocks, constraints first: those most likely to be costing something."""
     pinned = [(site, site.pin.origin) for site in plan.problem.sites if site.pin and site.pin.origin]
     pinned.sort(
-        key=lambda each: (not each[0].source.file, -each[0].values[0].type.bytes // ways(pinned_parts(each[0])))
+        key=lambda each: (
+            not each[0].source.file,
+            -each[0].values[0].type.bytes // num_shards(pinned_sub_axes(each[0])),
+        )
     )
     return list(dict.fromkeys(origin for _, origin in pinned))[:MOST_ANNOTATIONS_TRIED]
 
@@ -80,9 +83,9 @@ def _replicated_arrays(plan: Explanation) -> list[str]:
         else:
             continue
         held = plan.held(index, len(site.values) - 1)
-        if held.bytes >= least_bytes and (copies := plan.replicated_over(held.layout)):
+        if held.bytes >= least_bytes and (copies := plan.replicated_over(held.sharding)):
             found[cause] = (
-                f'{held} is replicated {ways(copies)} times over "{describe_parts(copies)}" because of {cause}. '
-                f"Splitting it would save {describe_bytes(held.bytes - held.bytes // ways(copies))} a device."
+                f'{held} is replicated {num_shards(copies)} times over "{describe_sub_axes(copies)}" because of {cause}. '  # noqa: E501
+                f"Splitting it would save {describe_bytes(held.bytes - held.bytes // num_shards(copies))} a device."
             )
     return list(found.values())

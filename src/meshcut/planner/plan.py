@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 
 from meshcut.ir import Op, Region, Value
-from meshcut.layout import Layout, Links, Mesh
 from meshcut.rules import Rule, Strategy
+from meshcut.sharding import Mesh, Sharding
+from meshcut.target import Target
 
 WHILE_TRIPS = 8
 """How often a `while` loop is assumed to go round, in costs and in reported traffic."""
@@ -14,8 +15,8 @@ WHILE_TRIPS = 8
 class Plan:
     graph: Region
     mesh: Mesh
-    links: Links
-    layouts: dict[Value, Layout]
-    """The layout in which each value is made."""
+    target: Target
+    shardings: dict[Value, Sharding]
+    """The sharding in which each value is made."""
     strategies: dict[Op, tuple[Rule, Strategy]]
-    result_layouts: list[Layout]
+    result_shardings: list[Sharding]

@@ -1,6 +1,6 @@
 """The planning problem: sites that each need a strategy, joined by edges that cost a reshard.
 
-Most sites are operations. The rest tie together values that must have one layout: a loop's carry going in,
+Most sites are operations. The rest tie together values that must have one sharding: a loop's carry going in,
 going round and coming out; the results of a branch; a state leaf before and after the step.
 """
 
@@ -11,30 +11,31 @@ from typing import NamedTuple
 
 from meshcut.ir import Op, Region, Source, Value
 from meshcut.ir.printer import likeness
-from meshcut.layout import Links, Mesh, Parts
 from meshcut.planner.plan import WHILE_TRIPS, Plan
 from meshcut.planner.strategies import random_strategy
 from meshcut.rules import Rule, Strategy, parallel, replicated, rule_for
+from meshcut.sharding import Mesh, SubAxes
+from meshcut.target import Target
 
 
-class Pin(NamedTuple):
-    """What is required of an argument's or result's layout. A dimension that is None is left open."""
+class Constraint(NamedTuple):
+    """What is required of an argument's or result's sharding. A dimension that is None is left open."""
 
-    dims: tuple[Parts | None, ...]
+    dims: tuple[SubAxes | None, ...]
     origin: str = ""
     """The annotation behind it, as reports should name it."""
 
 
 @dataclass(frozen=True)
 class Boundary:
-    inputs: Sequence[Pin]
-    outputs: Sequence[Pin]
+    inputs: Sequence[Constraint]
+    outputs: Sequence[Constraint]
     carried: int = 0
-    """This many leading results replace the leading arguments, in the same layouts."""
+    """This many leading results replace the leading arguments, in the same shardings."""
 
 
 @dataclass(eq=False, slots=True)
-class Site:
+class Node:
     rule: Rule
     values: list[Value]
     """One for each port of the rule: those that the site uses, then those that it defines."""
@@ -42,14 +43,14 @@ class Site:
     source: Source
     op: Op | None = None
     """The operation that it computes, unless it only passes values along."""
-    pin: Pin | None = None
+    pin: Constraint | None = None
 
     @property
     def uses(self) -> int:
         return len(self.rule.operands)
 
     @property
-    def pinned(self) -> list[Parts | None]:
+    def pinned(self) -> list[SubAxes | None]:
         """For each slot of a strategy, the parts that it must have, or None."""
         slots = len(self.rule.factors) + len(self.rule.linear)
         return list(self.pin.dims) if self.pin else [None] * slots
@@ -68,7 +69,7 @@ class Problem:
     graph: Region
     boundary: Boundary
     mesh: Mesh
-    sites: list[Site] = field(init=False, default_factory=list)
+    sites: list[Node] = field(init=False, default_factory=list)
     edges: list[Edge] = field(init=False, default_factory=list)
     unsplit: list[Op] = field(init=False, default_factory=list)
     """Small operations with no rule, which run whole on every device."""
@@ -92,18 +93,18 @@ class Problem:
             if value.constant is None
         ]
 
-    def plan(self, strategies: Sequence[Strategy], links: Links) -> Plan:
+    def plan(self, strategies: Sequence[Strategy], target: Target) -> Plan:
         chosen = list(zip(self.sites, strategies, strict=True))
         return Plan(
             self.graph,
             self.mesh,
-            links,
+            target,
             {
-                value: self.sites[site].rule.ports[port].layout(strategies[site])
+                value: self.sites[site].rule.ports[port].sharding(strategies[site])
                 for value, (site, port) in self.producers.items()
             },
             {site.op: (site.rule, strategy) for site, strategy in chosen if site.op},
-            [self.sites[site].rule.ports[port].layout(strategies[site]) for site, port in self._outputs],
+            [self.sites[site].rule.ports[port].sharding(strategies[site]) for site, port in self._outputs],
         )
 
     def random_strategies(self, rng: random.Random) -> list[Strategy]:
@@ -133,9 +134,9 @@ class Problem:
                     self._tie([operand], [result], op.source, may_be_partial=True)
             elif op.name == "constrain":
                 spec, place = op.params["spec"], f"the constraint at {op.source}"
-                self._tie(op.operands, op.results, op.source, pin=Pin(spec.resolve(self.mesh, place), place))
+                self._tie(op.operands, op.results, op.source, pin=Constraint(spec.resolve(self.mesh, place), place))
             else:
-                self.sites.append(Site(self._rule(op), [*op.operands, *op.results], trips, op.source, op))
+                self.sites.append(Node(self._rule(op), [*op.operands, *op.results], trips, op.source, op))
 
     def _rule(self, op: Op) -> Rule:
         """Like operations share one rule, which is how repeated layers are recognised."""
@@ -179,9 +180,9 @@ class Problem:
         defined: list[Value],
         source: Source,
         may_be_partial: bool = False,
-        pin: Pin | None = None,
+        pin: Constraint | None = None,
     ) -> None:
-        """Gives values one layout. Those that are stacked have it behind an unsplit leading dimension."""
+        """Gives values one sharding. Those that are stacked have it behind an unsplit leading dimension."""
         values = [*used, *defined]
         shape = min((value.shape for value in values), key=len)
         stacked = tuple(value.rank - len(shape) for value in values)
@@ -193,4 +194,4 @@ class Problem:
             self._rules[key] = Rule(
                 arrays[: len(used)], arrays[len(used) :], linear=[range(len(used))] if linear else []
             )
-        self.sites.append(Site(self._rules[key], values, 1, source, pin=pin))
+        self.sites.append(Node(self._rules[key], values, 1, source, pin=pin))

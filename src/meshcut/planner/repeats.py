@@ -5,7 +5,7 @@ Two sites are alike if they have the same rule and the graph looks the same for 
 
 from collections.abc import Hashable, Iterable
 
-from meshcut.planner.problem import Problem, Site
+from meshcut.planner.problem import Node, Problem
 
 SOLVED_SEPARATELY_UP_TO = 3000
 """Sites. Tying them removes choices, which a graph this small has no need to give up."""
@@ -19,7 +19,7 @@ def representatives(problem: Problem) -> list[int]:
         return list(range(len(problem.sites)))
     neighbours: list[list[tuple[int, int, int]]] = [[] for _ in problem.sites]
     for edge in problem.edges:
-        # Scalars, such as a gradient's norm, touch every layer and say nothing about layouts.
+        # Scalars, such as a gradient's norm, touch every layer and say nothing about shardings.
         if problem.sites[edge.producer].values[edge.producer_port].rank:
             neighbours[edge.producer].append((edge.producer_port, edge.consumer_port, edge.consumer))
             neighbours[edge.consumer].append((edge.consumer_port, edge.producer_port, edge.producer))
@@ -32,7 +32,7 @@ def representatives(problem: Problem) -> list[int]:
     return first
 
 
-def _signature(site: Site) -> Hashable:
+def _signature(site: Node) -> Hashable:
     return (site.rule, tuple(value.type for value in site.values), site.trips, site.pin and site.pin.dims)
 
 

@@ -13,8 +13,8 @@ from rich.table import Table
 from rich.text import Text
 
 from meshcut.report.progress import METRICS_SHOWN, describe_metrics, health, news
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.events import Event
+from meshcut.report.run_metrics import Vitals
+from meshcut.runtime.telemetry.events import Event
 
 BAR_WIDTH = 36
 LEVELS = "▁▂▃▄▅▆▇█"

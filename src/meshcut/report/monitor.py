@@ -9,10 +9,10 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.report.progress import PlainProgress
+from meshcut.report.run_metrics import Vitals
 from meshcut.report.tensorboard import TensorBoard
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.events import Event, Observer
-from meshcut.wire import Address
+from meshcut.rpc import Address
+from meshcut.runtime.telemetry.events import Event, Observer
 
 
 class Monitor(contextlib.ExitStack):

@@ -10,9 +10,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from meshcut.ir import Value
-from meshcut.layout import Layout, describe_parts
 from meshcut.planner.explanation import Explanation
-from meshcut.report import facts, text
+from meshcut.report import plan_summary, text
+from meshcut.sharding import Sharding, describe_sub_axes
 
 if TYPE_CHECKING:
     from meshcut.report.plan import Plan
@@ -51,19 +51,19 @@ def _data(plan: "Plan") -> dict[str, Any]:
         "warnings": plan.warnings,
         "cap": plan.compiled.cap_bytes,
         "memory": [float(chunk.max()) for chunk in np.array_split(memory, min(CHART_POINTS, len(memory)))],
-        "memoryByKind": facts.memory_by_kind(plan.compiled),
+        "memoryByKind": plan_summary.memory_by_kind(plan.compiled),
         "peakArrays": [
-            _array(explanation, each.value, each.layout, each.value.name or str(each.source))
+            _array(explanation, each.value, each.sharding, each.value.name or str(each.source))
             | {"bytes": each.bytes, "kind": each.kind}
             for each in explanation.held_at()[:PEAK_ARRAYS]
         ],
-        "sentByAxis": facts.sent_by(plan.transfers, "axes"),
+        "sentByAxis": plan_summary.sent_by(plan.transfers, "axes"),
         "collectives": [_collective(each, reason) for each, reason in zip(plan.transfers, reasons, strict=True)],
         "files": _files(explanation),
     }
 
 
-def _collective(collective: facts.Collective, reason: str) -> dict[str, Any]:
+def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, Any]:
     source = collective.source
     return {
         "kind": collective.kind,
@@ -82,9 +82,9 @@ def _collective(collective: facts.Collective, reason: str) -> dict[str, Any]:
 def _files(plan: Explanation) -> list[dict[str, Any]]:
     """Each of the user's files, with the largest distinct arrays that each line makes."""
     made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
-    for value, layout, source, name in facts.arrays_of(plan):
+    for value, sharding, source, name in plan_summary.arrays_of(plan):
         if source.file and value.rank:
-            made[source.file][source.line].setdefault((value.type, layout, name, source.backward), value)
+            made[source.file][source.line].setdefault((value.type, sharding, name, source.backward), value)
 
     def largest(arrays: dict[tuple, Value]) -> list[dict[str, Any]]:
         keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_A_LINE]
@@ -100,14 +100,14 @@ def _files(plan: Explanation) -> list[dict[str, Any]]:
     ]
 
 
-def _array(plan: Explanation, value: Value, layout: Layout, name: str) -> dict[str, Any]:
+def _array(plan: Explanation, value: Value, sharding: Sharding, name: str) -> dict[str, Any]:
     return {
         "name": name,
-        "text": value.type.describe(layout),
+        "text": value.type.describe(sharding),
         "shape": value.shape,
-        "block": layout.block_shape(value.shape),
-        "dims": [[(part.stride, part.size) for part in parts] for parts in layout.dims],
-        "dimNames": [describe_parts(parts) for parts in layout.dims],
-        "copies": describe_parts(plan.replicated_over(layout)),
+        "block": sharding.block_shape(value.shape),
+        "dims": [[(part.stride, part.size) for part in parts] for parts in sharding.dims],
+        "dimNames": [describe_sub_axes(parts) for parts in sharding.dims],
+        "copies": describe_sub_axes(plan.replicated_over(sharding)),
         "origins": plan.origins(value) if value in plan.problem.producers else {},
     }

@@ -7,10 +7,10 @@ from pathlib import Path
 from meshcut.compiler import Compiled
 from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import BadInput
-from meshcut.layout import describe_parts
-from meshcut.layout.units import describe_bytes, parse_bytes
 from meshcut.planner import advice
-from meshcut.report import facts, page, text
+from meshcut.report import page, plan_summary, text
+from meshcut.sharding import describe_sub_axes
+from meshcut.units import describe_bytes, parse_bytes
 
 MOST_ANSWERS = 12
 
@@ -34,24 +34,24 @@ class Plan:
         return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
 
     @cached_property
-    def transfers(self) -> list[facts.Collective]:
+    def transfers(self) -> list[plan_summary.Collective]:
         """Costliest first, each with its line, bytes, trips and the annotations behind it."""
-        return facts.collectives_of(self.compiled)
+        return plan_summary.collectives_of(self.compiled)
 
-    def reasons(self, transfers: list[facts.Collective]) -> list[str]:
+    def reasons(self, transfers: list[plan_summary.Collective]) -> list[str]:
         """For each: what caused it, and what the next best choice would cost. That takes some planning."""
         with ThreadPoolExecutor() as pool:
             return list(pool.map(self._reason, transfers))
 
     def why(self, array: str) -> str:
-        """Explains the layout of a leaf ("params/embed"), or of what a source line makes ("model.py:88")."""
+        """Explains the sharding of a leaf ("params/embed"), or of what a source line makes ("model.py:88")."""
         plan, answers = self.compiled.explanation, {}
-        for value, layout, source, name in facts.arrays_of(plan):
+        for value, sharding, source, name in plan_summary.arrays_of(plan):
             if array == (str(source) if not value.name else name) and value.rank:
-                lines = [f"{value.type.describe(layout)} = {name}" + " (backward)" * source.backward]
+                lines = [f"{value.type.describe(sharding)} = {name}" + " (backward)" * source.backward]
                 lines += [f'  "{axes}" comes from {origin}' for axes, origin in plan.origins(value).items()]
-                if copies := plan.replicated_over(layout):
-                    lines.append(f'  it is replicated over "{describe_parts(copies)}"')
+                if copies := plan.replicated_over(sharding):
+                    lines.append(f'  it is replicated over "{describe_sub_axes(copies)}"')
                 answers["\n".join(lines)] = value.type.bytes
         if not answers:
             known = ", ".join(param.name for param in plan.problem.graph.params[:8])
@@ -93,11 +93,11 @@ class Plan:
     def _repr_html_(self) -> str:
         return page.framed(self.html())
 
-    def _reason(self, transfer: facts.Collective) -> str:
+    def _reason(self, transfer: plan_summary.Collective) -> str:
         if transfer.edge is None:
             return "The operation needs this itself, split as it is."
         plan = self.compiled.explanation
-        cause = f"From {' and '.join(transfer.causes[:3])}." if transfer.causes else "The search chose both layouts."
+        cause = f"From {' and '.join(transfer.causes[:3])}." if transfer.causes else "The search chose both shardings."
         if (other := plan.next_best(transfer.edge)) is None:
             return f"{cause} The annotations leave no way round it."
         seconds, memory = other.seconds - plan.predicted_s, other.peak_bytes - plan.estimated_peak_bytes

@@ -3,9 +3,9 @@
 import sys
 from typing import TextIO
 
-from meshcut.layout.units import describe_bytes
-from meshcut.report.vitals import Vitals, scalars
-from meshcut.runtime.events import Event
+from meshcut.report.run_metrics import Vitals, scalars
+from meshcut.runtime.telemetry.events import Event
+from meshcut.units import describe_bytes
 
 LINE_EVERY_S = 2.0
 METRICS_SHOWN = 3

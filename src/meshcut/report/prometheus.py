@@ -11,8 +11,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from meshcut.errors import BadInput
-from meshcut.report.vitals import Vitals
-from meshcut.wire import Address
+from meshcut.report.run_metrics import Vitals
+from meshcut.rpc import Address
 
 
 class MetricsPort(Collector):

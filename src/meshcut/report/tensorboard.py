@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.report.vitals import Vitals
-from meshcut.runtime.events import Event
+from meshcut.report.run_metrics import Vitals
+from meshcut.runtime.telemetry.events import Event
 
 FLUSH_EVERY_S = 5
 HEALTH_EVERY_S = 1.0

@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
-from meshcut.layout.units import describe_bytes
-from meshcut.report import facts
+from meshcut.report import plan_summary
+from meshcut.units import describe_bytes
 
 if TYPE_CHECKING:
     from meshcut.report.plan import Plan
@@ -26,16 +26,16 @@ def summary(plan: "Plan") -> str:
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [headline(plan)],
-        "Memory at the peak": _bars(facts.memory_by_kind(plan.compiled)),
-        "Traffic by mesh axis": _bars(facts.sent_by(plan.transfers, "axes")),
-        "Costliest lines": _bars(facts.sent_by(plan.transfers, "source")[:ROWS]),
+        "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
+        "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
+        "Costliest lines": _bars(plan_summary.sent_by(plan.transfers, "source")[:ROWS]),
         "Costliest collectives": list(collective_lines(costliest, plan.reasons(costliest))),
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
     }
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
 
 
-def collective_lines(collectives: Sequence[facts.Collective], reasons: Sequence[str]) -> Iterator[str]:
+def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Sequence[str]) -> Iterator[str]:
     for each, reason in zip(collectives, reasons, strict=True):
         cost = f"{describe_bytes(each.bytes_each_time)} x {each.trips}"
         yield f"  {each.after} = {each.kind}({each.before})  {each.source}  {cost}"
@@ -54,7 +54,7 @@ def comparison(one: "Plan", other: "Plan") -> str:
         row("sent", one.sent_bytes, other.sent_bytes),
         row("collectives", one.collectives, other.collectives, counted=True),
     ]
-    first, second = (dict(facts.sent_by(plan.transfers, "source")) for plan in (one, other))
+    first, second = (dict(plan_summary.sent_by(plan.transfers, "source")) for plan in (one, other))
     changes = {line: abs(second.get(line, 0) - first.get(line, 0)) for line in first | second}
     for line in sorted(filter(changes.get, changes), key=changes.__getitem__, reverse=True)[:ROWS]:
         lines.append(row(f"sent at {line}", first.get(line, 0), second.get(line, 0)))

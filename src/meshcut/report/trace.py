@@ -11,10 +11,10 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from meshcut.engines.bundle import Bucket
+from meshcut.backends.executable import Bucket
 from meshcut.errors import BadInput
-from meshcut.layout.units import describe_bytes
-from meshcut.runtime.timeline import Span, Timeline, Tracing
+from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
+from meshcut.units import describe_bytes
 
 STRAGGLING = 1.1
 """A worker that is busy for this many times the median is worth naming."""
@@ -168,9 +168,11 @@ class _Labels:
 
 def _describe(bucket: Bucket) -> tuple[str, dict[str, Any]]:
     kinds = Counter(move.transfer.kind.value for move in bucket.moves)
-    sizes = [math.prod(move.transfer.target_shape) * np.dtype(move.dtype).itemsize for move in bucket.moves]
+    sizes = [math.prod(move.transfer.destination_shape) * np.dtype(move.dtype).itemsize for move in bucket.moves]
     largest = bucket.moves[sizes.index(max(sizes))]
     transfer = largest.transfer
-    route = f"{largest.dtype}{transfer.source.describe(transfer.shape)} -> {transfer.target.describe(transfer.shape)}"
+    route = (
+        f"{largest.dtype}{transfer.source.describe(transfer.shape)} -> {transfer.destination.describe(transfer.shape)}"
+    )
     name = " + ".join(kind if count == 1 else f"{count} x {kind}" for kind, count in kinds.most_common())
     return name, {"results": describe_bytes(sum(sizes)), "largest": route}

@@ -3,10 +3,10 @@
 A rule reads like an einsum. Dimensions that must be split alike share a factor:
 
     m, k, n = Factor(8), Factor(64), Factor(32)
-    Rule(operands=[[m, k], [k, n]], results=[[m, n]], combiner=Combiner.SUM)
+    Rule(operands=[[m, k], [k, n]], results=[[m, n]], reduce_op=ReduceOp.SUM)
 
 Splitting `k`, which the result lacks, leaves a partial result. A strategy gives each part of the mesh to one
-factor or to none, and that decides the layout of every operand and result.
+factor or to none, and that decides the sharding of every operand and result.
 """
 
 from collections.abc import Callable, Sequence
@@ -15,7 +15,7 @@ from functools import cached_property
 from typing import Any
 
 from meshcut.ir import Op
-from meshcut.layout import Combiner, Layout, Parts
+from meshcut.sharding import ReduceOp, Sharding, SubAxes
 
 
 @dataclass(frozen=True, eq=False)
@@ -25,7 +25,7 @@ class Factor:
     moved: Callable[[int], float] | None = None
     """Set if, split this many ways, the operation itself must communicate (a halo, say). It estimates what
     each device then sends, as a share of its blocks of the operands that have this factor. Infinity
-    forbids that split. Only a rule that has such a factor split may call `Local.transfer` or `Local.fetch`."""
+    forbids that split. Only a rule that has such a factor split may call `ShardContext.transfer` or `ShardContext.fetch`."""  # noqa: E501
 
 
 class AnyOf(tuple[Factor, ...]):
@@ -36,7 +36,7 @@ Dim = Factor | tuple[Factor, ...] | None
 """None cannot be split. A tuple is a product of factors, major first: a later one may be split only
 when those before it are split at least as many ways as their sizes."""
 
-Strategy = tuple[Parts, ...]
+Strategy = tuple[SubAxes, ...]
 """The parts given to each of `Rule.factors`, and then to each of `Rule.linear`."""
 
 
@@ -53,7 +53,7 @@ def parallel(shape: Sequence[int]) -> list[Dim]:
 class Rule:
     operands: Sequence[Sequence[Dim]]
     results: Sequence[Sequence[Dim]]
-    combiner: Combiner | None = None
+    reduce_op: ReduceOp | None = None
     """How a result combines over the split factors that it lacks. None if `lower` finishes the job itself."""
     linear: Sequence[Sequence[int]] = ()
     """Groups of operands in which the operation is jointly linear, so that a sum can be left for later:
@@ -61,7 +61,7 @@ class Rule:
     flops: float = 0
     """Arithmetic beyond reading the operands and writing the results."""
     lower: Callable[..., Any] | None = None
-    """(Local, *blocks) -> the result's block, or a list of them, in plain JAX. Padding in the operands is
+    """(ShardContext, *blocks) -> the result's block, or a list of them, in plain JAX. Padding in the operands is
     undefined. By default, padding on combined factors is masked and the operation is applied to the blocks."""
 
     @staticmethod
@@ -106,13 +106,13 @@ class Rule:
             return tuple(tuple(position[factor] for factor in factors_of(dim)) for dim in dims)
 
         ports = [
-            Port(indices(dims), tuple(slot for slot, group in deferred.items() if operand in group), Combiner.SUM)
+            Port(indices(dims), tuple(slot for slot, group in deferred.items() if operand in group), ReduceOp.SUM)
             for operand, dims in enumerate(self.operands)
         ]
         for dims in map(indices, self.results):
             present = {index for dim in dims for index in dim}
-            lacking = [index for index in position.values() if index not in present and self.combiner]
-            ports.append(Port(dims, (*lacking, *deferred), self.combiner or Combiner.SUM))
+            lacking = [index for index in position.values() if index not in present and self.reduce_op]
+            ports.append(Port(dims, (*lacking, *deferred), self.reduce_op or ReduceOp.SUM))
         return tuple(ports)
 
 
@@ -122,8 +122,8 @@ class Port:
 
     dims: tuple[tuple[int, ...], ...]
     partial: tuple[int, ...]
-    combiner: Combiner
+    reduce_op: ReduceOp
 
-    def layout(self, strategy: Strategy) -> Layout:
-        dims = tuple(tuple(part for index in dim for part in strategy[index]) for dim in self.dims)
-        return Layout(dims, tuple(part for index in self.partial for part in strategy[index]), self.combiner)
+    def sharding(self, strategy: Strategy) -> Sharding:
+        dims = tuple(tuple(sub_axis for index in dim for sub_axis in strategy[index]) for dim in self.dims)
+        return Sharding(dims, tuple(sub_axis for index in self.partial for sub_axis in strategy[index]), self.reduce_op)

@@ -8,17 +8,17 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op, Value
-from meshcut.layout import Combiner
 from meshcut.rules.factors import Rule, factors_of
-from meshcut.rules.stand_ins import implementation, on_bits, widened
+from meshcut.rules.fallbacks import implementation, on_bits, widened
+from meshcut.sharding import ReduceOp
 
 RuleMaker = Callable[[Op], Rule | None]
-Expansion = Callable[[Op], Callable[..., Any] | None]
+Decomposition = Callable[[Op], Callable[..., Any] | None]
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 REPLICATION_LIMIT_BYTES = 1 << 20
 RULES: dict[str, RuleMaker] = {}
-EXPANSIONS: dict[str, Expansion] = {}
+DECOMPOSITIONS: dict[str, Decomposition] = {}
 
 
 def rule(*primitives: Any) -> Callable[[_Function], _Function]:
@@ -26,9 +26,9 @@ def rule(*primitives: Any) -> Callable[[_Function], _Function]:
     return _registrar(RULES, primitives)
 
 
-def expansion(*primitives: Any) -> Callable[[_Function], _Function]:
+def decomposition(*primitives: Any) -> Callable[[_Function], _Function]:
     """Registers a function from an operation to JAX code that computes it from simpler ones, or to None."""
-    return _registrar(EXPANSIONS, primitives)
+    return _registrar(DECOMPOSITIONS, primitives)
 
 
 def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[_Function], _Function]:
@@ -40,8 +40,8 @@ def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[
 
 
 def expand(op: Op) -> Callable[..., Any] | None:
-    if op.name in EXPANSIONS:
-        return EXPANSIONS[op.name](op) or on_bits(op) or widened(op)
+    if op.name in DECOMPOSITIONS:
+        return DECOMPOSITIONS[op.name](op) or on_bits(op) or widened(op)
     return on_bits(op) or widened(op) if op.name in RULES else implementation(op)
 
 
@@ -75,9 +75,9 @@ def _validate(op: Op, found: Rule) -> None:
     expected = [value.rank for value in (*op.operands, *op.results)]
     if ranks != expected:
         raise BadInput(f"{place} describes arrays of ranks {ranks}, not {expected}. Give one entry for each dimension.")
-    if found.combiner is None and found.lower is None:
+    if found.reduce_op is None and found.lower is None:
         for dims in found.results:
             if len({factor for dim in dims for factor in factors_of(dim)}) < len(found.factors):
-                raise BadInput(f"{place} has a factor that a result lacks. Give it a `combiner`, or its own `lower`.")
-    if found.linear and found.combiner not in (None, Combiner.SUM):
-        raise BadInput(f"{place} is linear, so its combiner must be a sum. Remove one of the two.")
+                raise BadInput(f"{place} has a factor that a result lacks. Give it a `reduce_op`, or its own `lower`.")
+    if found.linear and found.reduce_op not in (None, ReduceOp.SUM):
+        raise BadInput(f"{place} is linear, so its reduce_op must be a sum. Remove one of the two.")

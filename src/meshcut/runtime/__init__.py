@@ -7,24 +7,24 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from meshcut.runtime.events import read_events
-    from meshcut.runtime.launch import preview, run_agent, train
-    from meshcut.runtime.request import Cluster, Training
-    from meshcut.runtime.result import TrainResult
-    from meshcut.runtime.workers import Workers
+    from meshcut.runtime.launch.local_pool import LocalPool
+    from meshcut.runtime.launch.request import Cluster, Training
+    from meshcut.runtime.launch.result import TrainResult
+    from meshcut.runtime.launch.train import preview, run_agent, train
+    from meshcut.runtime.telemetry.events import read_events
 
 _HOMES = {
-    "Cluster": "request",
-    "TrainResult": "result",
-    "Training": "request",
-    "Workers": "workers",
-    "preview": "launch",
-    "read_events": "events",
-    "run_agent": "launch",
-    "train": "launch",
+    "Cluster": "launch.request",
+    "TrainResult": "launch.result",
+    "Training": "launch.request",
+    "LocalPool": "launch.local_pool",
+    "preview": "launch.train",
+    "read_events": "telemetry.events",
+    "run_agent": "launch.train",
+    "train": "launch.train",
 }
 
-__all__ = ["Cluster", "TrainResult", "Training", "Workers", "preview", "read_events", "run_agent", "train"]
+__all__ = ["Cluster", "LocalPool", "TrainResult", "Training", "preview", "read_events", "run_agent", "train"]
 
 
 def __getattr__(name: str) -> Any:

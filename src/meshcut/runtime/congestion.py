@@ -17,7 +17,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from meshcut.runtime import processes
+from meshcut.runtime.os import processes
 
 MAX_LOSS = 0.08
 """The fraction of retransmitted bytes above which a link counts as overloaded, if it also has a queue."""

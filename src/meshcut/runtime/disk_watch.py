@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from meshcut.runtime import processes
-from meshcut.store import Disk
+from meshcut.checkpoint import Disk
+from meshcut.runtime.os import processes
 
 T = TypeVar("T")
 

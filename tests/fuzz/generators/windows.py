@@ -11,7 +11,7 @@ import numpy as np
 from jax import lax
 from jax._src.lax.windowed_reductions import _select_and_scatter
 
-from meshcut.layout.mesh import prime_factors
+from meshcut.sharding.mesh import prime_factors
 from tests.fuzz.draws import ANY, COMPLEX, FLOATS, INTEGERS, KEY, NUMBERS, REALS, WIDE_FLOATS, Draws, Var, generator
 
 

@@ -4,9 +4,9 @@ import enum
 
 import msgspec
 
+from meshcut.checkpoint import Checkpoint, Placement, Retained, Save
+from meshcut.rpc import Address
 from meshcut.runtime.protocol.metrics import Metrics
-from meshcut.store import Checkpoint, Placement, Retained, Save
-from meshcut.wire import Address
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -64,7 +64,7 @@ class Fault(msgspec.Struct, frozen=True):
     """Of the worker that found it, which may be ahead of what the coordinator has heard."""
 
 
-def more_telling(known: Fault | None, new: Fault) -> Fault:
+def root_cause(known: Fault | None, new: Fault) -> Fault:
     return new if known is None or new.cause > known.cause else known
 
 
@@ -137,21 +137,21 @@ class Status(Message, frozen=True):
     sent_at: float = 0.0
     copy_address: Address | None = None
     program: str | None = None
-    epoch: int = 0
+    generation: int = 0
     """The highest that the agent has heard of."""
     led: bool = False
-    """Whether it holds a lease from that epoch's coordinator."""
+    """Whether it holds a lease from that generation's coordinator."""
     leaving: bool = False
     ranks: tuple[int, ...] = ()
     endpoints: dict[int, Endpoint] = {}
     """Of each rank's worker, once all of them are idle."""
-    whole_at: float = float("-inf")
-    """On the clock of that epoch's coordinator: when it was last surely heard here, with all workers alive."""
+    all_alive_at: float = float("-inf")
+    """On the clock of that generation's coordinator: when it was last surely heard here, with all workers alive."""
     slowdown: Slowdown | None = None
     log_length: int = 0
     """The commit log is known to have had this many entries."""
     joined: int = 0
-    """The latest epoch that it was started in. The remaining fields are about that epoch."""
+    """The latest generation that it was started in. The remaining fields are about that generation."""
     finished: int = 0
     batches_until: int = 0
     """The machine has the batches of all steps up to this one."""
@@ -183,8 +183,8 @@ class Pace(msgspec.Struct, frozen=True):
     """Saves up to this step have been committed or abandoned."""
 
 
-class Orders(Message, frozen=True):
-    epoch: int
+class Assignment(Message, frozen=True):
+    generation: int
     serial: int
     lease_until: float
     """On the agent's own clock, counted from when it sent the status that this answers."""
@@ -193,10 +193,10 @@ class Orders(Message, frozen=True):
     program: str
     ranks: tuple[int, ...]
     pace: Pace | None = None
-    """Set while the epoch runs."""
+    """Set while the generation runs."""
     start: Start | None = None
     fault: Fault | None = None
-    """What ended the last epoch that ran."""
+    """What ended the last generation that ran."""
     retained: Retained | None = None
     abandoned: Save | None = None
     may_leave: bool = False
@@ -212,7 +212,7 @@ class Finish(Message, frozen=True):
     program: str
     outcome: Outcome
     retained: Retained | None = None
-    epoch: int = 0
+    generation: int = 0
     """A coordinator that has been replaced cannot end the run."""
 
 
@@ -223,8 +223,8 @@ class Load(Message, frozen=True):
     program: str
 
 
-class Permit(Message, frozen=True):
-    epoch: int
+class Lease(Message, frozen=True):
+    generation: int
     lease_until: float
     run_until: int
     saves: tuple[int, ...]
@@ -233,19 +233,19 @@ class Permit(Message, frozen=True):
 class Join(Message, frozen=True):
     rank: int
     start: Start
-    permit: Permit
+    permit: Lease
     machine_ranks: tuple[int, ...]
 
 
 class Abort(Message, frozen=True):
-    epoch: int
+    generation: int
     fault: Fault
 
 
 class Feed(Message, frozen=True):
     """Make the batches of steps `first` to `last`."""
 
-    epoch: int
+    generation: int
     ranks: tuple[int, ...]
     first: int
     last: int
@@ -254,7 +254,7 @@ class Feed(Message, frozen=True):
 # From workers and the feeder to their agent.
 
 
-class Beat(Message, frozen=True):
+class Heartbeat(Message, frozen=True):
     pulse: int
     """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
     sent_at: float
@@ -269,16 +269,16 @@ class Beat(Message, frozen=True):
 
 
 class Ready(Message, frozen=True):
-    """The program is loaded, and the worker takes part in no epoch."""
+    """The program is loaded, and the worker takes part in no generation."""
 
     endpoint: Endpoint
 
 
-class Spent(Message, frozen=True):
-    """The worker has aborted, and its engine cannot join another epoch. This is no fault."""
+class NeedsRestart(Message, frozen=True):
+    """The worker has aborted, and its engine cannot join another generation. This is no fault."""
 
 
-class Unfit(Message, frozen=True):
+class CannotLoad(Message, frozen=True):
     """The program cannot be loaded on this machine."""
 
     reason: str
@@ -286,31 +286,31 @@ class Unfit(Message, frozen=True):
 
 
 class StepDone(Message, frozen=True):
-    epoch: int
+    generation: int
     step: int
     metrics: StepMetrics | None = None
     """From rank 0 alone."""
 
 
 class Saved(Message, frozen=True):
-    epoch: int
+    generation: int
     report: SaveReport
 
 
 class Failed(Message, frozen=True):
-    epoch: int
+    generation: int
     fault: Fault
 
 
-class Fed(Message, frozen=True):
+class BatchesReady(Message, frozen=True):
     """Batches are ready up to `step`. With an error, the next one cannot be made."""
 
-    epoch: int
+    generation: int
     step: int
     error: str | None = None
 
 
-FromCoordinator = Orders | StandingBy | Finish
-ToWorker = Load | Join | Permit | Abort
+FromCoordinator = Assignment | StandingBy | Finish
+ToWorker = Load | Join | Lease | Abort
 ToFeeder = Load | Feed
-FromChild = Beat | Ready | Spent | Unfit | StepDone | Saved | Failed | Fed
+FromChild = Heartbeat | Ready | NeedsRestart | CannotLoad | StepDone | Saved | Failed | BatchesReady

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from meshcut.engines.bundle import MAX_METRIC_SIZE
+from meshcut.backends.executable import MAX_METRIC_SIZE
 
 
 class ArrayMetric(msgspec.Struct, frozen=True):

@@ -4,13 +4,13 @@ Each agent puts its machine's worst Slowdown in its Status. For a disk call that
 
      0 s   the call begins
      6 s   the agent reports a Slowdown, and the leader records a `slow` event
-    60 s   the leader ends the epoch, and gives the machine's ranks to spares, which restore the latest commit
+    60 s   the leader ends the generation, and gives the machine's ranks to spares, which restore the latest commit
 
 If no spare is free, the leader says so and waits, until the disk comes back or a spare joins.
 """
 
-from meshcut.runtime.protocol.roster import Member, Roster
-from meshcut.runtime.protocol.signals import Effect, Record
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.events import Effect, Record
 
 NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut agent` on another."
 
@@ -18,7 +18,7 @@ NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut a
 class Stragglers:
     """The leader's policy for slow machines."""
 
-    def __init__(self, roster: Roster, stall_limit_s: float, effects: list[Effect]) -> None:
+    def __init__(self, roster: Membership, stall_limit_s: float, effects: list[Effect]) -> None:
         self._roster = roster
         self._stall_limit_s = stall_limit_s
         self._effects = effects

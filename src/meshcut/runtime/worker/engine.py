@@ -7,9 +7,9 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from meshcut.engines.bundle import Bundle
+from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput
-from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.protocol.messages import Endpoint, Fault
 
 Block = Any
@@ -24,7 +24,7 @@ CollectiveTime = tuple[int, bool, float, float, float, int | None]
 
 
 class Waits(NamedTuple):
-    """As in a Beat."""
+    """As in a Heartbeat."""
 
     link_silence_s: float = 0.0
     stuck_s: float = 0.0
@@ -38,7 +38,7 @@ class Engine(Protocol):
     def load(self, bundle: Bundle) -> None:
         """Raises a MeshcutError if this machine cannot run it, or would get other bits."""
 
-    def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None: ...
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[Endpoint]) -> None: ...
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         """Returns when the results are ready."""
@@ -64,14 +64,14 @@ class Engine(Protocol):
 
     def extend_lease(self, until: float) -> None: ...
 
-    def halt(self, epoch: int, reason: str) -> None:
-        """Sends nothing more in this epoch, even one that is not connected yet. `connect` and `call` raise."""
+    def halt(self, generation: int, reason: str) -> None:
+        """Sends nothing more in this generation, even one that is not connected yet. `connect` and `call` raise."""
 
-    def fault(self, epoch: int) -> Fault | None:
-        """What the engine itself has found wrong in this epoch."""
+    def fault(self, generation: int) -> Fault | None:
+        """What the engine itself has found wrong in this generation."""
 
-    def look(self, epoch: int) -> Waits:
-        """Called with every heartbeat of an epoch."""
+    def look(self, generation: int) -> Waits:
+        """Called with every heartbeat of a generation."""
 
     def pulse(self) -> int:
         """Keeps changing while the working thread waits for others."""

@@ -16,17 +16,17 @@ from typing import TypeVar
 
 import numpy as np
 
-from meshcut.engines.bundle import Bundle
-from meshcut.engines.jax.device import Corrupted, Device, Diverged
-from meshcut.engines.native import numerics
+from meshcut.backends.cpu import determinism
+from meshcut.backends.executable import Bundle
+from meshcut.backends.xla.device import Corrupted, Device, Diverged
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.ir.jax_internals import start_coordination_service
-from meshcut.runtime.program import ChildSetup, Network
+from meshcut.rpc import Address
+from meshcut.runtime.config import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 from meshcut.runtime.worker import jax_sockets
 from meshcut.runtime.worker.engine import Block, CollectiveTime, Waits
 from meshcut.runtime.worker.jax_watch import Watch
-from meshcut.wire import Address
 
 T = TypeVar("T")
 
@@ -53,10 +53,10 @@ class JaxEngine:
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
     def load(self, bundle: Bundle) -> None:
-        numerics.check(bundle.numerics, bundle.extensions)
+        determinism.check(bundle.numerics, bundle.extensions)
         self._bundle = bundle
 
-    def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._watch = Watch(time.monotonic(), self._timing, rank, [each.host for each in addresses], calling_thread)
@@ -96,15 +96,15 @@ class JaxEngine:
     def extend_lease(self, until: float) -> None:
         """The worker's own timer ends the lease. Gloo has none."""
 
-    def halt(self, epoch: int, reason: str) -> None:
+    def halt(self, generation: int, reason: str) -> None:
         with self._changed:
             self._halted = reason
             self._changed.notify_all()
 
-    def fault(self, epoch: int) -> Fault | None:
+    def fault(self, generation: int) -> Fault | None:
         return self._fault or (self._watch.fault if self._watch else None)
 
-    def look(self, epoch: int) -> Waits:
+    def look(self, generation: int) -> Waits:
         if self._watch is None:
             return Waits()
         return self._watch.look(time.monotonic(), self._is_calling, self._calls)

@@ -9,8 +9,8 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from meshcut.runtime import processes
-from meshcut.wire import LOOPBACK, Address
+from meshcut.rpc import LOOPBACK, Address
+from meshcut.runtime.os import processes
 
 RETRY_S = 0.02
 

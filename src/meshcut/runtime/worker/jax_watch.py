@@ -5,7 +5,7 @@ import os
 import socket
 from collections.abc import Sequence
 
-from meshcut.runtime import processes
+from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Cause, Fault, Timing
 from meshcut.runtime.worker import jax_sockets
 from meshcut.runtime.worker.engine import Waits

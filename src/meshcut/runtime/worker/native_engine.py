@@ -5,11 +5,11 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from meshcut.engines.bundle import Bundle
-from meshcut.engines.native import device
-from meshcut.engines.native.transport import Address, Transport
+from meshcut.backends.cpu import device
+from meshcut.backends.cpu.transport.transport import Address, Transport
+from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput
-from meshcut.runtime.program import ChildSetup
+from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
 from meshcut.runtime.worker.engine import Block, CollectiveTime, Waits
 
@@ -39,7 +39,7 @@ class NativeEngine:
         self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
         self._failed_connects = 0
         self._scheduled_rank: int | None = None
-        self._connected_epoch = 0
+        self._connected_generation = 0
         self._beats = 0
         device.warm()
         if setup.cores_path and setup.workers_per_core <= 1:
@@ -50,7 +50,7 @@ class NativeEngine:
         self._device = device.Device(bundle, self.transport)
         self._scheduled_rank = None
 
-    def connect(self, run: str, epoch: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
         if rank != self._scheduled_rank:
             self.transport.load(self._bundle, rank)
             self._device.rank = self._scheduled_rank = rank
@@ -58,10 +58,12 @@ class NativeEngine:
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
         try:
-            self.transport.connect(run, epoch, peers, timeout_s)
+            self.transport.connect(run, generation, peers, timeout_s)
             self._failed_connects = 0
         finally:
-            self._connected_epoch = epoch  # Until now, the transport's fault was that of the epoch before.
+            self._connected_generation = (
+                generation  # Until now, the transport's fault was that of the generation before.
+            )
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         return self._device.call(function, blocks)
@@ -87,17 +89,17 @@ class NativeEngine:
     def extend_lease(self, until: float) -> None:
         self.transport.lease_until(until)
 
-    def halt(self, epoch: int, reason: str) -> None:
-        self.transport.abort(reason, epoch=epoch)
+    def halt(self, generation: int, reason: str) -> None:
+        self.transport.abort(reason, generation=generation)
 
-    def fault(self, epoch: int) -> Fault | None:
-        found = self.transport.fault() if epoch == self._connected_epoch else None
+    def fault(self, generation: int) -> Fault | None:
+        found = self.transport.fault() if generation == self._connected_generation else None
         if found is None:
             return None
         return Fault(Cause.DIVERGENCE if found.kind == "diverged" else Cause.LINK, found.reason, found.suspect)
 
-    def look(self, epoch: int) -> Waits:
-        if epoch != self._connected_epoch:
+    def look(self, generation: int) -> Waits:
+        if generation != self._connected_generation:
             return Waits()
         # A thread that has not woken since the last look may only be starved of a core.
         progress = self.transport.progress()

@@ -7,12 +7,13 @@ from collections.abc import Callable, Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut.runtime import processes
+from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
+from meshcut.checkpoint.shards import digest
+from meshcut.rpc import Secret
 from meshcut.runtime.disk_watch import WriterWatchdog
+from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Saved, SaveReport
-from meshcut.runtime.timeline import Recorder
-from meshcut.store import Checkpoint, Save, SaveFailed, Schema, Shards, digest
-from meshcut.wire import Secret
+from meshcut.runtime.telemetry.timeline import Recorder
 
 
 class Snapshot:
@@ -74,4 +75,4 @@ class Snapshot:
             cost_s = report.cost_s + time.thread_time() - cpu_began_s
             report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
             self.in_use = False
-            self._on_saved(Saved(save.epoch, report))
+            self._on_saved(Saved(save.generation, report))

@@ -1,1 +1,0 @@
-meshcut_module(_search bindings.cc cost.cc elimination.cc labels.cc moves.cc search.cc)

@@ -1,0 +1,70 @@
+"""Keeps bf16 arrays at two bytes an element.
+
+XLA's CPU backend has no bf16 operations, not even those that only move data. It widens them to f32, and with them the
+arrays that a loop carries, such as every layer's saved activations. Moved as integers, they are left alone.
+"""
+
+from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
+
+from meshcut.backends.cpu.hlo import util
+
+_CONTROL = ("stablehlo.while", "stablehlo.case")
+_MOVES = tuple(
+    f"stablehlo.{name}"
+    for name in (
+        "dynamic_slice",
+        "dynamic_update_slice",
+        "slice",
+        "gather",
+        "concatenate",
+        "pad",
+        "reverse",
+        "transpose",
+        "reshape",
+        "broadcast_in_dim",
+    )
+)
+
+
+def move_as_integers(module: ir.Module) -> None:
+    """Our own calls take the integers too, since XLA would copy an array to change its type."""
+    calls = [
+        op for op in util.operations(module, "stablehlo.custom_call") if util.call_target(op).startswith("meshcut_")
+    ]
+    ops = util.operations(module, *_CONTROL, *_MOVES) + calls
+    blocks = [block for op in ops for region in op.regions for block in region.blocks]
+    for op in ops:
+        for result in op.results:
+            _produce_bits(result, ir.InsertionPoint.after(op))
+    for block in blocks:
+        for argument in block.arguments:
+            _produce_bits(argument, ir.InsertionPoint.at_block_begin(block))
+    for op in (*ops, *(util.terminator(block) for block in blocks)):
+        for index, operand in enumerate(op.operands):
+            if _is_bf16(operand):
+                with ir.InsertionPoint(op):
+                    op.operands[index] = _bits_of(operand)
+
+
+def _is_bf16(value: ir.Value) -> bool:
+    return isinstance(value.type, ir.RankedTensorType) and isinstance(util.element(value), ir.BF16Type)
+
+
+def _bits_type(value: ir.Value) -> ir.Type:
+    return util.tensor(util.shape(value), ir.IntegerType.get_unsigned(16))
+
+
+def _produce_bits(value: ir.Value, just_after: ir.InsertionPoint) -> None:
+    if _is_bf16(value):
+        with just_after:
+            floats = stablehlo.BitcastConvertOp(value.type, value)
+        value.replace_all_uses_except(floats.result, floats.operation)
+        value.set_type(_bits_type(value))
+
+
+def _bits_of(value: ir.Value) -> ir.Value:
+    cast = util.producer(value, "stablehlo.bitcast_convert")
+    if cast and cast.operands[0].type == _bits_type(value):
+        return cast.operands[0]
+    return stablehlo.bitcast_convert(_bits_type(value), value)

@@ -1,0 +1,79 @@
+"""Replaces every convolution with calls of the product kernel, which strides over the image and needs no patches."""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
+
+from meshcut.backends.cpu.hlo import contract, util, views
+from meshcut.backends.cpu.product import Phase, convolution_product, phases
+
+
+def replace_convolutions(module: ir.Module) -> None:
+    for op in util.operations(module, "stablehlo.convolution"):
+        transposes, _ = views.look_past(op)
+        last = (op, *transposes)[-1].result
+        with ir.InsertionPoint(op):
+            util.replace_chain([op, *transposes], _convolve(op, util.shape(last), util.element(last)))
+
+
+def _convolve(op: ir.Operation, dims: tuple[int, ...], kind: ir.Type) -> ir.Value:
+    image_order, kernel_order, out_order = _orders(op)
+    out = views.look_past(op)[1].transposed(out_order)
+    kernel = views.look_behind(op.operands[1], slices=False)
+    taps = kernel.elements.transposed(kernel_order)
+    sweeps = _sweeps(op, out.shape[2:], taps.shape[2:])
+    if not all(sweeps) or any(util.size(value) == 0 for value in (op.result, op.operands[1])):
+        return util.zeros(dims, kind)
+    padded, margins = _padded(op.operands[0], image_order[2:], sweeps)
+    image = views.look_behind(padded, slices=False)
+    pixels = image.elements.transposed(image_order)
+    groups = [ir.IntegerAttr(op.attributes[f"{name}_group_count"]).value for name in ("feature", "batch")]
+
+    # Phases write every so many elements, and may leave some out.
+    is_whole = all(sweep[0].outputs == size for sweep, size in zip(sweeps, out.shape[2:], strict=True))
+    total_kind = kind if is_whole else util.widened(kind)
+    total = None if is_whole else util.zeros(dims, total_kind)
+    for phase in itertools.product(*sweeps):
+        product = convolution_product(pixels, taps, out, phase, *groups)
+        lhs = image.shifted(pixels.offset([0, 0, *(p.first_input + m for p, m in zip(phase, margins, strict=True))]))
+        rhs = kernel.shifted(taps.offset([0, 0, *(p.first_tap for p in phase)]))
+        out_start = out.offset([0, 0, *(p.first_output for p in phase)])
+        total = contract.multiply(lhs, rhs, product, dims, total_kind, total, out_start)
+    assert total is not None
+    return util.convert(total, kind)
+
+
+def _orders(op: ir.Operation) -> tuple[list[int], list[int], list[int]]:
+    """The dimensions of the image, the kernel and the result, in the order NC..., OI... and NC... ."""
+    n = stablehlo.ConvDimensionNumbers(op.attributes["dimension_numbers"])
+    return (
+        [n.input_batch_dimension, n.input_feature_dimension, *n.input_spatial_dimensions],
+        [n.kernel_output_feature_dimension, n.kernel_input_feature_dimension, *n.kernel_spatial_dimensions],
+        [n.output_batch_dimension, n.output_feature_dimension, *n.output_spatial_dimensions],
+    )
+
+
+def _sweeps(op: ir.Operation, outputs: Sequence[int], taps: Sequence[int]) -> list[list[Phase]]:
+    """The phases of each spatial dimension."""
+    rank = len(outputs)
+    low = np.array(op.attributes["padding"])[:, 0].tolist() if rank and "padding" in op.attributes else [0] * rank
+    steps, image_dilations, tap_dilations = (
+        util.integers(op, name) if name in op.attributes else [1] * rank
+        for name in ("window_strides", "lhs_dilation", "rhs_dilation")
+    )
+    return list(map(phases, outputs, taps, steps, low, image_dilations, tap_dilations))
+
+
+def _padded(image: ir.Value, spatial: list[int], sweeps: list[list[Phase]]) -> tuple[ir.Value, list[int]]:
+    """With zeros wherever a window reaches outside it. Also returns how many come first in each spatial dimension."""
+    shape = util.shape(image)
+    low, high = [0] * len(shape), [0] * len(shape)
+    for dim, sweep in zip(spatial, sweeps, strict=True):
+        low[dim] = max(0, *(-phase.first_input for phase in sweep))
+        high[dim] = max(0, *(phase.last_input + 1 - shape[dim] for phase in sweep))
+    if any(low) or any(high):
+        image = stablehlo.pad(image, util.zeros((), util.element(image)), low, high, [0] * len(shape))
+    return image, [low[dim] for dim in spatial]

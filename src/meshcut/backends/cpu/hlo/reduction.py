@@ -1,0 +1,126 @@
+"""Reshapes reductions into forms that XLA runs well. XLA's own pass for this is switched off.
+
+That pass cuts every reduction into windows of 32, which cannot be fused with what they read, and are not vectorised.
+Without it, reducing rows is fused and vectorised, but reducing columns strides through memory, and a long sum
+loses accuracy. Those two cases are mended here.
+"""
+
+import math
+
+from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
+
+from meshcut.backends.cpu.hlo import contract, util
+from meshcut.backends.cpu.hlo.views import View
+from meshcut.backends.cpu.product import Axis, Product, dense_strides
+
+LONGEST_SUM = 2048
+"""Terms that are added one after another. The rounding error grows with this, and only slowly with the stages."""
+
+WINDOW = 32
+
+
+def stage_reductions(module: ir.Module) -> None:
+    for op in util.operations(module, "stablehlo.reduce"):
+        if len(op.results) > 1 or util.size(op.operands[0]) == 0:
+            continue
+        array, start = op.operands
+        dims = sorted(util.integers(op, "dimensions"))
+        with ir.InsertionPoint(op):
+            if _is_float_sum(op):
+                wide = util.widened(util.element(array))
+                total = _sum(array, dims, wide)
+                start = util.broadcast(util.convert(start, wide), util.shape(total))
+                util.replace(op, [util.convert(stablehlo.add(total, start), util.element(array))])
+            elif _keeps_columns(util.shape(array), dims):
+                op.operands[0] = _reduce_windows(op, dims)
+
+
+def _is_float_sum(op: ir.Operation) -> bool:
+    block = op.regions[0].blocks[0]
+    first, *others = (inner.operation for inner in block.operations)
+    adds = first.name == "stablehlo.add" and len(others) == 1 and set(first.operands) == set(block.arguments)
+    return adds and isinstance(util.element(op.result), ir.FloatType | ir.ComplexType)
+
+
+def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
+    """Whether the terms of one result lie more than a cache line apart, and are too many to stay in the cache."""
+    dims = [dim for dim in dims if shape[dim] > 1]
+    return math.prod(shape[dim] for dim in dims) > WINDOW and math.prod(shape[dims[-1] + 1 :]) >= 16
+
+
+def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
+    shape = util.shape(array)
+    if not isinstance(wide, ir.ComplexType):
+        if rows := _rows_to_sum_at_once(shape, dims):
+            partial_sums = _sum_columns(array, _split(shape, dims[-1], rows), dims, wide)
+            return util.plain_sum(partial_sums, [dims[-1] + 1 - len(dims)])
+        if _keeps_columns(shape, dims):
+            return _sum_columns(array, shape, dims, wide)
+    array = util.convert(array, wide)
+    if math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+        return util.plain_sum(array, dims)
+    if shape[dims[-1]] > LONGEST_SUM:
+        array, dims = _cut(array, dims[-1]), [*dims, dims[-1] + 1]
+    shape, later = util.shape(array), len(dims) - 1
+    while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
+        later -= 1
+    # Without the barrier, XLA would join the stages again.
+    stage = stablehlo.OptimizationBarrierOp([util.plain_sum(array, dims[later:])])
+    return _sum(stage.results[0], dims[:later], wide)
+
+
+def _cut(array: ir.Value, dim: int) -> ir.Value:
+    """Makes two dimensions of one, the second no longer than LONGEST_SUM. Pads with zeros if it has to."""
+    shape, kind = util.shape(array), util.element(array)
+    run = next((run for run in range(LONGEST_SUM, 127, -1) if shape[dim] % run == 0), LONGEST_SUM)
+    none = [0] * len(shape)
+    high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
+    padded = stablehlo.pad(array, util.zeros((), kind), none, high, none) if any(high) else array
+    return stablehlo.reshape(util.tensor(_split(shape, dim, run), kind), padded)
+
+
+def _rows_to_sum_at_once(shape: tuple[int, ...], dims: list[int]) -> int | None:
+    """A few columns do not fill the vector units, but several of their rows side by side do."""
+    columns = math.prod(shape[dims[-1] + 1 :]) if dims else 1
+    if columns == 1 or math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+        return None
+    return next((rows for rows in range(256 // columns, 1, -1) if shape[dims[-1]] % rows == 0), None)
+
+
+def _split(shape: tuple[int, ...], dim: int, run: int) -> tuple[int, ...]:
+    return (*shape[:dim], -(-shape[dim] // run), run, *shape[dim + 1 :])
+
+
+def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide: ir.Type) -> ir.Value:
+    """As a product with ones, which our kernel streams through."""
+    if (widened := util.producer(array, "stablehlo.convert")) and util.is_half(util.element(widened.operands[0])):
+        array = widened.operands[0] if wide == util.element(array) else array
+    strides = dense_strides(shape)
+    kept = [dim for dim in range(len(shape)) if dim not in dims]
+    out_shape = [shape[dim] for dim in kept]
+    rows = [
+        Axis(shape[dim], lhs=strides[dim], out=out) for dim, out in zip(kept, dense_strides(out_shape), strict=True)
+    ]
+    product = Product([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
+    return contract.multiply(
+        View.whole(array), View.whole(util.full((), util.element(array), 1)), product, out_shape, wide
+    )
+
+
+def _reduce_windows(op: ir.Operation, dims: list[int]) -> ir.Value:
+    """Shortens the reduced dimensions, a few rows at a time, until what is left fits in the cache."""
+    array, start = op.operands
+    while _keeps_columns(shape := util.shape(array), dims):
+        dim = max(dims, key=lambda dim: shape[dim])
+        window = [min(size, WINDOW) if index == dim else 1 for index, size in enumerate(shape)]
+        padding = [(0, -size % length) for size, length in zip(shape, window, strict=True)]
+        shorter = util.tensor(
+            [-(-size // length) for size, length in zip(shape, window, strict=True)], util.element(array)
+        )
+        stage = stablehlo.ReduceWindowOp(
+            [shorter], [array], [start], window, window_strides=window, padding=util.dense(padding)
+        )
+        util.copy_region(op, stage.operation)
+        array = stage.result
+    return array

@@ -1,0 +1,70 @@
+"""Tells XLA about the C++ kernels, and offers those that replace a whole primitive."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut import _kernels
+from meshcut.backends.cpu.hlo.ordering import placeholder
+from meshcut.backends.cpu.product import Axis, Strided, count, dense_strides, dot_product
+from meshcut.ir.jax_internals import unrolled_threefry
+
+for _name, _handler in _kernels.handlers().items():
+    jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
+
+MOST_STORED_COUNTERS = 1 << 18
+_RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
+
+
+def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params) -> jax.Array:
+    """Multiplies each group by itself. JAX's lowering for CPUs multiplies every row with every group's matrix."""
+
+    def dense(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array) -> jax.Array:
+        return jax.lax.ragged_dot_general(lhs, rhs, sizes, **params)
+
+    numbers = params["ragged_dot_dimension_numbers"]
+    contracted, batch = numbers.dot_dimension_numbers
+    (ragged,) = numbers.lhs_ragged_dimensions
+    out = jax.eval_shape(dense, lhs, rhs, sizes)
+    same_types = lhs.dtype == rhs.dtype and lhs.dtype.name in _RAGGED_DTYPES
+    out_is_usable = out.dtype == lhs.dtype or (out.dtype == jnp.float32 and lhs.dtype.itemsize == 2)
+    if sizes.ndim != 1 or ragged in batch[0] or not (same_types and out_is_usable and lhs.size and rhs.size):
+        return dense(lhs, rhs, sizes)
+
+    lhs_view, rhs_view, out_strides = Strided.dense(lhs.shape), Strided.dense(rhs.shape), dense_strides(out.shape)
+    if ragged_depth := ragged in contracted[0]:
+        groups, out_strides = Axis(sizes.size, out=out_strides[0]), out_strides[1:]
+    else:
+        (group_dim,) = numbers.rhs_group_dimensions
+        groups = Axis(sizes.size, rhs=rhs_view.strides[group_dim])
+        rhs_view = rhs_view.transposed([dim for dim in range(rhs.ndim) if dim != group_dim])
+        contracted, batch = ((left, [dim - (dim > group_dim) for dim in right]) for left, right in (contracted, batch))
+    product = dot_product(lhs_view, rhs_view, out_strides, contracted, batch)
+    if count(product.depth if ragged_depth else product.rows) != lhs.shape[ragged]:
+        return dense(lhs, rhs, sizes)
+    stamp = placeholder()
+    _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [stamp, out])(
+        lhs,
+        rhs,
+        sizes.astype(jnp.int32),
+        stamp,
+        **product.attributes(),
+        groups=np.array(groups, np.int64),
+        ragged_depth=ragged_depth,
+    )
+    return result
+
+
+def threefry2x32(key0: jax.Array, key1: jax.Array, firsts: jax.Array, seconds: jax.Array) -> Sequence[jax.Array]:
+    """Spelled out, each draw is some 300 instructions to compile and to keep loaded. But a call stores its counters,
+    so large draws are still spelled out, for XLA to fuse."""
+    if key0.size != 1 or key1.size != 1 or firsts.size > MOST_STORED_COUNTERS:
+        return unrolled_threefry(*jnp.broadcast_arrays(key0, key1, firsts, seconds))
+    call = jax.ffi.ffi_call("meshcut_threefry", [firsts, seconds], input_output_aliases={2: 0, 3: 1})
+    return call(key0.reshape(()), key1.reshape(()), firsts, seconds)
+
+
+KERNELS: dict[str, Callable[..., Any]] = {"ragged_dot_general": ragged_dot_general, "threefry2x32": threefry2x32}

@@ -1,0 +1,1 @@
+"""Collectives over shared memory and TCP, which can be aborted. The C++ half is in native/transport/."""

@@ -1,0 +1,276 @@
+"""Turns a per-device program into a JAX function of one device's blocks. Both engines compile its result."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple, Protocol
+
+import jax
+import jax.numpy as jnp
+from jax import lax
+
+from meshcut.backends.emit_loops import emit_pipeline
+from meshcut.backends.emit_streams import Flowing, Streams, emit_streaming_scan
+from meshcut.errors import BadInput
+from meshcut.ir import ArrayType
+from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
+from meshcut.rules import ShardContext
+from meshcut.sharding import Kind, Transfer, block_index
+from meshcut.spmd import (
+    Array,
+    AsyncDone,
+    AsyncStart,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Instruction,
+    MakePartial,
+    Program,
+    Reshard,
+    Stream,
+)
+
+Block = jax.Array
+Observer = Callable[[Array, Block], Block]
+
+
+class Backend(Protocol):
+    """What differs between engines. The token is threaded through every collective, which orders them."""
+
+    @property
+    def streams(self) -> Streams | None:
+        """Without them, the stacks of a Stream move whole, where it stands."""
+
+    def start(self) -> Any: ...
+
+    def rank(self) -> jax.Array: ...
+
+    def transfer(
+        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
+    ) -> tuple[Any, list[Block]]:
+        """If `when` is false, as it must then be on all devices, nothing needs to move: the results are not used."""
+
+    def begin(
+        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
+    ) -> tuple[Any, Any]: ...
+
+    def finish(self, token: Any, pending: Any, after: list[Block]) -> tuple[Any, list[Block]]: ...
+
+    def final_checks(self, token: Any, may_diverge: bool) -> list[Block]:
+        """Returns further results, from which the engine's worker learns whether the collectives went wrong."""
+
+    def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
+
+
+def emit(program: Program, backend: Backend, observe: Observer | None = None) -> Callable[..., list[Block]]:
+    """Typed keys go in and come out as key data. Tests `observe` every result, to poison its padding."""
+
+    def function(*blocks: Block) -> list[Block]:
+        typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
+        token, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
+        return [*map(to_stored, results), *backend.final_checks(token, _may_diverge(program))]
+
+    return function
+
+
+def _may_diverge(program: Program) -> bool:
+    """Whether values decide which collectives are issued."""
+    choices = (each for each in program.main.walk() if isinstance(each, Control) and each.op.name in ("while", "cond"))
+    inside = (each for choice in choices for body in choice.bodies for each in body.walk())
+    transfers = (transfer for each in inside if isinstance(each, Compute | Reshard) for transfer, _ in each.transfers)
+    return any(transfer.kind is not Kind.SLICE for transfer in transfers)
+
+
+class _Flying(NamedTuple):
+    """Takes the place of each block between its AsyncStart and its AsyncDone."""
+
+    pending: Any
+
+
+class _Emitter:
+    def __init__(self, backend: Backend, observe: Observer | None, device: jax.Array, token: Any):
+        self.backend = backend
+        self.observe = observe
+        self.device = device
+        self.token = token
+        self.latest_product: list[Block] = []
+        """Collectives wait for it. Otherwise XLA may issue every gather first, and hold all their results."""
+
+    def run(self, body: Body, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
+        blocks = dict(zip(body.params, operands, strict=True))
+        for instruction in body.instructions:
+            self.step(instruction, blocks)
+        return self.token, [blocks[result] for result in body.results]
+
+    def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
+        operands = [blocks[operand] for operand in instruction.operands]
+        if isinstance(instruction, Stream):
+            blocks.update(zip(instruction.results, self.stream(instruction, operands), strict=True))
+            return
+        if isinstance(instruction, AsyncStart):
+            moves = _stored_moves([transfer for transfer, _ in instruction.transfers], operands)
+            self.token, pending = self.backend.begin(self.token, moves, self.latest_product, when)
+            blocks.update(dict.fromkeys(instruction.results, _Flying(pending)))
+            return
+        for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
+            blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Flowing) else block
+
+    def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
+        if not (streams := self.backend.streams):
+            return self.move([transfer for transfer, _ in stream.transfers], blocks)
+        if stream.leaves:
+            return blocks  # Its scan has opened it.
+        self.token, opened = streams.open_stream(self.token, stream, blocks)
+        return [Flowing(opened, position) for position in range(len(blocks))]
+
+    def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
+        return _Emitter(self.backend, self.observe, self.device, token).run(body, operands)
+
+    def execute(self, instruction: Instruction, blocks: list[Block], when: Block | bool) -> Sequence[Block]:
+        match instruction:
+            case Compute():
+                return self.compute(instruction, blocks)
+            case Constant():
+                return [instruction.results[0].value.constant]
+            case Reshard():
+                return self.move([transfer for transfer, _ in instruction.transfers], blocks, when)
+            case AsyncDone():
+                return self.finish(instruction, blocks)
+            case MakePartial():
+                old, new = instruction.operands[0].sharding, instruction.results[0].sharding
+                is_first = (
+                    block_index([sub_axis for sub_axis in new.partial if sub_axis not in old.partial], self.device) == 0
+                )
+                return [jnp.where(is_first, blocks[0], jnp.zeros_like(blocks[0]))]
+            case Control():
+                self.latest_product = []
+                return getattr(self, f"control_{instruction.op.name}")(instruction, blocks)
+
+    def finish(self, finish: AsyncDone, blocks: list[Any]) -> list[Block]:
+        match blocks[0]:
+            case _Flying(pending):
+                self.token, moved = self.backend.finish(self.token, pending, self.latest_product)
+                return [_received(block, array.type) for block, array in zip(moved, finish.results, strict=True)]
+            case Flowing(opened) if self.backend.streams:
+                self.token, blocks = self.backend.streams.close_stream(self.token, opened)
+        return blocks
+
+    def compute(self, instruction: Compute, blocks: list[Block]) -> list[Block]:
+        def transfer(transfer: Transfer, block: Block) -> Block:
+            return self.move([transfer], [block])[0]
+
+        op = instruction.op
+        local = ShardContext(
+            op, instruction.rule, instruction.strategy, self.device, transfer, self.backend.kernel, self.repeat
+        )
+        results = local.run(blocks)
+        made = [ArrayType(result.shape, result.dtype) for result in results]
+        if made != (expected := [result.block_type for result in instruction.results]):
+            raise BadInput(
+                f'The rule for "{op.name}" at {op.source} made blocks {", ".join(map(str, made))} in place of '
+                f"{', '.join(map(str, expected))}. Correct the rule's factors or its `lower`."
+            )
+        if instruction.rule.flops:
+            self.latest_product = [to_stored(results[0])]
+        return results
+
+    def repeat(self, count: jax.Array, body: Callable[[jax.Array, Any], Any], state: Any) -> Any:
+        def step(number: jax.Array, carried: tuple[Any, Any]) -> tuple[Any, Any]:
+            self.token, state = carried
+            state = body(number, state)
+            return self.token, state
+
+        self.token, state = lax.fori_loop(jnp.int32(0), count, step, (self.token, state))
+        return state
+
+    def move(self, transfers: Sequence[Transfer], blocks: Sequence[Block], when: Block | bool = True) -> list[Block]:
+        types = [ArrayType(transfer.shape, block.dtype) for transfer, block in zip(transfers, blocks, strict=True)]
+        moves = _stored_moves(transfers, blocks)
+        if all(transfer.kind is Kind.SLICE for transfer in transfers):
+            moved = [self.slice(*move) for move in moves]
+        else:
+            self.token, moved = self.backend.transfer(self.token, moves, self.latest_product, when)
+            self.latest_product = []
+        return [_received(block, type) for block, type in zip(moved, types, strict=True)]
+
+    def slice(self, transfer: Transfer, block: Block) -> Block:
+        for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.destination.dims, strict=True)):
+            size = transfer.destination_shape[dim]
+            if added := new[len(old) :]:
+                # A short last block is padded, or the slice would slide back. Empty blocks may hold anything.
+                padding = [(0, -block.shape[dim] % size if axis == dim and size else 0) for axis in range(block.ndim)]
+                block = lax.dynamic_slice_in_dim(
+                    jnp.pad(block, padding), block_index(added, self.device) * size, size, dim
+                )
+        # XLA would merge this slice with one that follows, and lose that one's clamping of its index.
+        return lax.optimization_barrier(block)
+
+    def control_barrier(self, _: Control, blocks: list[Block]) -> list[Block]:
+        return lax.optimization_barrier(blocks)
+
+    def control_scan(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        if (streams := self.backend.streams) and (loop.outflow or any(isinstance(each, Flowing) for each in blocks)):
+            trip = partial(self.nested, loop.bodies[0])
+            self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, trip)
+            return results
+        params = loop.op.params
+        consts, carries = params["num_consts"], params["num_carry"]
+
+        def step(state: Any, stacked: list[Block]) -> tuple[Any, list[Block]]:
+            token, results = self.nested(loop.bodies[0], state[0], [*blocks[:consts], *state[1], *stacked])
+            return (token, results[:carries]), results[carries:]
+
+        start, stacked = (self.token, blocks[consts : consts + carries]), blocks[consts + carries :]
+        (self.token, carried), stacks = lax.scan(step, start, stacked, params["length"], params["reverse"])
+        return [*carried, *stacks]
+
+    def control_pipeline(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        new_emitter = partial(_Emitter, self.backend, self.observe, self.device)
+        self.token, results = emit_pipeline(loop, blocks, self.token, new_emitter)
+        return results
+
+    def control_while(self, loop: Control, blocks: list[Block]) -> list[Block]:
+        consts = blocks[: loop.op.params["num_consts"]]
+        test, body = loop.bodies
+
+        # The test may communicate, so it runs in the body, where the token can pass through it.
+        def tested(token: Any, carries: list[Block]) -> tuple[Any, Any, list[Block]]:
+            token, (go_on,) = self.nested(test, token, [*consts, *carries])
+            return go_on, token, carries
+
+        def step(state: Any) -> Any:
+            return tested(*self.nested(body, state[1], [*consts, *state[2]]))
+
+        _, self.token, results = lax.while_loop(lambda state: state[0], step, tested(self.token, blocks[len(consts) :]))
+        return results
+
+    def control_cond(self, branch: Control, blocks: list[Block]) -> list[Block]:
+        def runner(body: Body) -> Callable[..., Any]:
+            return lambda token, operands: self.nested(body, token, operands)
+
+        self.token, results = lax.switch(blocks[0], [runner(body) for body in branch.bodies], self.token, blocks[1:])
+        return results
+
+
+def _stored_moves(transfers: Sequence[Transfer], blocks: Sequence[Block]) -> list[tuple[Transfer, Block]]:
+    pairs = zip(transfers, blocks, strict=True)
+    return [(_on_stored(each, ArrayType(each.shape, block.dtype)), _sendable(block)) for each, block in pairs]
+
+
+def _sendable(block: Block) -> Block:
+    """A message is whole bytes, so each element of a packed type travels in one of its own, which holds it exactly."""
+    if ArrayType((), block.dtype).is_packed:
+        return block.astype(jnp.float8_e4m3fn if jnp.issubdtype(block.dtype, jnp.floating) else jnp.int8)
+    return to_stored(block)
+
+
+def _received(block: Block, type: ArrayType) -> Block:
+    return block.astype(type.dtype) if type.is_packed else from_stored(block, type)
+
+
+def _on_stored(transfer: Transfer, type: ArrayType) -> Transfer:
+    if not type.is_key:
+        return transfer
+    shape = stored_type(type).shape
+    windows = transfer.windows and transfer.windows + (None,) * (len(shape) - type.rank)
+    return Transfer(shape, stored_sharding(transfer.source, type), stored_sharding(transfer.destination, type), windows)

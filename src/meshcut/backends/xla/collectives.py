@@ -1,0 +1,144 @@
+"""The classic collectives. Several dimensions may change at once, so blocks travel as a stack of equal pieces."""
+
+import functools
+import math
+from collections import defaultdict
+from collections.abc import Callable
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.backends.xla import axes
+from meshcut.backends.xla.primitives import Primitives, is_narrow_float
+from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, block_index, num_shards
+
+_ARITHMETIC = {ReduceOp.PROD: lax.mul, ReduceOp.MAX: lax.max, ReduceOp.MIN: lax.min}
+_BITWISE = {ReduceOp.AND: lax.bitwise_and, ReduceOp.OR: lax.bitwise_or, ReduceOp.XOR: lax.bitwise_xor}
+_ON_BOOLEANS = {
+    ReduceOp.SUM: ReduceOp.OR,
+    ReduceOp.MAX: ReduceOp.OR,
+    ReduceOp.PROD: ReduceOp.AND,
+    ReduceOp.MIN: ReduceOp.AND,
+}
+
+
+def all_gather(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    removed = _flat(_beyond(transfer.source, transfer.destination))
+    return _join(transfer, primitives.all_gather(block, removed), removed)
+
+
+def all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    added = _flat(_beyond(transfer.destination, transfer.source))
+    return _join(transfer, primitives.all_to_all(_cut(transfer, block), added), added)
+
+
+def reduce_scatter(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    added = _flat(_beyond(transfer.destination, transfer.source))
+    return _combine_pieces(primitives, _cut(transfer, block), added, transfer.source.reduce_op)
+
+
+def all_reduce(primitives: Primitives, block: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
+    if reduce_op is ReduceOp.SUM and block.dtype != np.bool_ and not primitives.is_checked:
+        return lax.psum(_widened(block), axes.names(sub_axes)).astype(block.dtype)
+    padded = jnp.pad(block.ravel(), (0, -block.size % num_shards(sub_axes)))
+    share = _combine_pieces(primitives, padded.reshape(num_shards(sub_axes), -1), sub_axes, reduce_op)
+    whole = primitives.all_gather(share, sub_axes).ravel()
+    return whole[: block.size].reshape(block.shape)
+
+
+def permute(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    """Pairs the holders of each block with the devices that want it. One that is both keeps its own."""
+    holders, wanters = defaultdict(set), defaultdict(set)
+    for device in range(primitives.mesh.size):
+        holders[block_index(transfer.source.split_sub_axes + transfer.source.partial, device)].add(device)
+        wanters[block_index(transfer.destination.split_sub_axes + transfer.destination.partial, device)].add(device)
+    pairs: list[tuple[int, int]] = []
+    for index, have in holders.items():
+        want = wanters[index]
+        pairs += [(device, device) for device in sorted(have & want)]
+        pairs += zip(sorted(have - want), sorted(want - have), strict=True)
+    return primitives.permute(block, pairs)
+
+
+def staged_elements(transfer: Transfer) -> int:
+    """The size of the stack of pieces, padding included."""
+    changed = {
+        *_flat(_beyond(transfer.source, transfer.destination)),
+        *_flat(_beyond(transfer.destination, transfer.source)),
+    }
+    return num_shards(changed) * math.prod(_piece_shape(transfer))
+
+
+def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
+    """Device i of the group ends with all the i-th pieces combined. JAX's `pmax` would lose NaNs on CPUs."""
+    dtype = pieces.dtype
+    if dtype == np.bool_:
+        reduce_op = _ON_BOOLEANS.get(reduce_op, reduce_op)
+    if reduce_op is ReduceOp.SUM:
+        return _sum_pieces(primitives, pieces, sub_axes)
+    terms = primitives.all_to_all(pieces, sub_axes)
+    if reduce_op in _ARITHMETIC:
+        return functools.reduce(_ARITHMETIC[reduce_op], _widened(terms)).astype(dtype)
+    return _combine_bits(terms, _BITWISE[reduce_op])
+
+
+def _sum_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes) -> jax.Array:
+    """Gloo's reduce-scatter overwrites data that it is still sending (JAX's issue 40830), so CPUs do without it."""
+
+    def add_locally() -> jax.Array:
+        return _widened(primitives.all_to_all(pieces, sub_axes)).sum(0, promote_integers=False)
+
+    def add_on_the_way() -> jax.Array:
+        return lax.psum_scatter(_widened(pieces), axes.names(sub_axes))
+
+    total = add_locally() if primitives.is_checked else lax.platform_dependent(cpu=add_locally, default=add_on_the_way)
+    return total.astype(pieces.dtype)
+
+
+def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], jax.Array]) -> jax.Array:
+    if jnp.issubdtype(terms.dtype, jnp.complexfloating):
+        return lax.complex(_combine_bits(terms.real, combine), _combine_bits(terms.imag, combine))
+    if jnp.issubdtype(terms.dtype, jnp.floating):
+        return _combine_bits(terms.view(f"uint{8 * terms.dtype.itemsize}"), combine).view(terms.dtype)
+    return functools.reduce(combine, terms)
+
+
+def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
+    """A stack with one piece for each device that the destination splits this block among."""
+    counts = [num_shards(sub_axes) for sub_axes in _beyond(transfer.destination, transfer.source)]
+    piece = _piece_shape(transfer)
+    padding = [(0, count * size - held) for count, size, held in zip(counts, piece, block.shape, strict=True)]
+    grid = jnp.pad(block, padding).reshape([size for pair in zip(counts, piece, strict=True) for size in pair])
+    return grid.transpose([*range(0, grid.ndim, 2), *range(1, grid.ndim, 2)]).reshape(-1, *piece)
+
+
+def _join(transfer: Transfer, pieces: jax.Array, order: SubAxes) -> jax.Array:
+    """Lays out a stack of pieces, which is indexed by its senders' coordinates along `order`."""
+    removed, piece = _beyond(transfer.source, transfer.destination), pieces.shape[1:]
+    grid = pieces.reshape(*(sub_axis.size for sub_axis in order), *piece)
+    permutation = [
+        axis for dim, sub_axes in enumerate(removed) for axis in (*map(order.index, sub_axes), len(order) + dim)
+    ]
+    joined = grid.transpose(permutation).reshape(
+        [num_shards(sub_axes) * size for sub_axes, size in zip(removed, piece, strict=True)]
+    )
+    return lax.slice(joined, [0] * joined.ndim, transfer.destination_shape)
+
+
+def _piece_shape(transfer: Transfer) -> tuple[int, ...]:
+    return tuple(map(min, transfer.source_shape, transfer.destination_shape))
+
+
+def _beyond(sharding: Sharding, other: Sharding) -> list[SubAxes]:
+    """For each dimension, the minor parts that `sharding` has and `other` lacks."""
+    return [sub_axes[len(fewer) :] for sub_axes, fewer in zip(sharding.dims, other.dims, strict=True)]
+
+
+def _flat(dims: list[SubAxes]) -> SubAxes:
+    return tuple(sub_axis for sub_axes in dims for sub_axis in sub_axes)
+
+
+def _widened(block: jax.Array) -> jax.Array:
+    return block.astype(np.float32) if is_narrow_float(block) else block

@@ -1,0 +1,79 @@
+"""Measures the machines at hand, as the Links that the planner takes."""
+
+import itertools
+import statistics
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import replace
+from pathlib import Path
+
+from meshcut.calibration import probes
+from meshcut.errors import BadInput
+from meshcut.planner.cost import transfer_seconds
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.train import train
+from meshcut.runtime.telemetry.events import Event
+from meshcut.sharding import Mesh, Sharding, Transfer
+from meshcut.target import Link, Target
+
+ROUNDS = 5
+"""Of every probe, after one that warms up. The median counts."""
+ITEM_BYTES = 4
+LEAST_S = 1e-7
+
+
+def calibrate(machines: int, workers_per_machine: int, run_dir: Path, cluster: Cluster) -> Target:
+    mesh = Mesh.of({probes.BETWEEN: machines, probes.INSIDE: workers_per_machine})
+    chosen, guess = (
+        probes.probes(mesh.sizes),
+        replace(Target.for_machines(workers_per_machine), inner_axis=probes.INSIDE),
+    )
+    steps, ends_s = (ROUNDS + 1) * len(chosen), dict[int, float]()
+
+    def note(event: Event) -> None:
+        if event["event"] == "step":
+            ends_s[event["step"]] = event["time"]
+
+    options = {"target": guess, "memory": None}
+    training = Training(probes.__file__, mesh.sizes, steps, run_dir, compiler_options=options, commit_every=steps)
+    if train(training, cluster, [note]).stopped_by:
+        raise KeyboardInterrupt
+    if len(ends_s) < steps:
+        raise BadInput(f"{run_dir} holds an earlier calibration. Give --run-dir a new directory.")
+    taken_s = defaultdict(list)
+    for step, name in zip(range(len(chosen), steps), itertools.cycle(chosen)):
+        taken_s[name].append(ends_s[step + 1] - ends_s[step])
+    idle_s = statistics.median(taken_s.pop("idle"))
+    each_s = {name: max(statistics.median(s) - idle_s, LEAST_S) / chosen[name].repeats for name, s in taken_s.items()}
+    return fit(each_s, mesh, guess)
+
+
+def fit(each_s: Mapping[str, float], mesh: Mesh, guess: Target) -> Target:
+    """From the seconds for one repeat of each probe. A link that was not there to measure keeps its guess."""
+    target = replace(
+        guess,
+        flops_per_s=_rounded(2 * probes.WIDTH**3 / each_s["products"]),
+        memory_bytes_per_s=_rounded(2 * probes.STREAMED_ELEMENTS * ITEM_BYTES / each_s["memory"]),
+    )
+    inside, between = (_fit_link(axis, each_s, mesh, target) for axis in (probes.INSIDE, probes.BETWEEN))
+    return replace(target, inside=inside or guess.inside, between=between or guess.between, inner_axis=None)
+
+
+def _fit_link(axis: str, each_s: Mapping[str, float], mesh: Mesh, target: Target) -> Link | None:
+    """The figures with which the planner's own model gives the measured times."""
+    if mesh.sizes[axis] == 1:
+        return None
+
+    def modelled_s(size: str, link: Link) -> float:
+        probe = probes.probes(mesh.sizes)[f"{axis} {size}"]
+        other, gathered = (mesh.sub_axes_of(name) for name in probe.sharding)
+        gather = Transfer(probe.shape, Sharding((other, gathered, ())), Sharding((other, (), ())))
+        return transfer_seconds(gather, ITEM_BYTES, mesh, replace(target, inside=link, between=link))
+
+    small_s, large_s = each_s[f"{axis} small"], each_s[f"{axis} large"]
+    rounds, sent_bytes = modelled_s("small", Link(1e30, 1.0)), modelled_s("large", Link(1.0, 0.0))
+    return Link(_rounded(sent_bytes / max(large_s - small_s, large_s / 2)), _rounded(small_s / rounds))
+
+
+def _rounded(figure: float) -> float:
+    return float(f"{figure:.2g}")

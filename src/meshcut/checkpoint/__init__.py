@@ -1,0 +1,51 @@
+"""Saved state: shard files, and the one log that says which of them count. See docs/storage.md."""
+
+from meshcut.checkpoint.disk import Disk, UncachedDisk
+from meshcut.checkpoint.etcd import Etcd
+from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
+from meshcut.checkpoint.formats.weights import check_weights, open_weights
+from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
+from meshcut.checkpoint.log.log import CommitLog
+from meshcut.checkpoint.records import Checkpoint, Commit, Machine, Placement, Retained, Run, Save
+from meshcut.checkpoint.replication.copies import CopyService
+from meshcut.checkpoint.run_dir import default_etcd_name, open_log, read_saved, remember_etcd
+from meshcut.checkpoint.shards import digest
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.schema import SavedLeaf, Schema
+from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES
+from meshcut.checkpoint.shards.shards import Shards
+
+__all__ = [
+    "SCRATCH_BYTES",
+    "Checkpoint",
+    "Commit",
+    "CommitLog",
+    "CopyService",
+    "Damaged",
+    "Disk",
+    "Etcd",
+    "Fenced",
+    "LogUnavailable",
+    "Machine",
+    "Placement",
+    "Reader",
+    "Retained",
+    "Run",
+    "Save",
+    "SaveFailed",
+    "SavedLeaf",
+    "Schema",
+    "Shards",
+    "UncachedDisk",
+    "Unreachable",
+    "check_weights",
+    "default_etcd_name",
+    "digest",
+    "is_live",
+    "lock_run",
+    "open_log",
+    "open_weights",
+    "read_saved",
+    "refuse_if_live",
+    "remember_etcd",
+]

@@ -1,0 +1,74 @@
+"""Writes a commit as whole arrays, a window at a time, so that the state never has to fit in memory."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from meshcut.checkpoint.disk import Bytes, Disk, publish
+from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.schema import SavedLeaf
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.sharding import Box
+
+WINDOW_BYTES = 1 << 25
+_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json"}
+
+
+def export_destination(out: Path) -> Path:
+    """Returns the path that an export to `out` creates or replaces, after following symbolic links.
+
+    An export is renamed into place, which would destroy whatever is there. So this refuses a FIFO or a device, and
+    anything that belongs to a run, be it this one or another.
+    """
+    path = Path(os.path.realpath(out))
+    if os.path.lexists(path) and not (path.is_file() or path.is_dir()):
+        raise BadInput(f"{out} is not a regular file, and an export would replace it. Name a regular file.")
+    for entry in (path, *path.parents[:-1]):
+        is_other_file = entry.is_file() and entry.suffix != ".safetensors"
+        if (entry.name in _RUN_FILES or is_other_file) and _is_run_directory(entry.parent):
+            raise BadInput(f"{entry} belongs to the run in {entry.parent}. Export to another place.")
+    return path
+
+
+def _is_run_directory(directory: Path) -> bool:
+    has_log = os.path.isdir(directory / "log" / "000000") or os.path.isfile(directory / "etcd.json")
+    return has_log and os.path.isdir(directory / "shards")
+
+
+def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
+    """The leaf in row-major order."""
+    for box in boxes.slabs(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
+        window = np.empty(boxes.extents(box), leaf.dtype)
+        reader.read(leaf.name, box, window)
+        yield box, window
+
+
+def export_safetensors(reader: Reader, path: Path) -> None:
+    """The file appears only if every byte of it was verified. Equal states give equal files, on any mesh."""
+    if path.is_dir() or not path.parent.is_dir():
+        raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
+    if tensor_format.METADATA_KEY in reader.schema.by_name:
+        raise BadInput(
+            f"The state has a leaf named {tensor_format.METADATA_KEY}, which is a name that safetensors reserves. "
+            "Export with --orbax, or rename the leaf in the job."
+        )
+    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # Keeps every array aligned.
+    metadata = {"step": str(reader.commit.step)}
+    for leaf in leaves:
+        if leaf.dtype not in tensor_format.DTYPE_CODES:
+            metadata[tensor_format.dtype_key(leaf.name)] = leaf.dtype
+
+    def content() -> Iterator[Bytes]:
+        yield tensor_format.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+        for leaf in leaves:
+            for _, window in windows(reader, leaf):
+                yield boxes.raw_bytes(window)
+
+    try:
+        publish(Disk(), path, content(), replace=True)
+    except OSError as error:
+        raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None

@@ -1,0 +1,134 @@
+"""Exports a commit as an Orbax checkpoint, and reads an Orbax checkpoint as initial weights.
+
+This module does not import Orbax, which is optional and too large for a worker's memory bound. orbax_arrays.py does.
+"""
+
+import contextlib
+import importlib.util
+import os
+import resource
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.shard_file import SLAB_BYTES
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc import BlockingChannel, ChannelClosed
+from meshcut.sharding import Box
+
+_TREE_FILE = "_METADATA"
+
+Catalogue = dict[str, tuple[tuple[int, ...], str]]
+"""Each array's shape and dtype."""
+
+
+def export_orbax(reader: Reader, path: Path) -> None:
+    """As nested dictionaries, one level for each part of a leaf's name. The directory appears only when whole."""
+    _require_orbax()
+    if os.path.lexists(path) or not path.parent.is_dir():
+        raise BadInput(f"Cannot create the directory {path}. Name a new one, in a directory that exists.")
+    if empty := [leaf.name for leaf in reader.schema.leaves if 0 in leaf.shape]:
+        raise BadInput(f"Orbax cannot hold {empty[0]}, which has no elements. Export to safetensors instead.")
+    _check_names([leaf.name for leaf in reader.schema.leaves])
+    from meshcut.checkpoint.orbax_arrays import save_commit
+
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
+        draft = Path(scratch).resolve() / "draft"
+        try:
+            save_commit(reader, draft)
+            shutil.move(draft, path)
+        except (OSError, ValueError) as error:
+            raise MeshcutError(f"Cannot write {path}: {error}. Choose another place.") from None
+
+
+def _check_names(names: list[str]) -> None:
+    """Refuses leaves that Orbax could not read back. It names each array's directory by its keys, joined with dots."""
+    taken = {"", ".", "..", _TREE_FILE, "_CHECKPOINT_METADATA", "_sharding", "_strings.json", "manifest.ocdbt"}
+    inner_nodes = {name[:end] for name in names for end, character in enumerate(name) if character == "/"}
+    for name in names:
+        directory = (name or "value").replace("/", ".")
+        if directory in taken or name in inner_nodes:
+            raise BadInput(
+                f"Orbax cannot hold the leaf {name!r}, whose name clashes with another leaf's or with one of Orbax's "
+                "own files. Export to safetensors instead."
+            )
+        taken.add(directory)
+
+
+class OrbaxArray(NamedTuple):
+    helper: BlockingChannel
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+
+    def read(self, box: Box, out: np.ndarray) -> None:
+        self.helper.send((self.name, box))
+        for slab in _slabs(box, self.dtype):
+            data = np.frombuffer(_answer(self.helper), self.dtype)
+            boxes.view(out, box, slab)[...] = data.reshape(boxes.extents(slab))
+
+
+@contextlib.contextmanager
+def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
+    """Reads through a helper process. A chunk can be a whole array, which a worker has no room to unpack."""
+    _require_orbax()
+    ours, theirs = socket.socketpair()
+    command = [sys.executable, "-P", "-c", f"import {__name__} as m; m.serve()", str(_item_directory(path))]
+    with theirs:
+        process = subprocess.Popen(command, stdin=theirs.fileno(), env=os.environ | {"JAX_PLATFORMS": "cpu"})
+    with process, contextlib.closing(BlockingChannel(ours, Catalogue | bytearray | list[str])) as helper:
+        yield {name: OrbaxArray(helper, name, *about) for name, about in _answer(helper).items()}
+
+
+def serve() -> None:
+    """The helper: lists the arrays, then answers each (name, box) with the box's slabs."""
+    for limit in (resource.RLIMIT_DATA, resource.RLIMIT_AS):
+        resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # The worker's limit is not for us.
+    from meshcut.checkpoint.orbax_arrays import open_arrays
+
+    directory, channel = Path(sys.argv[1]), BlockingChannel(socket.socket(fileno=0), tuple[str, Box])
+    with contextlib.suppress(ChannelClosed):
+        try:
+            arrays = open_arrays(directory)
+            channel.send({name: (array.shape, array.dtype.name) for name, array in arrays.items()})
+            while True:
+                name, box = channel.receive()
+                block = arrays[name][tuple(slice(*span) for span in box)].read().result()
+                for slab in _slabs(box, block.dtype.name):
+                    channel.send(boxes.raw_bytes(boxes.view(block, box, slab)))
+        except Exception as error:  # Orbax raises errors of many types for a checkpoint that it cannot parse.
+            channel.send([f"Cannot read the Orbax checkpoint {directory}: {str(error).partition(' [source')[0]}."])
+
+
+def _item_directory(path: Path) -> Path:
+    """A CheckpointManager keeps each item of a step in a directory of its own."""
+    found = [path] if (path / _TREE_FILE).exists() else [file.parent for file in sorted(path.glob(f"*/{_TREE_FILE}"))]
+    if len(found) != 1:
+        choice = f"one of {', '.join(map(str, found))}" if found else "the directory of one step"
+        raise BadInput(f"{path} holds neither safetensors files nor just one Orbax tree. Name {choice}.")
+    return found[0].resolve()  # TensorStore refuses a path with ".." in it.
+
+
+def _answer(helper: BlockingChannel) -> Any:
+    answer = helper.receive()
+    if isinstance(answer, list):
+        raise BadInput(f"{answer[0]} Name one that is whole.")
+    return answer
+
+
+def _slabs(box: Box, dtype: str) -> Iterator[Box]:
+    return boxes.slabs(box, SLAB_BYTES // np.dtype(dtype).itemsize)
+
+
+def _require_orbax() -> None:
+    if importlib.util.find_spec("orbax") is None or importlib.util.find_spec("orbax.checkpoint") is None:
+        raise BadInput("Orbax checkpoints need an extra. Run: pip install 'meshcut[orbax]'")

@@ -1,0 +1,172 @@
+"""Weights from elsewhere, to start a run from. Each worker reads only its own blocks."""
+
+import contextlib
+import functools
+import math
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from meshcut.checkpoint.disk import Disk
+from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.formats.orbax import OrbaxArray, open_orbax
+from meshcut.checkpoint.retries import with_retries
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.schema import LeafLike
+from meshcut.checkpoint.shards.shard_file import SLAB_BYTES
+from meshcut.errors import BadInput
+from meshcut.sharding import Box
+
+_DTYPES = {code: dtype for dtype, code in tensor_format.DTYPE_CODES.items()}
+
+
+class StoredArray(Protocol):
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+    @property
+    def dtype(self) -> str: ...
+    def read(self, box: Box, out: np.ndarray) -> None:
+        """Fills the front of `out`, converting to its dtype."""
+
+
+class Weights:
+    def __init__(self, source: str, arrays: dict[str, StoredArray]) -> None:
+        self.source = source
+        self.names = arrays.keys()
+        self._arrays = arrays
+
+    def check(self, leaf: LeafLike) -> None:
+        stored = self._arrays[leaf.name]
+        if stored.shape != leaf.shape or _kind(stored.dtype) != _kind(leaf.dtype):
+            raise BadInput(
+                f"{leaf.name} is {stored.dtype}{list(stored.shape)} in {self.source}, and "
+                f"{leaf.dtype}{list(leaf.shape)} in the job. Make them agree, or leave it out of the weights."
+            )
+
+    def read_block(self, leaf: LeafLike, rank: int, out: np.ndarray) -> None:
+        self.check(leaf)
+        self._arrays[leaf.name].read(leaf.sharding.box(leaf.shape, rank), out)
+
+
+@contextlib.contextmanager
+def open_weights(source: str) -> Iterator[Weights]:
+    """A safetensors file, a directory of them, or an Orbax checkpoint. "params=PATH" puts them under params/."""
+    prefix, path = _split(source)
+    if not path.exists():
+        raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
+    with contextlib.ExitStack() as stack:
+        files = sorted(path.glob("*.safetensors")) if path.is_dir() else [path]
+        arrays: dict[str, FileArray | OrbaxArray] = {}
+        for file in files:
+            found = _arrays_in(file)
+            if repeated := found.keys() & arrays.keys():
+                raise BadInput(f"{min(repeated)} is in more than one file of {path}. Name just one of the files.")
+            arrays |= found
+        if not files:
+            arrays |= stack.enter_context(open_orbax(path))
+        yield Weights(source, {"/".join(filter(None, [prefix, name])): array for name, array in arrays.items()})
+
+
+def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[str, str]:
+    """Refuses weights that do not fit. Returns the source with an absolute path, and a line for the user."""
+    by_name = {leaf.name: leaf for leaf in leaves}
+    with open_weights(source) as weights:
+        used = [name for name in by_name if name in weights.names]
+        unused = [name for name in weights.names if name not in by_name]
+        if not used:
+            raise BadInput(
+                f"No array in {source} has the name of a leaf of the state. It has {_some(unused)}, and the state has "
+                f"{_some(list(by_name))}. To load them under a prefix, write it as PREFIX=PATH."
+            )
+        for name in used:
+            weights.check(by_name[name])
+    note = f"{len(used)} of the state's {len(by_name)} leaves start from {source}."
+    if fresh := [name for name in by_name if name not in weights.names]:
+        note += f" Left to `init`: {_some(fresh)}."
+    if unused:
+        note += f" Not in the state, and ignored: {_some(unused)}."
+    prefix, path = _split(source)
+    return f"{prefix}={path.absolute()}" if prefix else str(path.absolute()), note
+
+
+class FileArray(NamedTuple):
+    path: Path
+    offset: int
+    shape: tuple[int, ...]
+    dtype: str
+
+    def read(self, box: Box, out: np.ndarray) -> None:
+        """Reads whole rows and keeps a part of each, since reading a narrow column directly is a call an element."""
+        if not boxes.volume(box):
+            return
+        itemsize = np.dtype(self.dtype).itemsize
+        whole, max_elements = boxes.whole(self.shape), SLAB_BYTES // max(itemsize, out.itemsize)
+        exact = next((dim + 1 for dim in range(len(box)) if boxes.volume(whole[dim + 1 :]) <= max_elements), 0)
+        for rows in _contiguous((*box[:exact], *whole[exact:]), exact, max_elements):
+            scratch = np.empty(boxes.extents(rows), self.dtype)
+            first = sum(start * math.prod(self.shape[dim + 1 :]) for dim, (start, _) in enumerate(rows))
+            offset = self.offset + first * itemsize
+            read = functools.partial(Disk().read_into, self.path, offset, boxes.raw_bytes(scratch))
+            if with_retries(read) < scratch.nbytes:
+                raise BadInput(f"{self.path} changed while it was being read. Start the run again.")
+            shared = boxes.overlap(rows, box)
+            assert shared is not None
+            boxes.view(out, box, shared)[...] = boxes.view(scratch, rows, shared)
+
+
+def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
+    """Cuts a box that is whole from dimension `exact` on into slabs that are each one run of the file."""
+    outer = max(exact - 1, 0)
+    for index in boxes.slabs(box[:outer], 1):
+        yield from boxes.slabs((*index, *box[outer:]), max_elements)
+
+
+def _arrays_in(path: Path) -> dict[str, FileArray]:
+    def read() -> dict[str, FileArray]:
+        with open(path, "rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            length = int.from_bytes(file.read(tensor_format.LENGTH.size), "little")
+            if length > min(size, tensor_format.MAX_HEADER_BYTES):
+                raise ValueError("it has no header")
+            tensors, metadata = tensor_format.decode_header(file.read(length))
+            start = file.tell()
+        return {name: _placed(path, size, start, name, tensor, metadata) for name, tensor in tensors.items()}
+
+    try:
+        return with_retries(read)
+    except (OSError, ValueError) as error:
+        raise BadInput(f"Cannot read {path} as safetensors: {error}. Name a file that is whole.") from None
+
+
+def _placed(
+    path: Path, size: int, data_start: int, name: str, tensor: tensor_format.Tensor, metadata: dict[str, str]
+) -> FileArray:
+    dtype, shape = _DTYPES.get(tensor.dtype), tensor.shape
+    if exported_as := metadata.get(tensor_format.dtype_key(name)):
+        dtype, shape = exported_as if exported_as in np.sctypeDict else None, shape[:-1]
+    if dtype is None:
+        raise ValueError(f"{name} has the unknown dtype {exported_as or tensor.dtype}")
+    start, stop = tensor.data_offsets
+    if min((start, *shape)) < 0 or stop - start != math.prod(shape) * np.dtype(dtype).itemsize:
+        raise ValueError(f"{name} does not have the size of its shape")
+    if data_start + stop > size:
+        raise ValueError(f"it ends before {name} does")
+    return FileArray(path, data_start + start, shape, dtype)
+
+
+def _split(source: str) -> tuple[str, Path]:
+    prefix, equals, path = source.partition("=")
+    return (prefix.strip("/"), Path(path)) if equals and not os.path.exists(source) else ("", Path(source))
+
+
+def _kind(dtype: str) -> str:
+    """Arrays are converted within a kind, as from bfloat16 weights to float32 state."""
+    return next((kind for kind in ("float", "int", "complex") if kind in dtype), dtype)
+
+
+def _some(names: list[str], shown: int = 3) -> str:
+    more = f" and {len(names) - shown} more" if len(names) > shown else ""
+    return (", ".join(names[:shown]) or "nothing") + more

@@ -1,0 +1,173 @@
+"""Locks that say who is using a run directory: one command that trains, and any number of readers.
+
+Both are byte-range locks on the empty file `DIR/lock`, so they end with their process and work on NFS. Byte 0 is the
+training lock, and every other byte pins a save. Safety against a stale coordinator comes from the log, not from here.
+
+Whoever can open a file can take a read lock on it, and so block its owner. A lock file is therefore open only to those
+who may write to its directory, and could delete the run anyway.
+"""
+
+import contextlib
+import fcntl
+import os
+import stat
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from meshcut.checkpoint.records import Save
+from meshcut.checkpoint.retries import with_retries
+from meshcut.errors import BadInput
+
+_FLOCK = struct.Struct("hhqqi4x")
+_TRAINING_BYTE = 0
+_TO_THE_END = 0
+
+
+@contextlib.contextmanager
+def lock_run(run_dir: str | Path, shared: bool = False) -> Iterator[None]:
+    """Holds the training lock, creating the directory if need be. A coordinator and its standbys take it as `shared`.
+
+    Processes that are forked inside, and do not exec, keep the lock alive.
+    """
+    try:
+        os.makedirs(run_dir, exist_ok=True)
+        file = open_lock_file(_path(run_dir))
+    except OSError as error:
+        raise BadInput(f"Cannot use {run_dir} as a run directory: {error.strerror}. Choose another.") from None
+    try:
+        try:
+            _set(file, fcntl.F_RDLCK if shared else fcntl.F_WRLCK, _TRAINING_BYTE, 1)
+        except (BlockingIOError, PermissionError):
+            raise _in_use(run_dir) from None
+        yield
+    finally:
+        os.close(file)
+
+
+def open_lock_file(path: Path) -> int:
+    """Opens or creates a file that only the writers of its directory can lock, and returns its descriptor."""
+    file = with_retries(lambda: os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
+    was_exposed = _is_exposed(file, path)
+    try:
+        if stat.S_IMODE(os.fstat(file).st_mode) != (mode := _writers_only(file, path)):
+            os.fchmod(file, mode)
+    except OSError:  # It belongs to another writer, or the file system has no modes.
+        return file
+    if was_exposed and not _is_exposed(file, path) and _holder(file, 0, _TO_THE_END) == fcntl.F_RDLCK:
+        # An earlier version left it readable. A new mode does not end a stranger's lock, but a new file does.
+        os.close(file)
+        path.unlink(missing_ok=True)
+        return open_lock_file(path)
+    return file
+
+
+def is_live(run_dir: str | Path) -> bool | None:
+    """Returns whether a command is training in the directory, or None if this user cannot open the lock file."""
+    try:
+        return _is_locked(run_dir, _TRAINING_BYTE)
+    except OSError:
+        return None
+
+
+def refuse_if_live(run_dir: str | Path) -> None:
+    """Raises BadInput if a command is training in the directory."""
+    if is_live(run_dir):
+        raise _in_use(run_dir)
+
+
+class Pin:
+    """A reader's claim on saves: on all of them until it is narrowed to one, and on that one until it is closed.
+
+    A reader pins, reads the log, then narrows. The garbage collector reads the log, then looks for pins. So either the
+    collector sees the pin, or the reader sees that the commit is retired. Neither ever waits for the other.
+
+    A user who may only read the directory gets a pin that holds nothing.
+    """
+
+    def __init__(self, run_dir: str | Path) -> None:
+        self._file: int | None = None
+        with contextlib.suppress(OSError):
+            self._file = with_retries(lambda: os.open(_path(run_dir), os.O_RDONLY))
+        if self._file is not None:
+            _set(self._file, fcntl.F_RDLCK, _TRAINING_BYTE + 1, _TO_THE_END)
+
+    @property
+    def holds(self) -> bool:
+        """Whether the garbage collector can see this pin."""
+        return self._file is not None
+
+    def narrow(self, save: Save) -> None:
+        """Releases every save but this one."""
+        if self._file is not None:
+            _set(self._file, fcntl.F_UNLCK, _TRAINING_BYTE, _byte(save))
+            _set(self._file, fcntl.F_UNLCK, _byte(save) + 1, _TO_THE_END)
+
+    def close(self) -> None:
+        """Releases the pin."""
+        if self._file is not None:
+            os.close(self._file)
+            self._file = None
+
+
+def allow_pins(run_dir: Path) -> None:
+    """Creates the lock file on a machine that collects garbage but where no command holds `lock_run`."""
+    os.makedirs(run_dir, exist_ok=True)
+    os.close(open_lock_file(_path(run_dir)))
+
+
+def is_pinned(run_dir: Path, save: Save) -> bool:
+    """Returns whether a reader holds a `Pin` on the save."""
+    return _is_locked(run_dir, _byte(save))
+
+
+def _in_use(run_dir: str | Path) -> BadInput:
+    return BadInput(f"{run_dir} is in use by a run that is still going. Stop it, or use another --run-dir.")
+
+
+def _path(run_dir: str | Path) -> Path:
+    return Path(run_dir) / "lock"
+
+
+def _byte(save: Save) -> int:
+    """Returns the byte that pins a save. If two saves share one, a save is at worst kept for longer."""
+    return _TRAINING_BYTE + 1 + (save.generation % 2**22 << 40) + save.step % 2**40
+
+
+def _writers_only(file: int, path: Path) -> int:
+    """Returns the mode that opens the file to just those who can delete it."""
+    directory, mode = path.parent.stat(), 0o600
+    if directory.st_mode & stat.S_ISVTX:
+        return mode
+    if directory.st_mode & stat.S_IWOTH:
+        return 0o666
+    if directory.st_mode & stat.S_IWGRP and directory.st_gid == os.fstat(file).st_gid:
+        return 0o660
+    return mode
+
+
+def _is_exposed(file: int, path: Path) -> bool:
+    """Returns whether someone who cannot write to the directory can open the file."""
+    return bool(os.fstat(file).st_mode & 0o044 & ~_writers_only(file, path))
+
+
+def _set(file: int, kind: int, start: int, length: int) -> None:
+    fcntl.fcntl(file, fcntl.F_OFD_SETLK, _FLOCK.pack(kind, os.SEEK_SET, start, length, 0))
+
+
+def _holder(file: int, start: int, length: int) -> int:
+    """Returns the kind of lock that another descriptor holds in the range: F_RDLCK, F_WRLCK or F_UNLCK."""
+    found = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, start, length, 0))
+    return _FLOCK.unpack(found)[0]
+
+
+def _is_locked(run_dir: str | Path, byte: int) -> bool:
+    path = _path(run_dir)
+    try:
+        with with_retries(lambda: open(path, "rb")) as file:
+            kind = _holder(file.fileno(), byte, 1)
+            if byte == _TRAINING_BYTE and kind == fcntl.F_RDLCK:
+                return not _is_exposed(file.fileno(), path)  # Anybody could have taken it.
+            return kind != fcntl.F_UNLCK
+    except (FileNotFoundError, NotADirectoryError):
+        return False

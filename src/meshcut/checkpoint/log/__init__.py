@@ -1,0 +1,1 @@
+"""The commit log, which records the saved steps and fences old leaders."""

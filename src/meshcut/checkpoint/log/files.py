@@ -1,0 +1,82 @@
+"""Log entries as files. Linking a synced file to its name is "create if absent", on NFS too."""
+
+import errno
+import re
+from pathlib import Path
+
+from meshcut.checkpoint.disk import Disk, publish, read_whole, sync_ancestors
+from meshcut.checkpoint.failures import LogUnavailable
+
+ENTRIES_PER_DIRECTORY = 1000
+"""Finding the end of the log lists two short directories, however long the log is."""
+
+
+class FileLog:
+    def __init__(self, root: Path, disk: Disk) -> None:
+        self._root = root
+        self._disk = disk
+        self._prepared: Path | None = None
+
+    def create(self, index: int, data: bytes) -> bool:
+        path = self._path(index)
+        try:
+            if path.parent != self._prepared:
+                self._prepare(index)
+            publish(self._disk, path, [data], replace=False)
+        except FileExistsError:
+            self._sync(path.parent)  # It may be ours, if NFS repeated the request.
+            return False
+        except OSError as error:
+            raise self._unavailable(error) from None
+        return True
+
+    def read(self, index: int) -> bytes | None:
+        try:
+            return read_whole(self._disk, self._path(index))
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            raise self._unavailable(error) from None
+
+    def last(self) -> int:
+        try:
+            for name in sorted(self._disk.names(self._root), reverse=True):
+                if re.fullmatch(r"[0-9]{6}", name):
+                    files = self._disk.names(self._root / name)
+                    if indices := [int(file[:9]) for file in files if re.fullmatch(r"[0-9]{9}\.json", file)]:
+                        self._settle(self._root / name)
+                        return max(indices)
+        except OSError as error:
+            raise self._unavailable(error) from None
+        return -1
+
+    def place(self, index: int) -> str:
+        return str(self._path(index))
+
+    def _path(self, index: int) -> Path:
+        return self._root / f"{index // ENTRIES_PER_DIRECTORY:06}" / f"{index:09}.json"
+
+    def _prepare(self, index: int) -> None:
+        directory = self._path(index).parent
+        self._disk.make_directory(directory)
+        sync_ancestors(self._disk, directory)
+        if index:  # The previous entry's writer may have died between linking it and syncing its directory.
+            self._disk.sync_directory(self._path(index - 1).parent)
+        self._prepared = directory
+
+    def _settle(self, directory: Path) -> None:
+        """A reader acts on what it sees, and the last entry's writer may not have synced it yet."""
+        try:
+            self._disk.sync_directory(directory)
+        except OSError as error:
+            if error.errno not in (errno.EROFS, errno.EINVAL):  # An archive, to which nothing is being written.
+                raise
+
+    def _sync(self, directory: Path) -> None:
+        try:
+            self._disk.sync_directory(directory)
+        except OSError as error:
+            raise self._unavailable(error) from None
+
+    def _unavailable(self, error: OSError) -> LogUnavailable:
+        return LogUnavailable(f"Cannot use the commit log in {self._root}: {error.strerror}.")

@@ -1,0 +1,275 @@
+"""The fenced commit log. It alone says which steps exist.
+
+Its only write is "create entry N if absent". Commits and new generations compete for the same next entry, so a
+coordinator that has been replaced cannot commit, however long it was paused and whatever it believes.
+"""
+
+import contextlib
+import itertools
+import secrets
+import time
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
+from meshcut.checkpoint.log import entries
+from meshcut.checkpoint.log.entries import Backend, Body, Entry, Generation, Head, RunPart
+from meshcut.checkpoint.records import Checkpoint, Commit, Placement, Retained, Run, Save
+from meshcut.errors import BadInput
+
+RUN_PART_BYTES = 1 << 19
+CACHED_ENTRIES = 64
+MAX_SKIPPED_ENTRIES = 10_000
+"""A stray file can make a log look a billion entries long."""
+
+B = TypeVar("B", bound=Body)
+
+
+class CommitLog:
+    """A view as of the last `refresh` or write. One thread may use it at a time.
+
+    `skip_damaged` is for a user who has named a step to go back to: it looks past damaged entries.
+    """
+
+    def __init__(self, backend: Backend, *, skip_damaged: bool = False) -> None:
+        self._backend = backend
+        self._skip_damaged = skip_damaged
+        self._writer = secrets.token_hex(8)
+        self._attempts = itertools.count()
+        self._own_generation: int | None = None
+        self._head = Head()
+        self._length = 0
+        self._entries: dict[int, Entry] = {}
+        self._runs: dict[int, Run] = {}
+        self.refresh()
+
+    def refresh(self, known_length: int = 0) -> None:
+        """A log cannot tell that its newest entries are gone. Whoever has seen it longer can."""
+        length = max(self._backend.last() + 1, known_length)
+        if length > self._length:
+            self._head = self._head_before(length, self._skip_damaged)
+            self._length = length
+
+    @property
+    def generation(self) -> int:
+        return self._head.generation
+
+    @property
+    def leader(self) -> str:
+        return self._head.leader
+
+    @property
+    def leads(self) -> bool:
+        """Whether the latest entry is this writer's, though it may never have heard that the write landed."""
+        return self._length > 0 and self._entry(self._length - 1).writer == self._writer
+
+    @property
+    def started_at(self) -> float | None:
+        """The Unix time at which the run was first started, if the log's first entry is intact and records it."""
+        with contextlib.suppress(Damaged):
+            if self._length and (time_ms := self._body(0, Generation).time_ms):
+                return time_ms / 1000
+        return None
+
+    @property
+    def run(self) -> Run | None:
+        return None if self._head.run_at is None else self._run(self._head.run_at)
+
+    @property
+    def placement(self) -> Placement | None:
+        return self._placement(self._head)
+
+    @property
+    def latest(self) -> Commit | None:
+        return next((commit for _, commit in self._kept(self._skip_damaged)), None)
+
+    @property
+    def commits(self) -> list[Commit]:
+        """Those that are not retired, oldest first."""
+        return [commit for _, commit in self._kept(self._skip_damaged)][::-1]
+
+    @property
+    def retained(self) -> Retained:
+        return Retained(self._head.generation, self._head.oldest, self._head.latest, self._length)
+
+    def checkpoint(self, step: int | None = None) -> Checkpoint | None:
+        """The latest commit, or None if there is none yet. A step that is named must be there."""
+        found = next(self._kept(self._skip_damaged), None) if step is None else self._find(step)
+        if found is None:
+            return None
+        entry, commit = found
+        if entry.head.run_at is None:
+            raise self._damaged(entry.index, "names no run")
+        return Checkpoint(commit, self._run(entry.head.run_at).schema, self._placement(entry.head), self.placement)
+
+    def begin_generation(self, leader: str, reason: str = "", back_to_step: int | None = None) -> int:
+        """Fences every earlier writer. Raises Fenced if another has begun a generation that this view has not seen."""
+
+        def entry() -> tuple[Head, Body]:
+            head = replace(self._head, generation=self.generation + 1, leader=leader)
+            if back_to_step is not None:
+                head = self._rolled_back(head, back_to_step)
+            return head, Generation(leader, reason, back_to_step, int(time.time() * 1000))
+
+        self._append(entry, overtake=True)
+        self._own_generation = self.generation
+        return self.generation
+
+    def record_run(self, run: Run) -> None:
+        if run == self.run:
+            return
+        data = zlib.compress(msgspec.msgpack.encode(run))
+        previous_at = None
+        for start in range(0, len(data), RUN_PART_BYTES):
+            part = RunPart(data[start : start + RUN_PART_BYTES], previous_at)
+            previous_at = self._record(part, "run_at" if start + RUN_PART_BYTES >= len(data) else None)
+
+    def record_placement(self, placement: Placement) -> None:
+        if placement != self.placement:
+            self._record(placement, "placement_at")
+
+    def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "") -> Commit:
+        """Call once every shard is durable. Retires all but the last `keep` commits; None retires nothing."""
+        run = self.run
+        if run is None or len(checksums) != run.schema.mesh.size:
+            raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
+        commit = Commit.of(Save(self.generation, step), checksums, digest)
+
+        def entry() -> tuple[Head, Body]:
+            if self._head.latest and step < self._head.latest.step:
+                raise ValueError(f"Step {step} cannot be committed after step {self._head.latest.step}.")
+            oldest = self._oldest_after(commit.save, keep)
+            return replace(self._head, latest_at=self._length, latest=commit.save, oldest=oldest), commit
+
+        self._append(entry)
+        return commit
+
+    def _record(self, body: Body, pointer: str | None) -> int:
+        """Appends an entry, points a field of the head at it, and returns its index."""
+        self._append(lambda: (replace(self._head, **({pointer: self._length} if pointer else {})), body))
+        return self._length - 1
+
+    def _append(self, make: Callable[[], tuple[Head, Body]], overtake: bool = False) -> None:
+        """With `overtake`, entries that the present leader adds meanwhile are accepted and built upon."""
+        if not overtake and self._own_generation != self.generation:
+            raise self._fenced(self._head)
+        while True:
+            ours = Entry(entries.FORMAT, self._length, self._writer, next(self._attempts), *make())
+            data = entries.encode(ours)
+            winner = ours if self._backend.create(ours.index, data) else self._winner(ours.index)
+            if winner.writer != self._writer and (not overtake or winner.head.generation != self.generation):
+                raise self._fenced(winner.head)
+            self._head, self._length = winner.head, winner.index + 1
+            self._remember(winner)
+            if winner == ours:
+                return
+
+    def _winner(self, index: int) -> Entry:
+        if self._backend.read(index) is None:
+            raise LogUnavailable(f"{self._backend.place(index)} exists, but cannot be read yet.")
+        return self._entry(index)
+
+    def _fenced(self, head: Head) -> Fenced:
+        return Fenced(f"The run is led by {head.leader or 'another coordinator'}, in generation {head.generation}.")
+
+    def _oldest_after(self, save: Save, keep: int | None) -> Save:
+        if keep is None:
+            return self._head.oldest or save
+        earlier = (commit.save for _, commit in self._kept(skip_damaged=True) if commit.step != save.step)
+        return min([save, *itertools.islice(earlier, max(0, keep - 1))])
+
+    def _rolled_back(self, head: Head, step: int) -> Head:
+        if step == 0 and not any(commit.step == 0 for _, commit in self._kept(skip_damaged=True)):
+            return replace(head, latest_at=None, latest=None, oldest=None)
+        entry, commit = self._find(step)
+        return replace(head, latest_at=entry.index, latest=commit.save)
+
+    def _find(self, step: int) -> tuple[Entry, Commit]:
+        steps = []
+        for entry, commit in self._kept(self._skip_damaged):
+            if commit.step == step:
+                return entry, commit
+            steps.append(str(commit.step))
+        choice = f"Choose among the steps that are kept: {', '.join(steps[:20])}." if steps else "No step is kept."
+        raise BadInput(f"Step {step} was never committed, or has been retired. {choice}")
+
+    def _kept(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
+        """Newest first. A step that was committed again, after an unknown outcome, appears once."""
+        oldest, head, step = self._head.oldest, self._head, None
+        while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
+            try:
+                commit = self._body(head.latest_at, Commit)
+            except Damaged:
+                if not skip_damaged:
+                    raise
+            else:
+                if commit.step != step:
+                    yield self._entry(head.latest_at), commit
+                step = commit.step
+            if head.latest == oldest:
+                return
+            head = self._head_before(head.latest_at, skip_damaged)
+
+    def _head_before(self, index: int, skip_damaged: bool) -> Head:
+        for skipped, earlier in enumerate(reversed(range(index))):
+            try:
+                head = self._entry(earlier).head
+            except Damaged:
+                if not skip_damaged or skipped >= MAX_SKIPPED_ENTRIES:
+                    raise
+            else:
+                return replace(
+                    head, generation=head.generation + skipped
+                )  # Each one skipped may have begun a generation.
+        return Head(generation=index)
+
+    def _placement(self, head: Head) -> Placement | None:
+        return None if head.placement_at is None else self._body(head.placement_at, Placement)
+
+    def _run(self, index: int) -> Run:
+        if index not in self._runs:
+            data = b""
+            part_at: int | None = index
+            while part_at is not None:
+                part = self._body(part_at, RunPart)
+                data, part_at = part.data + data, part.previous_at
+            try:
+                self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
+            except (zlib.error, msgspec.DecodeError) as error:
+                raise Damaged(
+                    f"Cannot read the run's record, {self._backend.place(index)}: {error}. "
+                    "Use the version of Meshcut that wrote it."
+                ) from None
+        return self._runs[index]
+
+    def _entry(self, index: int) -> Entry:
+        if index in self._entries:
+            return self._entries[index]
+        data = self._backend.read(index)
+        try:
+            if data is None:
+                raise ValueError("is missing")
+            return self._remember(entries.decode(data, index))
+        except ValueError as problem:
+            raise self._damaged(index, str(problem)) from None
+
+    def _body(self, index: int, kind: type[B]) -> B:
+        if not isinstance(body := self._entry(index).body, kind):
+            raise self._damaged(index, "is not what another entry says it is")
+        return body
+
+    def _damaged(self, index: int, problem: str) -> Damaged:
+        return Damaged(
+            f"The commit log is damaged: entry {index}, {self._backend.place(index)}, {problem}. Restore it "
+            "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
+        )
+
+    def _remember(self, entry: Entry) -> Entry:
+        self._entries[entry.index] = entry
+        if len(self._entries) > CACHED_ENTRIES:
+            del self._entries[next(iter(self._entries))]
+        return entry

@@ -1,0 +1,1 @@
+"""Copies of shards on other machines, for clusters that share no file system."""

@@ -1,0 +1,197 @@
+"""Keeps each shard on several machines, when machines have only local disks.
+
+Every copy is pulled, and checked against the shard's checksum on the way. So nothing that an old or corrupt
+disk serves is ever believed, and a bad copy never replaces a good one.
+"""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+from meshcut import rpc
+from meshcut.checkpoint import locks
+from meshcut.checkpoint.failures import BadCopy, SaveFailed, UnreadableCopy
+from meshcut.checkpoint.records import Checkpoint, Machine, Placement, Save
+from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.replication.peers import (
+    Chunk,
+    Done,
+    GetBytes,
+    GetSize,
+    Hold,
+    Peers,
+    Pull,
+    Refusal,
+    RemoteCopy,
+    Size,
+    Working,
+)
+from meshcut.checkpoint.retries import with_retries
+from meshcut.checkpoint.shards.shard_file import NO_FILE, ShardFile, Source
+from meshcut.checkpoint.shards.shards import Shards
+
+PULL_THREADS = 2
+"""More only contend for the interpreter, since TLS is read 16 kB at a time."""
+PULL_BATCH_BYTES = 1 << 23
+WORKING_EVERY_S = 1.0
+
+
+class CopyService:
+    """Serves one machine's shards, on its agent's event loop. All disk work happens on threads."""
+
+    def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
+        self.name = name
+        self._shards = shards
+        self._secret = secret
+        # Apart, because pulls wait for other machines' reads.
+        self._reading = ThreadPoolExecutor(PULL_THREADS, "serve-shards")
+        self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards")
+        self._server: rpc.Server
+
+    @classmethod
+    async def start(cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address) -> "CopyService":
+        """`name` is this machine's in a Placement."""
+        service = cls(shards, secret, name)
+        locks.allow_pins(shards.run_dir)
+        service._server = await rpc.listen(address, secret, peers.Request, service._serve)
+        return service
+
+    @property
+    def address(self) -> rpc.Address:
+        return self._server.address
+
+    def close(self) -> None:
+        self._server.close()
+        self._reading.shutdown(wait=False, cancel_futures=True)
+        self._pulling.shutdown(wait=False, cancel_futures=True)
+
+    async def replicate(self, placement: Placement, save: Save, checksums: Mapping[int, int]) -> None:
+        """Returns once each of these local shards is synced on enough machines, or raises SaveFailed."""
+        here = next(machine for machine in placement.machines if machine.name == self.name)
+        pulls = [Pull(save, rank, checksum, here) for rank, checksum in checksums.items() if checksum != NO_FILE]
+        problems = await asyncio.gather(*(self._spread(placement, pull) for pull in pulls))
+        if any(problems):
+            raise SaveFailed(next(filter(None, problems)))
+
+    async def heal(self, checkpoint: Checkpoint) -> list[str]:
+        """Makes again the copies that belong here and are missing or damaged. Returns what stood in the way."""
+        placement, save = checkpoint.current, checkpoint.commit.save
+        assert placement is not None
+
+        def mend(rank: int, checksum: int) -> str:
+            with contextlib.closing(Peers(self._secret)) as others:
+                sources = (copy for copy in others.copies(checkpoint, rank) if copy.machine.name != self.name)
+                problem = self._ensure_copy(save, rank, checksum, sources)
+            return problem and f"shard {rank} of step {save.step}: {problem}"
+
+        loop = asyncio.get_running_loop()
+        mending = [
+            loop.run_in_executor(self._pulling, mend, rank, checksum)
+            for rank, checksum in checkpoint.commit.shards.items()
+            if any(machine.name == self.name for machine in placement.holders(rank))
+        ]
+        return [problem for problem in await asyncio.gather(*mending) if problem]
+
+    async def _spread(self, placement: Placement, pull: Pull) -> str:
+        """A machine that cannot take its copy, with a full disk for instance, is passed over for the next."""
+        others = (machine for machine in placement.ring(pull.rank) if machine.name != self.name)
+        problems = []
+
+        async def place_one() -> bool:
+            for machine in others:
+                try:
+                    await self._ask_to_pull(machine, pull)
+                    return True
+                except (BadCopy, OSError) as problem:
+                    problems.append(f"{machine.name}: {str(problem) or 'no answer'}")
+            return False
+
+        made = 1 + sum(await asyncio.gather(*(place_one() for _ in range(placement.copies - 1))))
+        if made == placement.copies:
+            return ""
+        why = "; ".join(problems[:3]) or "there are no more machines"
+        return f"Shard {pull.rank} of step {pull.save.step} is on {made} of {placement.copies} machines ({why})."
+
+    async def _ask_to_pull(self, machine: Machine, pull: Pull) -> None:
+        channel = await rpc.connect(machine.address, self._secret, peers.Reply, peers.SILENCE_S)
+        with contextlib.closing(channel):
+            channel.send(pull)
+            while isinstance(reply := await asyncio.wait_for(channel.receive(), peers.SILENCE_S), Working):
+                pass
+            peers.expect(reply, Done)
+
+    async def _serve(self, channel: rpc.Channel) -> None:
+        with contextlib.ExitStack() as stack:
+            pin = None
+            async for request in channel:
+                try:
+                    match request:
+                        case GetSize(save, rank):
+                            channel.send(Size(await self._read(self._shards.local_copy(save, rank).size)))
+                        case GetBytes():
+                            await self._send_bytes(channel, request)
+                        case Pull():
+                            await self._pull(channel, request)
+                        case Hold(save):
+                            pin = pin or stack.enter_context(contextlib.closing(locks.Pin(self._shards.run_dir)))
+                            if save:
+                                pin.narrow(save)
+                            channel.send(Done())
+                except BadCopy as fault:
+                    channel.send(Refusal(str(fault), isinstance(fault, UnreadableCopy)))
+
+    async def _read(self, function: Callable, *args: object) -> int:
+        return await asyncio.get_running_loop().run_in_executor(self._reading, function, *args)
+
+    async def _send_bytes(self, channel: rpc.Channel, request: GetBytes) -> None:
+        copy, stop = self._shards.local_copy(request.save, request.rank), request.offset + request.length
+        for start in range(request.offset, stop, peers.CHUNK_BYTES):
+            data = memoryview(bytearray(min(peers.CHUNK_BYTES, stop - start)))
+            await self._read(copy.read_into, start, data)
+            channel.send(Chunk(data))
+            await channel.drain()
+
+    async def _pull(self, channel: rpc.Channel, pull: Pull) -> None:
+        def copy() -> str:
+            with contextlib.closing(Peers(self._secret)) as others:
+                source = RemoteCopy(others, pull.source, pull.save, pull.rank)
+                return self._fetch(pull.save, pull.rank, pull.checksum, [source])
+
+        copying = asyncio.get_running_loop().run_in_executor(self._pulling, copy)
+        while not (await asyncio.wait([copying], timeout=WORKING_EVERY_S))[0]:
+            if channel.closed:
+                copying.cancel()
+                return
+            channel.send(Working())
+        channel.send(Refusal(copying.result()) if copying.result() else Done())
+
+    def _ensure_copy(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
+        try:
+            ShardFile(self._shards.local_copy(save, rank), checksum).verify()
+        except BadCopy:
+            return self._fetch(save, rank, checksum, sources)
+        return ""
+
+    def _fetch(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
+        """Copies from the first source that is intact. Returns what went wrong, if none was."""
+        problems = []
+        for source in sources:
+            try:
+                with_retries(functools.partial(self._copy, save, rank, checksum, source), _is_unreadable)
+                return ""
+            except BadCopy as fault:
+                problems.append(f"{source.place} {fault}")
+            except rpc.ChannelClosed as fault:
+                problems.append(str(fault))
+            except SaveFailed as failure:
+                return str(failure)
+        return "; ".join(problems[:5]) or "no other machine is known"
+
+    def _copy(self, save: Save, rank: int, checksum: int, source: Source) -> None:
+        self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
+
+
+def _is_unreadable(error: Exception) -> bool:
+    return isinstance(error, UnreadableCopy)

@@ -1,0 +1,121 @@
+"""Finds a run's log, and opens its commits for reading while the run goes on."""
+
+import contextlib
+import functools
+import os
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from meshcut.checkpoint.disk import Disk, publish, read_whole
+from meshcut.checkpoint.etcd import Etcd, EtcdLog
+from meshcut.checkpoint.failures import Damaged, LogUnavailable, Unreachable
+from meshcut.checkpoint.locks import Pin
+from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.log.log import CommitLog
+from meshcut.checkpoint.records import Checkpoint, Machine, Placement
+from meshcut.checkpoint.replication.peers import Peers
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.shards import Shards
+from meshcut.errors import BadInput
+from meshcut.rpc import Address, Secret
+
+_ETCD_FILE = "etcd.json"
+
+
+def open_log(
+    run_dir: str | Path, etcd: Etcd | None = None, *, skip_damaged: bool = False, disk: Disk | None = None
+) -> CommitLog:
+    """Changes nothing on disk. The log is in etcd if the caller or the directory says so."""
+    run_dir, disk = Path(run_dir), disk or Disk()
+    etcd = etcd or remembered_etcd(run_dir)
+    shards = Shards(run_dir, disk)
+    try:
+        if etcd and disk.names(run_dir / "log"):
+            raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
+        saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
+    except OSError as error:
+        raise LogUnavailable(f"Cannot read {run_dir}: {error.strerror}. Check the disk and the permissions.") from None
+    log = CommitLog(EtcdLog(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
+    if saves and saves[-1].generation > log.generation:
+        raise Damaged(
+            f"{run_dir} has shards from generation {saves[-1].generation}, but the commit log ends at generation {log.generation}: "  # noqa: E501
+            "it has lost entries, or is another run's. Restore the log, or use a new run directory."
+        )
+    log.refresh(known_length)
+    return log
+
+
+def default_etcd_name(run_dir: str | Path) -> str:
+    """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
+    with contextlib.suppress(Damaged):
+        if remembered := remembered_etcd(run_dir):
+            return remembered.name
+    return f"{os.getuid()}-{os.path.abspath(run_dir)}"
+
+
+def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
+    """Lets later commands on this directory find the log without being told."""
+    disk = Disk()
+    disk.make_directory(Path(run_dir))
+    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
+
+
+def remembered_etcd(run_dir: str | Path) -> Etcd | None:
+    path = Path(run_dir) / _ETCD_FILE
+    try:
+        return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise LogUnavailable(f"Cannot read {path}: {error.strerror}. Try again, or give --etcd.") from None
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise Damaged(f"Cannot read {path}: {error}. Say where the log is with --etcd.") from None
+
+
+@contextlib.contextmanager
+def read_saved(
+    run_dir: str | Path,
+    step: int | None = None,
+    *,
+    etcd: Etcd | None = None,
+    secret: Secret | None = None,
+    servers: Sequence[Address] = (),
+) -> Iterator[Reader]:
+    """The latest commit, or a chosen one. It is not collected while it is open.
+
+    A run on local disks needs the `secret`, and is read from its agents, or from `servers` once it has ended.
+    """
+    with contextlib.ExitStack() as stack:
+        pin = stack.enter_context(contextlib.closing(Pin(run_dir)))
+        log = open_log(run_dir, etcd, skip_damaged=step is not None)
+        placement = Placement(tuple(Machine(str(at), at, ()) for at in servers)) if servers else log.placement
+        peers = None
+        if placement and secret:
+            peers = stack.enter_context(contextlib.closing(Peers(secret, open_connections=sys.maxsize)))
+            peers.hold(placement.machines, None)
+            log.refresh()
+        checkpoint = log.checkpoint(step)
+        if checkpoint is None:
+            raise BadInput(f"No step has been committed in {run_dir}. Name the --run-dir of `meshcut train`.")
+        pin.narrow(checkpoint.commit.save)
+        shards, commit = Shards(run_dir), checkpoint.commit
+        if placement and peers:
+            peers.hold(placement.machines, commit.save)
+        elif placement and not all(shards.path(commit.save, rank).exists() for rank in commit.shards):
+            raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
+        if servers:
+            checkpoint = Checkpoint(commit, checkpoint.schema, current=placement)
+        sources = functools.partial(shards.sources, checkpoint, peers)
+        try:
+            yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)
+        except Damaged:
+            log.refresh()
+            if pin.holds or not log.retained.is_garbage(commit.save):
+                raise
+            raise Unreachable(
+                f"Step {commit.step} was retired while it was being read. Only those who may write to {run_dir} can "
+                "keep a commit from being collected. Try again, or ask the run's owner to export it."
+            ) from None

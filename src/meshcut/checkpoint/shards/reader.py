@@ -1,0 +1,171 @@
+"""Reads any box of any leaf of one commit, verified, straight into the caller's memory."""
+
+import functools
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.checkpoint.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
+from meshcut.checkpoint.records import Checkpoint
+from meshcut.checkpoint.retries import RETRY_DELAYS_S
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.schema import LeafLike, Piece, SavedLeaf
+from meshcut.checkpoint.shards.shard_file import ShardFile, Source
+from meshcut.errors import BadInput
+from meshcut.rpc import ChannelClosed
+from meshcut.sharding import Box
+
+OPEN_SHARDS = 8
+"""How many parsed headers a reader keeps."""
+_SHARDS_NAMED = 8
+
+
+class Want(NamedTuple):
+    name: str
+    box: Box
+    out: np.ndarray
+    """Its first element takes the box's first. It may be larger than the box."""
+
+
+class Reader:
+    """After a read that raises, the buffers hold nothing of use."""
+
+    def __init__(
+        self, checkpoint: Checkpoint, sources: Callable[[int], Iterable[Source]], open_shards: int = OPEN_SHARDS
+    ) -> None:
+        self.commit = checkpoint.commit
+        self.schema = checkpoint.schema
+        self._checksums = checkpoint.commit.shards
+        self._sources = sources
+        self._open_shards = open_shards
+        self._open: dict[int, ShardFile] = {}
+
+    def read(self, name: str, box: Box, out: np.ndarray) -> None:
+        self._read([Want(name, box, out)])
+
+    def read_whole(self, name: str) -> np.ndarray:
+        leaf = self._leaf(name)
+        out = np.empty(leaf.shape, leaf.dtype)
+        self.read(name, boxes.whole(leaf.shape), out)
+        return out
+
+    def read_block(self, leaf: LeafLike, rank: int, out: np.ndarray) -> None:
+        self.read_blocks([leaf], rank, [out])
+
+    def read_blocks(self, leaves: Sequence[LeafLike], rank: int, out: Sequence[np.ndarray]) -> None:
+        """Opens each shard once, however many leaves it serves. Padding is left as it was."""
+        wants = []
+        for leaf, block in zip(leaves, out, strict=True):
+            saved = self._leaf(leaf.name)
+            if (saved.dtype, saved.shape) != (leaf.dtype, leaf.shape):
+                raise BadInput(
+                    f"{leaf.name} was saved as {saved.type}, and is now {leaf.dtype}{list(leaf.shape)}. "
+                    "Undo that change, or start a new run directory."
+                )
+            wants.append(Want(leaf.name, leaf.sharding.box(leaf.shape, rank), block))
+        self._read(wants)
+
+    def verify(self) -> None:
+        """Checks that every shard has a copy that is intact to the last byte."""
+        self._use_shards(self._checksums, lambda _, shard: shard.verify())
+
+    def _leaf(self, name: str) -> SavedLeaf:
+        if name not in self.schema.by_name:
+            raise BadInput(f"Step {self.commit.step} has no leaf {name!r}. Start a new run directory to add one.")
+        return self.schema.by_name[name]
+
+    def _read(self, wants: Sequence[Want]) -> None:
+        work: dict[int, list[tuple[Piece, Want]]] = defaultdict(list)
+        for want in wants:
+            leaf = self._leaf(want.name)
+            _check_fits(leaf, want)
+            for piece in self.schema.pieces_in(leaf, want.box):
+                work[piece.rank].append((piece, want))
+
+        def fill(rank: int, shard: ShardFile) -> None:
+            for piece, want in work[rank]:
+                shard.read(piece, want.box, want.out)
+
+        self._use_shards(work, fill)
+
+    def _use_shards(self, ranks: Iterable[int], use: Callable[[int, ShardFile], None]) -> None:
+        """Calls `use` on a good copy of each shard. It goes on past a lost shard, so that all of them are named.
+
+        Every copy is tried before any waiting. A shard is read a second time before it is called damaged, since a bit
+        can flip on the way from the disk, and again and again while its errors are of a kind that may pass.
+        """
+
+        def attempt(ranks: Iterable[int]) -> dict[int, dict[str, Exception]]:
+            return {rank: faults for rank in ranks if (faults := self._use_a_copy(rank, functools.partial(use, rank)))}
+
+        lost = attempt(attempt(ranks))
+        for delay_s in RETRY_DELAYS_S:
+            if again := [rank for rank, faults in lost.items() if _any_unreadable(faults)]:
+                time.sleep(delay_s)
+                lost = {rank: faults for rank, faults in lost.items() if rank not in again} | attempt(again)
+        if lost:
+            raise _loss(self.commit.step, lost)
+
+    def _use_a_copy(self, rank: int, use: Callable[[ShardFile], None]) -> dict[str, Exception]:
+        """Returns what was wrong with each copy, or nothing if one of them did."""
+        if rank in self._open:
+            try:
+                use(self._open[rank])
+                return {}
+            except (BadCopy, ChannelClosed):
+                del self._open[rank]
+        faults: dict[str, Exception] = {}
+        for source in self._sources(rank):
+            try:
+                shard = ShardFile(source, self._checksums[rank])
+                use(shard)
+            except (BadCopy, ChannelClosed) as fault:
+                faults[source.place] = fault
+                continue
+            if len(self._open) >= self._open_shards:
+                del self._open[next(iter(self._open))]
+            self._open[rank] = shard
+            return {}
+        return faults
+
+
+def _check_fits(leaf: SavedLeaf, want: Want) -> None:
+    fits = want.out.dtype == leaf.dtype and want.out.ndim == len(want.box) == len(leaf.shape)
+    if not fits or not all(
+        0 <= start <= stop <= size and stop - start <= room
+        for (start, stop), size, room in zip(want.box, leaf.shape, want.out.shape, strict=True)
+    ):
+        raise ValueError(
+            f"Cannot read {leaf.name}{boxes.describe(want.box)} of {leaf.type} "
+            f"into {want.out.dtype}{list(want.out.shape)}."
+        )
+
+
+def _any_unreadable(faults: dict[str, Exception]) -> bool:
+    return any(isinstance(fault, UnreadableCopy) for fault in faults.values())
+
+
+def _loss(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
+    """Data is called damaged only when every copy that might exist has been read, or found missing."""
+
+    def is_hopeless(rank: int) -> bool:
+        return all(isinstance(fault, BadCopy) for fault in lost[rank].values()) and not _any_unreadable(lost[rank])
+
+    lines = []
+    for rank in sorted(lost, key=lambda rank: (not is_hopeless(rank), rank))[:_SHARDS_NAMED]:
+        faults = [f"{at} {fault}" if isinstance(fault, BadCopy) else str(fault) for at, fault in lost[rank].items()]
+        lines.append(f"  shard {rank}: {'; '.join(faults[:5])}{'; ...' if len(faults) > 5 else ''}\n")
+    if len(lost) > _SHARDS_NAMED:
+        lines.append(f"  and {len(lost) - _SHARDS_NAMED} more\n")
+    if any(map(is_hopeless, lost)):
+        return Damaged(
+            f"The commit of step {step} is damaged:\n{''.join(lines)}"
+            "Restore those files from a backup, or name an earlier step: `meshcut status` lists them."
+        )
+    return Unreachable(
+        f"No good copy of these shards of step {step} can be reached:\n{''.join(lines)}"
+        "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them."
+    )

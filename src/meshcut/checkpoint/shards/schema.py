@@ -1,0 +1,186 @@
+"""What a state consists of, and which rank saves each element of it.
+
+The devices that replicate a set of blocks lay those blocks end to end and take equal, contiguous shares.
+So each element is written once, the writing is balanced, and small leaves end up together in few files.
+Readers repeat this arithmetic instead of consulting an index, which makes it part of the format.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cached_property, lru_cache
+from typing import NamedTuple, Protocol
+
+import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
+import msgspec
+import numpy as np
+
+from meshcut.checkpoint.shards import boxes
+from meshcut.sharding import Box, Mesh, Sharding, SubAxes, block_index, ceil_div, num_shards
+
+MIN_SHARE_BYTES = 1 << 20
+"""Less than this is not worth another replica's file and sync."""
+MIN_ROWS_PER_SHARE = 8
+"""A block is shared out along its first dimension that is long enough to cut about evenly."""
+
+
+class LeafLike(Protocol):
+    @property
+    def name(self) -> str: ...
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+    @property
+    def dtype(self) -> str: ...
+    @property
+    def sharding(self) -> Sharding: ...
+
+
+class SavedLeaf(msgspec.Struct, frozen=True, rename={"sharding": "layout"}):
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+    sharding: Sharding
+
+    @property
+    def itemsize(self) -> int:
+        return np.dtype(self.dtype).itemsize
+
+    @property
+    def block_shape(self) -> tuple[int, ...]:
+        return self.sharding.block_shape(self.shape)
+
+    @property
+    def block_bytes(self) -> int:
+        return math.prod(self.block_shape) * self.itemsize
+
+    @property
+    def type(self) -> str:
+        return f"{self.dtype}{list(self.shape)}"
+
+
+class Piece(NamedTuple):
+    """All that one rank saves of one leaf."""
+
+    leaf: SavedLeaf
+    rank: int
+    box: Box
+
+    @property
+    def name(self) -> str:
+        return self.leaf.name + boxes.describe(self.box)
+
+
+class _Shares(NamedTuple):
+    replica_sub_axes: SubAxes
+    by_replica: dict[int, Box]
+    """In the coordinates of a padded block."""
+
+
+class Schema(msgspec.Struct, frozen=True, dict=True):
+    mesh: Mesh
+    leaves: tuple[SavedLeaf, ...]
+
+    @staticmethod
+    def of(mesh: Mesh, leaves: Iterable[LeafLike]) -> "Schema":
+        return Schema(
+            mesh, tuple(SavedLeaf(leaf.name, tuple(leaf.shape), leaf.dtype, leaf.sharding) for leaf in leaves)
+        )
+
+    @cached_property
+    def by_name(self) -> dict[str, SavedLeaf]:
+        return {leaf.name: leaf for leaf in self.leaves}
+
+    @property
+    def types(self) -> dict[str, str]:
+        return {leaf.name: leaf.type for leaf in self.leaves}
+
+    def piece(self, leaf: SavedLeaf, rank: int) -> Piece | None:
+        replica_sub_axes, by_replica = self._shares[leaf.name]
+        share = by_replica.get(block_index(replica_sub_axes, rank))
+        if share is None:
+            return None
+        block = leaf.sharding.box(leaf.shape, rank)
+        placed = tuple((base + start, base + stop) for (base, _), (start, stop) in zip(block, share, strict=True))
+        box = boxes.overlap(placed, block)
+        return None if box is None else Piece(leaf, rank, box)
+
+    def pieces_of(self, rank: int) -> list[Piece]:
+        """In the order of the rank's file."""
+        return [piece for leaf in self.leaves if (piece := self.piece(leaf, rank))]
+
+    def cut(self, rank: int, blocks: Sequence[np.ndarray]) -> Iterator[tuple[Piece, np.ndarray]]:
+        """The rank's pieces, as views of its padded blocks."""
+        for leaf, block, (held, piece) in zip(self.leaves, blocks, self._places(rank), strict=True):
+            if block.shape != leaf.block_shape or block.dtype != leaf.dtype:
+                raise ValueError(f"{leaf.name} is {leaf.type}, and {block.dtype}{list(block.shape)} is not its block.")
+            if piece:
+                yield piece, boxes.view(block, held, piece.box)
+
+    def pieces_in(self, leaf: SavedLeaf, box: Box) -> Iterator[Piece]:
+        """Those that overlap the box. The cost follows their number, not the size of the mesh."""
+        if not boxes.volume(box):
+            return
+        replica_sub_axes, by_replica = self._shares[leaf.name]
+        choices = [[_device_offset(replica_sub_axes, replica) for replica in by_replica]]
+        for sub_axes, size, (start, stop) in zip(leaf.sharding.dims, leaf.block_shape, box, strict=True):
+            choices.append([_device_offset(sub_axes, index) for index in range(start // size, ceil_div(stop, size))])
+        for offsets in itertools.product(*choices):
+            piece = self.piece(leaf, sum(offsets))
+            if piece and boxes.overlap(piece.box, box) is not None:
+                yield piece
+
+    @cached_property
+    def _places(self) -> Callable[[int], list[tuple[Box, Piece | None]]]:
+        """What a rank holds and saves of each leaf. Working that out was half the cost of saving a small state."""
+
+        @lru_cache(maxsize=1)
+        def places(rank: int) -> list[tuple[Box, Piece | None]]:
+            return [(leaf.sharding.box(leaf.shape, rank), self.piece(leaf, rank)) for leaf in self.leaves]
+
+        return places
+
+    @cached_property
+    def _shares(self) -> dict[str, _Shares]:
+        groups = [
+            tuple(sub_axis for sub_axis in self.mesh.sub_axes if sub_axis not in leaf.sharding.split_sub_axes)
+            for leaf in self.leaves
+        ]
+        total_bytes: Counter[SubAxes] = Counter()
+        starts = []
+        for leaf, group in zip(self.leaves, groups, strict=True):
+            starts.append(total_bytes[group])
+            total_bytes[group] += leaf.block_bytes
+        shares = {}
+        for leaf, group, start in zip(self.leaves, groups, starts, strict=True):
+            share_bytes = max(MIN_SHARE_BYTES, ceil_div(total_bytes[group], num_shards(group)))
+            shares[leaf.name] = _Shares(group, _share_out(leaf, start, share_bytes))
+        return shares
+
+
+def _share_out(leaf: SavedLeaf, start_byte: int, share_bytes: int) -> dict[int, Box]:
+    """Each row goes to the replica in whose share it starts."""
+    shape, block = leaf.block_shape, boxes.whole(leaf.block_shape)
+    if not leaf.block_bytes:
+        return {}
+    if not shape:
+        return {start_byte // share_bytes: block}
+    enough_rows = min(max(shape), MIN_ROWS_PER_SHARE * ceil_div(leaf.block_bytes, share_bytes))
+    dim = next(dim for dim, size in enumerate(shape) if size >= enough_rows)
+    row_bytes = leaf.block_bytes // shape[dim]
+    shares, row = {}, 0
+    while row < shape[dim]:
+        replica = (start_byte + row * row_bytes) // share_bytes
+        stop = min(shape[dim], ceil_div((replica + 1) * share_bytes - start_byte, row_bytes))
+        shares[replica] = (*block[:dim], (row, stop), *block[dim + 1 :])
+        row = stop
+    return shares
+
+
+def _device_offset(sub_axes: SubAxes, index: int) -> int:
+    """The lowest device whose `block_index` along these parts is `index`."""
+    offset = 0
+    for sub_axis in reversed(sub_axes):
+        index, coordinate = divmod(index, sub_axis.size)
+        offset += coordinate * sub_axis.stride
+    return offset

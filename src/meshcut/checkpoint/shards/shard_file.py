@@ -1,0 +1,163 @@
+"""One rank's pieces of one step, as a safetensors file.
+
+Checksums form a tree. The commit record holds the header's, and the header holds one for each slab of each
+piece, so any part can be read and verified without the rest.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, Protocol
+
+import numpy as np
+import xxhash
+
+from meshcut.checkpoint.disk import Bytes
+from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.schema import Piece
+from meshcut.sharding import Box
+
+SLAB_BYTES = 1 << 18
+SCRATCH_BYTES = 4 * SLAB_BYTES
+"""The most array data that saving or restoring holds beside the caller's buffers."""
+NO_FILE = 0
+"""The checksum of a rank that has nothing to save."""
+_HEX_DIGITS = 16
+
+
+class Source(Protocol):
+    """The bytes of one copy of a shard."""
+
+    @property
+    def place(self) -> str: ...
+
+    def size(self) -> int: ...
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        """Fills the buffer or raises BadCopy."""
+
+
+def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, Iterator[Bytes]]:
+    """The shard's checksum and its bytes, which stream from `arrays`. They depend on neither step nor generation."""
+
+    def data(piece: Piece, array: np.ndarray) -> Iterator[memoryview]:
+        for slab in boxes.slabs(piece.box, SLAB_BYTES // piece.leaf.itemsize):
+            yield boxes.raw_bytes(boxes.view(array, piece.box, slab))
+
+    def content() -> Iterator[Bytes]:
+        yield header
+        for piece, array in zip(pieces, arrays, strict=True):
+            yield from [boxes.raw_bytes(array)] if array.flags.c_contiguous else data(piece, array)
+
+    checksums = {
+        piece.name: "".join(map(xxhash.xxh3_64_hexdigest, data(piece, array)))
+        for piece, array in zip(pieces, arrays, strict=True)
+    }
+    header = tensor_format.encode_header(
+        ((piece.name, piece.leaf.dtype, boxes.extents(piece.box)) for piece in pieces), checksums
+    )
+    return _header_checksum(header), content()
+
+
+class ShardFile:
+    """A copy whose header is the one that `checksum` vouches for. Everything here raises BadCopy."""
+
+    def __init__(self, source: Source, checksum: int) -> None:
+        self._source = source
+        self._checksum = checksum
+        self._size = source.size()
+        header = _read_header(source, self._size, checksum)
+        self._data_start = len(header)
+        self._tensors, self._checksums = tensor_format.decode_header(header[tensor_format.LENGTH.size :])
+        expected = self._data_start + max(tensor.data_offsets[1] for tensor in self._tensors.values())
+        if self._size != expected:
+            raise BadCopy(f"has {self._size} bytes, not {expected}")
+
+    def read(self, piece: Piece, box: Box, out: np.ndarray) -> None:
+        """Fills the part of `out`, which holds `box`, that overlaps the piece."""
+        if piece.name not in self._tensors:
+            raise BadCopy(f"lacks {piece.name}")
+        slabs = list(self._slabs(piece.name, piece.box, piece.leaf.itemsize))
+        if boxes.overlap(piece.box, box) == piece.box and boxes.view(out, box, piece.box).flags.c_contiguous:
+            self._read_adjacent(slabs, boxes.raw_bytes(boxes.view(out, box, piece.box)))
+            return
+        for slab in slabs:
+            if (shared := boxes.overlap(slab.box, box)) is not None:
+                scratch = np.empty(boxes.extents(slab.box), piece.leaf.dtype)
+                self._read_adjacent([slab], boxes.raw_bytes(scratch))
+                boxes.view(out, box, shared)[...] = boxes.view(scratch, slab.box, shared)
+
+    def content(self, batch_bytes: int = SLAB_BYTES) -> Iterator[Bytes]:
+        """The whole file. Each part is verified before it is yielded."""
+        yield _read_header(self._source, self._size, self._checksum)
+        batch: list[_Slab] = []
+        for name, tensor in self._tensors.items():
+            start, stop = tensor.data_offsets
+            for slab in self._slabs(name, boxes.whole(tensor.shape), (stop - start) // math.prod(tensor.shape)):
+                if batch and slab.stop - batch[0].start > batch_bytes:
+                    yield self._read_adjacent(batch)
+                    batch = []
+                batch.append(slab)
+        yield self._read_adjacent(batch)
+
+    def verify(self) -> None:
+        for _ in self.content():
+            pass
+
+    def _slabs(self, name: str, box: Box, itemsize: int) -> Iterator["_Slab"]:
+        start = self._data_start + self._tensors[name].data_offsets[0]
+        for index, slab in enumerate(boxes.slabs(box, SLAB_BYTES // itemsize)):
+            stop = start + boxes.volume(slab) * itemsize
+            yield _Slab(name, slab, start, stop, self._checksums[name][index * _HEX_DIGITS : (index + 1) * _HEX_DIGITS])
+            start = stop
+
+    def _read_adjacent(self, slabs: Sequence["_Slab"], out: memoryview | None = None) -> memoryview:
+        base = slabs[0].start
+        out = out or memoryview(bytearray(slabs[-1].stop - base))
+        self._source.read_into(base, out)
+        for slab in slabs:
+            if xxhash.xxh3_64_hexdigest(out[slab.start - base : slab.stop - base]) != slab.checksum:
+                raise BadCopy(f"fails its checksum in {slab.tensor}")
+        return out
+
+
+class _Slab(NamedTuple):
+    tensor: str
+    box: Box
+    start: int
+    stop: int
+    """Offsets in the file."""
+    checksum: str
+
+
+def _read_header(source: Source, size: int, checksum: int) -> bytearray:
+    prefix = bytearray(tensor_format.LENGTH.size)
+    source.read_into(0, memoryview(prefix))
+    length = len(prefix) + tensor_format.LENGTH.unpack(prefix)[0]
+    if length > min(size, tensor_format.MAX_HEADER_BYTES):
+        raise BadCopy("has a damaged header")
+    if length > SCRATCH_BYTES and not _begins_with_header(source, length, checksum):
+        raise BadCopy("has a damaged header")
+    header = bytearray(length)
+    source.read_into(0, memoryview(header))
+    if _header_checksum(header) != checksum:
+        raise BadCopy("is damaged, or is not the shard that was committed")
+    return header
+
+
+def _begins_with_header(source: Source, length: int, checksum: int) -> bool:
+    """In little memory, so that a damaged length cannot break a worker's bound."""
+    running, scratch = xxhash.xxh3_64(), memoryview(bytearray(SLAB_BYTES))
+    for start in range(0, length, SLAB_BYTES):
+        source.read_into(start, part := scratch[: length - start])
+        running.update(part)
+    return _as_checksum(running.intdigest()) == checksum
+
+
+def _header_checksum(header: Bytes) -> int:
+    return _as_checksum(xxhash.xxh3_64_intdigest(header))
+
+
+def _as_checksum(digest: int) -> int:
+    return digest or NO_FILE + 1

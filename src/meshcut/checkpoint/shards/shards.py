@@ -1,0 +1,157 @@
+"""The shard files in one run directory."""
+
+import contextlib
+import functools
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.checkpoint import locks
+from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
+from meshcut.checkpoint.failures import BadCopy, SaveFailed, UnreadableCopy
+from meshcut.checkpoint.records import Checkpoint, Retained, Save
+from meshcut.checkpoint.replication.peers import Peers
+from meshcut.checkpoint.retries import is_transient
+from meshcut.checkpoint.shards import shard_file
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.schema import Schema
+from meshcut.checkpoint.shards.shard_file import Source
+from meshcut.rpc import ChannelClosed, Secret
+
+
+class LocalCopy(NamedTuple):
+    disk: Disk
+    path: Path
+
+    @property
+    def place(self) -> str:
+        return str(self.path)
+
+    def size(self) -> int:
+        try:
+            return self.disk.size(self.path)
+        except OSError as error:
+            raise _bad_copy(error) from None
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        try:
+            count = self.disk.read_into(self.path, offset, buffer)
+        except OSError as error:
+            raise _bad_copy(error) from None
+        if count < len(buffer):
+            raise BadCopy("is cut short")
+
+
+class Shards:
+    """Files here mean nothing until a commit names them."""
+
+    def __init__(self, run_dir: str | Path, disk: Disk | None = None) -> None:
+        self.run_dir = Path(run_dir)
+        self._root = self.run_dir / "shards"
+        self._disk = disk or Disk()
+        self._root_is_durable = False
+
+    def path(self, save: Save, rank: int) -> Path:
+        return self._directory(save) / f"rank-{rank:05}.safetensors"
+
+    def local_copy(self, save: Save, rank: int) -> LocalCopy:
+        return LocalCopy(self._disk, self.path(save, rank))
+
+    def saves(self) -> list[Save]:
+        """Committed or not."""
+        matches = (re.fullmatch(r"step-([0-9]+)\.epoch-([0-9]+)", name) for name in self._disk.names(self._root))
+        return sorted(Save(int(match[2]), int(match[1])) for match in matches if match)
+
+    def log_length(self) -> int:
+        """The log had at least this many entries when these shards were last collected."""
+        with contextlib.suppress(OSError):
+            return max(self._noted_lengths(), default=0)
+        return 0
+
+    def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
+        """Saves the rank's share of its padded blocks, durably, and returns the checksum to commit."""
+        if not (pieces := list(schema.cut(rank, blocks))):
+            return shard_file.NO_FILE
+        checksum, content = shard_file.encode(*zip(*pieces, strict=True))
+        self.put(save, rank, content)
+        return checksum
+
+    def put(self, save: Save, rank: int, content: Iterable[Bytes]) -> None:
+        path = self.path(save, rank)
+        try:
+            self._disk.make_directory(path.parent)
+            publish(self._disk, path, content, replace=True)
+            self._disk.sync_directory(self._root)
+            if not self._root_is_durable:
+                sync_ancestors(self._disk, self._root)
+                self._root_is_durable = True
+        except ChannelClosed:
+            raise  # From the source of `content`. It is no fault of this disk.
+        except OSError as error:
+            raise SaveFailed(f"Cannot save step {save.step} to {path}: {error.strerror or error}.") from None
+
+    def sources(self, checkpoint: Checkpoint, peers: Peers | None, rank: int) -> Iterator[Source]:
+        """The copies to try, in order."""
+        yield self.local_copy(checkpoint.commit.save, rank)
+        if peers:
+            yield from peers.copies(checkpoint, rank)
+
+    @contextlib.contextmanager
+    def reader(self, checkpoint: Checkpoint, secret: Secret | None = None) -> Iterator[Reader]:
+        """Given the secret, it also reads from other machines what is not intact here."""
+        with contextlib.ExitStack() as stack:
+            peers = stack.enter_context(contextlib.closing(Peers(secret))) if secret else None
+            yield Reader(checkpoint, functools.partial(self.sources, checkpoint, peers))
+
+    def restore(
+        self, checkpoint: Checkpoint, schema: Schema, rank: int, out: Sequence[np.ndarray], secret: Secret | None = None
+    ) -> None:
+        """Fills the padded blocks that `rank` holds under `schema`, whose mesh may differ from the commit's."""
+        with self.reader(checkpoint, secret) as reader:
+            reader.read_blocks(schema.leaves, rank, out)
+
+    def collect(self, retained: Retained) -> None:
+        """Removes what is retired or was never committed, unless someone is reading it."""
+        with contextlib.suppress(OSError):
+            self._note_log_length(retained.log_length)
+        with contextlib.suppress(OSError):  # Garbage that stays is collected next time.
+            for save in self.saves():
+                if retained.is_garbage(save) and not locks.is_pinned(self.run_dir, save):
+                    self.discard(save)
+
+    def discard(self, save: Save) -> None:
+        """Frees the space of a failed save at once. It must never have been offered to the log."""
+        directory = self._directory(save)
+        with contextlib.suppress(OSError):
+            for name in self._disk.names(directory):
+                with contextlib.suppress(FileNotFoundError):
+                    self._disk.remove(directory / name)
+            self._disk.remove_directory(directory)
+
+    def _note_log_length(self, length: int) -> None:
+        """In the name of an empty file, which cannot be torn. A note that is lost only makes the check weaker."""
+        noted = self._noted_lengths()
+        if length > max(noted, default=0):
+            self._disk.make_directory(self._root)
+            self._disk.close(self._disk.create(self._note(length)))
+            for earlier in noted:
+                self._disk.remove(self._note(earlier))
+
+    def _noted_lengths(self) -> list[int]:
+        matches = (re.fullmatch(r"\.log-length-([0-9]{9})", name) for name in self._disk.names(self._root))
+        return [int(match[1]) for match in matches if match]
+
+    def _note(self, length: int) -> Path:
+        return self._root / f".log-length-{length:09}"
+
+    def _directory(self, save: Save) -> Path:
+        return self._root / f"step-{save.step:09}.epoch-{save.generation}"
+
+
+def _bad_copy(error: OSError) -> BadCopy:
+    if isinstance(error, FileNotFoundError):
+        return BadCopy("is missing")
+    return (UnreadableCopy if is_transient(error) else BadCopy)(f"cannot be read: {error.strerror}")

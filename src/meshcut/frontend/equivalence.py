@@ -1,0 +1,58 @@
+"""Decides whether two jaxprs compute the same thing, by value numbering.
+
+Each value gets a hash of the operation that makes it and of its operands' hashes. Two programs are the same if their
+results have equal hashes. The order of operations, unused work and casts that only change a weak type play no part.
+"""
+
+import hashlib
+from collections.abc import Sequence
+
+from jax.extend.core import ClosedJaxpr
+
+from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.ir import Op, Region, Source, Value
+from meshcut.ir.printer import describe_constant, describe_params
+from meshcut.passes.simplify import remove_dead
+
+
+class ValueNumbering:
+    """The hashes of one jaxpr's values."""
+
+    def __init__(self, jaxpr: ClosedJaxpr):
+        graph = import_jaxpr(jaxpr, expander=lambda op: None)
+        remove_dead(graph)
+        self._sources: dict[str, Source] = {}
+        self._results = self._number_region(graph)
+
+    def difference(self, other: "ValueNumbering") -> Source | None:
+        """Returns the user's line at which the two programs first differ, or None if they are the same."""
+        if self._results == other._results:
+            return None
+        for one, rest in ((other, self), (self, other)):
+            for number, source in one._sources.items():
+                if source.file and number not in rest._sources:
+                    return source
+        return Source()
+
+    def _number_region(self, region: Region) -> list[str]:
+        numbers = {param: _hash("param", index, param.type) for index, param in enumerate(region.params)}
+
+        def read(values: Sequence[Value]) -> list[str]:
+            return [numbers[value] if value.constant is None else describe_constant(value) for value in values]
+
+        for op in region.ops:
+            numbers.update(zip(op.results, self._number_results(op, read(op.operands)), strict=True))
+        return read(region.results)
+
+    def _number_results(self, op: Op, operands: list[str]) -> list[str]:
+        is_cast = op.name == "convert_element_type"
+        if op.name == "barrier" or (is_cast and op.operands[0].type == op.results[0].type):
+            return operands
+        regions = [self._number_region(region) for region in op.regions]
+        number = _hash(op.name, "" if is_cast else describe_params(op), operands, regions)
+        self._sources.setdefault(number, op.source)
+        return [_hash(number, index, result.type) for index, result in enumerate(op.results)]
+
+
+def _hash(*sub_axes: object) -> str:
+    return hashlib.sha256(repr(sub_axes).encode()).hexdigest()

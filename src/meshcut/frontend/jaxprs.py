@@ -1,0 +1,76 @@
+"""Traces a function of the user's into a jaxpr, from the types of its arguments alone."""
+
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from functools import wraps
+from typing import Any
+
+import jax
+import numpy as np
+from jax.extend.core import ClosedJaxpr
+from jax.extend.core.primitives import convert_element_type_p
+from jax.sharding import AbstractMesh
+
+from meshcut.errors import BadInput
+from meshcut.frontend.job import leaf_name
+from meshcut.frontend.user_code import user_code
+
+logger = logging.getLogger(__name__)
+
+
+def make_jaxpr(
+    function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
+) -> tuple[ClosedJaxpr, Any]:
+    """Returns the function's jaxpr, and its result as a pytree of `ShapeDtypeStruct`s. Errors call it `name`.
+
+    The function is traced with no mesh in context, as it would be on one device, because libraries such as Flax behave
+    differently under a mesh. Only if that fails is it traced under `mesh`, which a bare `PartitionSpec` needs.
+    """
+
+    @wraps(function)  # JAX's errors then name the user's function and arguments.
+    def checked(*traced: Any) -> Any:
+        result = function(*traced)
+        _require_arrays(result, name)
+        return result
+
+    logger.debug("Tracing %s", name)
+    trace = jax.make_jaxpr(checked, return_shape=True)
+    with user_code(f"tracing {name}"):
+        try:
+            return trace(*arguments)
+        except (RuntimeError, ValueError) as error:
+            logger.debug("Tracing %s again under a mesh, after: %s", name, error)
+            with jax.sharding.use_abstract_mesh(AbstractMesh(tuple(mesh.values()), tuple(mesh))):
+                return trace(*arguments)
+
+
+def shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
+    """Returns the type that `jax.jit` gives to an argument, without reading an array that is loaded lazily."""
+    if isinstance(leaf, jax.Ref):
+        raise BadInput("An argument or a batch holds a jax.Ref, which workers cannot share. Pass its value, ref[...].")
+    if hasattr(leaf, "shape") and isinstance(getattr(leaf, "dtype", None), np.dtype):
+        dtype = jax.dtypes.canonicalize_dtype(leaf.dtype)
+        return jax.ShapeDtypeStruct(leaf.shape, dtype, weak_type=getattr(leaf, "weak_type", False))
+    with user_code(f"reading an argument of type {type(leaf).__name__}"):
+        aval = jax.typeof(leaf)
+    return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
+
+
+def weakly_typed(array: np.ndarray) -> jax.Array:
+    """Returns the array with a weak type, so that it is promoted as a Python number is."""
+    return convert_element_type_p.bind(array, new_dtype=array.dtype, weak_type=True, sharding=None)
+
+
+def _require_arrays(result: Any, name: str) -> None:
+    for path, leaf in jax.tree.leaves_with_path(result):
+        try:
+            dtype = jax.typeof(leaf).dtype
+        except (TypeError, AttributeError):
+            raise BadInput(
+                f'{name} returns a {type(leaf).__name__} at "{leaf_name(path)}", which is not an array.\n'
+                "Return only arrays, and close over the rest. Equinox's partition and Flax's split take a model apart."
+            ) from None
+        if dtype == jax.dtypes.float0:
+            raise BadInput(
+                f'{name} returns the gradient of an integer at "{leaf_name(path)}", which holds no data. Leave it out.'
+            )

@@ -1,0 +1,59 @@
+"""Loads a job file, as Python would run a script."""
+
+import importlib.util
+import inspect
+import sys
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from meshcut.errors import BadInput
+from meshcut.frontend.job import Job
+from meshcut.frontend.user_code import user_code
+
+
+@dataclass(frozen=True)
+class JobSpec:
+    path: str
+    settings: dict[str, str] = field(default_factory=dict)
+
+
+def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
+    path = Path(spec.path).resolve()
+    if not path.is_file():
+        raise BadInput(f"There is no job file at {spec.path}. Give the path of a Python file that defines build(mesh).")
+    build = _build_function(path, path.stat().st_mtime_ns)
+    _check_settings(build, spec)
+    with user_code(f"running build() of {path.name}"):
+        return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
+
+
+@cache
+def _build_function(path: Path, _modified_ns: int) -> Callable[..., Any]:
+    module_spec = importlib.util.spec_from_file_location(path.stem, path)
+    if not module_spec or not module_spec.loader:
+        raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")
+    module = importlib.util.module_from_spec(module_spec)
+    sys.path.insert(0, str(path.parent))
+    # Dataclasses look their module up by name. A job called random.py must not displace the real one.
+    sys.modules.setdefault(path.stem, module)
+    with user_code(f"importing {path.name}"):
+        module_spec.loader.exec_module(module)
+    if not callable(getattr(module, "build", None)):
+        raise BadInput(f"{path} has no build function. Define build(mesh, **settings), returning a meshcut.Job.")
+    return module.build
+
+
+def _check_settings(build: Callable[..., Any], spec: JobSpec) -> None:
+    signature = inspect.signature(build)
+    if "mesh" in spec.settings:
+        raise BadInput('"mesh" is not a setting. Give the mesh with --mesh data=4,model=2.')
+    try:
+        signature.bind(mesh=None, **spec.settings)
+    except TypeError as error:
+        raise BadInput(
+            f"{Path(spec.path).name} has build({', '.join(signature.parameters)}), so the call failed: {error}.\n"
+            "It must take `mesh`; give each of its other arguments with --set name=value."
+        ) from None

@@ -1,0 +1,111 @@
+"""What there is to say about a plan, as plain data. The text and HTML views only arrange it."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from meshcut.compiler import Compiled
+from meshcut.ir import ArrayType, Source, Value
+from meshcut.planner import route
+from meshcut.planner.explanation import Explanation
+from meshcut.sharding import Kind, Sharding, Transfer, describe_sub_axes
+from meshcut.sharding.collective_plan import sent_elements
+from meshcut.spmd import Compute
+from meshcut.spmd.traffic import sendings
+
+
+@dataclass
+class Collective:
+    """All the moves of one kind of array that one source line needs. Repeated layers count as more trips."""
+
+    source: Source
+    kind: str
+    before: str
+    after: str
+    axes: str
+    bytes_each_time: int
+    trips: int = 0
+    causes: list[str] = field(default_factory=list)
+    edge: int | None = None
+    """One of the plan's edges that it serves. None where an operation communicates for itself."""
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.bytes_each_time * self.trips
+
+
+def collectives_of(compiled: Compiled) -> list[Collective]:
+    """Costliest first."""
+    plan, mesh, target = compiled.explanation, compiled.bundle.mesh, compiled.bundle.target
+    found: dict[tuple[Source, Transfer, str], Collective] = {}
+
+    def note(source: Source, transfer: Transfer, array: ArrayType, trips: int, kind: str) -> Collective:
+        key = (source, transfer, array.dtype_name)
+        if key not in found:
+            before, after = array.describe(transfer.source), array.describe(transfer.destination)
+            sent = int(sent_elements(transfer, mesh, target).max()) * array.dtype.itemsize
+            found[key] = Collective(source, kind, before, after, _axes(transfer), sent)
+        found[key].trips += trips
+        return found[key]
+
+    for number, edge in enumerate(plan.problem.edges):
+        producer, consumer = plan.problem.sites[edge.producer], plan.problem.sites[edge.consumer]
+        array, (old, new) = producer.values[edge.producer_port].type, plan.ends(edge)
+        for step in route(array.shape, array.dtype.itemsize, old, new, mesh, target) if old != new else ():
+            if step.kind is not Kind.SLICE:
+                source = consumer.source if consumer.source.file else producer.source
+                collective = note(source, step, array, edge.trips, step.kind.value)
+                if collective.edge is None:
+                    collective.edge, collective.causes = number, plan.causes(edge)
+    for each in sendings(compiled.program, target):
+        if isinstance(each.instruction, Compute):
+            array = ArrayType(each.transfer.shape, each.instruction.transfers[each.position][1])
+            note(
+                each.source,
+                each.transfer,
+                array,
+                each.trips,
+                f"{each.transfer.kind.value} in {each.instruction.op.name}",
+            )
+    return sorted(found.values(), key=lambda each: -each.sent_bytes)
+
+
+def sent_by(collectives: list[Collective], attribute: str) -> list[tuple[str, int]]:
+    totals: Counter[str] = Counter()
+    for each in collectives:
+        totals[str(getattr(each, attribute))] += each.sent_bytes
+    return totals.most_common()
+
+
+def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
+    """Arrays as the planner counts them, and then whatever else the certified bound holds."""
+    totals: Counter[str] = Counter()
+    for held in compiled.explanation.held_at():
+        totals[held.kind] += held.bytes
+    if totals["state"]:
+        totals["snapshot for saving"] = totals["state"]
+    if (rest := compiled.peak_bytes - totals.total()) < 0:
+        # XLA fused more than the planner expected, and only temporaries can be fused away.
+        totals["temporary"] = max(totals["temporary"] + rest, 0)
+    return [*(+totals).most_common(), *([("scratch, constants and message buffers", rest)] if rest > 0 else [])]
+
+
+def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Sharding, Source, str]]:
+    """The arguments, by name, and what each operation makes, by the operation's name."""
+    arguments = set(plan.problem.graph.params)
+    for value, (index, port) in plan.problem.producers.items():
+        site = plan.problem.sites[index]
+        if value in arguments or site.op:
+            yield value, plan.sharding(index, port), site.source, site.op.name if site.op else value.name
+
+
+def _axes(transfer: Transfer) -> str:
+    """The mesh axes along which data moves."""
+    moved = set(transfer.reduced)
+    for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.destination.dims, strict=True)):
+        is_window = bool(transfer.windows and transfer.windows[dim])
+        moved.update(
+            sub_axis for index, sub_axis in enumerate(old) if is_window or new[: index + 1] != old[: index + 1]
+        )
+    sub_axes = sorted(moved or transfer.source.split_sub_axes, reverse=True)
+    return ",".join(dict.fromkeys(sub_axis.axis for sub_axis in sub_axes)) or describe_sub_axes(sub_axes)

@@ -1,0 +1,68 @@
+"""The same frames on a blocking socket, for threads and processes that run no event loop."""
+
+import contextlib
+import socket
+import threading
+from typing import Any
+
+from meshcut.rpc import frames
+from meshcut.rpc.address import Address
+from meshcut.rpc.channel import connection_failure
+from meshcut.rpc.frames import ChannelClosed
+from meshcut.rpc.secret import Secret, tls_context
+from meshcut.rpc.tcp import tune_for_low_latency
+
+GROWTH_BYTES = 1 << 22
+"""A frame gets memory as it arrives, whatever length it announces."""
+
+
+class BlockingChannel:
+    """Any thread may send, and one may receive. Over TLS, only one thread may use it at a time."""
+
+    def __init__(self, sock: socket.socket, incoming: Any) -> None:
+        self._socket = sock
+        self._incoming = incoming
+        self._sending = threading.Lock()
+
+    def send(self, message: Any) -> None:
+        frame = frames.encode(message)
+        try:
+            with self._sending:
+                self._socket.sendall(frame)
+        except OSError as error:
+            self.close()
+            raise ChannelClosed(str(error)) from None
+
+    def receive(self) -> Any:
+        try:
+            size = frames.body_bytes(self._read(frames.LENGTH.size))
+            return frames.decode(self._read(size), self._incoming)
+        except OSError as error:
+            self.close()
+            raise ChannelClosed(str(error)) from None
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # Wakes a thread that is receiving.
+        self._socket.close()
+
+    def _read(self, size: int) -> bytearray:
+        data, filled = bytearray(min(size, GROWTH_BYTES)), 0
+        while filled < size:
+            if filled == len(data):
+                data += bytes(min(size - filled, GROWTH_BYTES))
+            count = self._socket.recv_into(memoryview(data)[filled:])
+            if not count:
+                raise ChannelClosed("the peer hung up")
+            filled += count
+        return data
+
+
+def connect_blocking(address: Address, secret: Secret, incoming: Any, timeout_s: float) -> BlockingChannel:
+    """Whenever the peer is silent for `timeout_s` while it is being waited for, the channel closes."""
+    try:
+        with socket.create_connection(address, timeout_s) as plain:
+            tune_for_low_latency(plain)
+            return BlockingChannel(tls_context(secret, server=False).wrap_socket(plain), incoming)
+    except OSError as error:
+        raise connection_failure(address, error) from None

@@ -1,0 +1,109 @@
+"""A connection on an asyncio loop."""
+
+import asyncio
+import socket
+import ssl
+from typing import Any
+
+from meshcut.rpc import frames
+from meshcut.rpc.address import Address
+from meshcut.rpc.frames import ChannelClosed
+from meshcut.rpc.secret import Secret, tls_context
+from meshcut.rpc.tcp import tune_for_low_latency
+
+READ_AHEAD_BYTES = 1 << 20
+MAX_BACKLOG_BYTES = frames.MAX_FRAME_BYTES
+LINGER_S = 5.0
+"""How long a closed channel keeps trying to deliver what was already sent."""
+
+
+class Channel:
+    """Sends any msgspec value, and receives values of the type `incoming`, usually a union of tagged structs."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, incoming: Any) -> None:
+        self._reader = reader
+        self._writer = writer
+        self._incoming = incoming
+        self._body_bytes: int | None = None
+        self._loop = asyncio.get_running_loop()
+        self.peer_host = _host(writer.get_extra_info("peername"))
+        self.local_host = _host(writer.get_extra_info("sockname"))
+        """This machine's address on the route to the peer."""
+
+    @property
+    def closed(self) -> bool:
+        return self._writer.is_closing()
+
+    def send(self, message: Any) -> None:
+        """Never waits, so that one stuck peer cannot hold up the others. Failures show up in `receive`."""
+        if self.closed:
+            return
+        if self._writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
+            self._writer.transport.abort()
+        else:
+            self._writer.write(frames.encode(message))
+
+    async def drain(self) -> None:
+        """Waits until little is left unsent. Call it between bulk messages."""
+        try:
+            await self._writer.drain()
+        except OSError as error:
+            raise ChannelClosed(str(error)) from None
+
+    async def receive(self) -> Any:
+        """May be cancelled, by a timeout for instance, without losing its place in the stream."""
+        try:
+            if self._body_bytes is None:
+                self._body_bytes = frames.body_bytes(await self._reader.readexactly(frames.LENGTH.size))
+            body = await self._reader.readexactly(self._body_bytes)
+            self._body_bytes = None
+            return frames.decode(body, self._incoming)
+        except (OSError, EOFError) as error:
+            self.close()
+            raise ChannelClosed("the peer hung up" if isinstance(error, EOFError) else str(error)) from None
+
+    def close(self) -> None:
+        if not self.closed and not self._loop.is_closed():
+            self._writer.close()
+            self._loop.call_later(LINGER_S, self._drop_unsent)
+
+    def _drop_unsent(self) -> None:
+        transport = self._writer.transport
+        if not self._reader.at_eof() and self._reader.exception() is None:
+            transport.abort()
+
+    def __aiter__(self) -> "Channel":
+        return self
+
+    async def __anext__(self) -> Any:
+        try:
+            return await self.receive()
+        except ChannelClosed:
+            raise StopAsyncIteration from None
+
+
+async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: float = 5.0) -> Channel:
+    """Raises ChannelClosed unless a listener that knows the secret answers in time."""
+    tls = tls_context(secret, server=False)
+    try:
+        async with asyncio.timeout(timeout_s):
+            reader, writer = await asyncio.open_connection(*address, ssl=tls, limit=READ_AHEAD_BYTES)
+        tune_for_low_latency(writer.get_extra_info("socket"))
+    except OSError as error:
+        raise connection_failure(address, error) from None
+    return Channel(reader, writer, incoming)
+
+
+async def adopt(sock: socket.socket, incoming: Any) -> Channel:
+    """For one end of a socket pair, which nobody else can reach and so needs no proof."""
+    return Channel(*await asyncio.open_connection(sock=sock, limit=READ_AHEAD_BYTES), incoming)
+
+
+def connection_failure(address: Address, error: OSError) -> ChannelClosed:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return ChannelClosed(f"{address} has a different secret")
+    return ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}")
+
+
+def _host(name: Any) -> str:
+    return name[0] if isinstance(name, tuple) else ""

@@ -1,0 +1,100 @@
+"""Accepts connections, and shows its owner only those that have proved the secret."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from meshcut.errors import BadInput
+from meshcut.rpc.address import Address
+from meshcut.rpc.channel import READ_AHEAD_BYTES, Channel
+from meshcut.rpc.frames import ChannelClosed
+from meshcut.rpc.secret import Secret, tls_context
+from meshcut.rpc.tcp import tune_for_low_latency
+
+HANDSHAKE_TIMEOUT_S = 10.0
+MAX_UNPROVEN = 256
+"""Beyond this the oldest is dropped, so idle strangers can neither use up descriptors nor lock others out."""
+
+Handler = Callable[[Channel], Awaitable[None]]
+
+
+class Server:
+    """Each channel goes to `handler` in a task of its own, and is closed when the handler returns."""
+
+    def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
+        self.address = Address(*listener.getsockname()[:2])
+        self._listener = listener
+        self._tls = tls_context(secret, server=True)
+        self._incoming = incoming
+        self._handler = handler
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task] = set()
+        self._unproven: dict[socket.socket, asyncio.Task] = {}
+        self._watch()
+
+    def close(self) -> None:
+        """Stops listening, and ends every handler."""
+        if self._listener.fileno() >= 0:
+            self._loop.remove_reader(self._listener)
+            self._listener.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def _watch(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._loop.add_reader(self._listener, self._accept)
+
+    def _accept(self) -> None:
+        """One connection for each turn of the loop, so that a flood cannot starve the proven ones."""
+        try:
+            sock, _ = self._listener.accept()
+        except (BlockingIOError, ConnectionError):
+            return
+        except OSError:  # Out of descriptors or memory. Spinning would not bring them back.
+            self._loop.remove_reader(self._listener)
+            self._loop.call_later(0.1, self._watch)
+            return
+        if len(self._unproven) >= MAX_UNPROVEN:
+            self._unproven.pop(next(iter(self._unproven))).cancel()
+        task = self._unproven[sock] = self._loop.create_task(self._serve(sock))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _serve(self, sock: socket.socket) -> None:
+        try:
+            channel = await self._prove(sock)
+        except OSError:
+            return
+        finally:
+            self._unproven.pop(sock, None)
+        with contextlib.closing(channel), contextlib.suppress(ChannelClosed):
+            await self._handler(channel)
+
+    async def _prove(self, sock: socket.socket) -> Channel:
+        tune_for_low_latency(sock)
+        _notice_dead_peers(sock)
+        reader = asyncio.StreamReader(READ_AHEAD_BYTES)
+        transport, protocol = await self._loop.connect_accepted_socket(
+            lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+        )
+        return Channel(reader, asyncio.StreamWriter(transport, protocol, reader, self._loop), self._incoming)
+
+
+async def listen(address: Address, secret: Secret, incoming: Any, handler: Handler) -> Server:
+    try:
+        family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+        listener = socket.create_server(tuple(address), family=family, backlog=4096)
+    except OSError as error:
+        raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another address or port.") from None
+    listener.setblocking(False)
+    return Server(listener, secret, incoming, handler)
+
+
+def _notice_dead_peers(sock: socket.socket) -> None:
+    """Frees the handler of a machine that vanished, after about a minute. Leases, not this, detect faults."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)

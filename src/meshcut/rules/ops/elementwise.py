@@ -1,0 +1,109 @@
+"""Operations that treat each position alike. Operands may be scalars, or have dimensions of size 1."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import jax
+import jax.numpy as jnp
+from jax import lax
+
+from meshcut.ir import Op, Value
+from meshcut.rules.factors import Dim, Rule, parallel
+from meshcut.rules.registry import decomposition, rule
+
+_ARITHMETIC = (
+    "abs cbrt ceil clamp complex floor integer_pow max min nextafter pow reduce_precision rem round rsqrt sign"
+)
+_TRANSCENDENTAL = (
+    "acos acosh asin asinh atan atan2 atanh bessel_i0e bessel_i1e cos cosh digamma erf erf_inv erfc exp exp2 expm1 "
+    "igamma igamma_grad_a igammac lgamma log log1p logistic polygamma regularized_incomplete_beta sin sinh sqrt "
+    "square tan tanh zeta"
+)
+_LOGIC = (
+    "and clz eq eq_to ge gt is_finite le le_to lt lt_to ne not or population_count shift_left "
+    "shift_right_arithmetic shift_right_logical xor"
+)
+_LARGEST_SCALE = 2
+"""The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
+
+
+@rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split())
+def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
+    shape = op.results[0].shape
+    dims = parallel(shape)
+
+    def broadcasting(operand_shape: tuple[int, ...]) -> list[Dim]:
+        return [dims[dim] if size == shape[dim] else None for dim, size in enumerate(operand_shape)]
+
+    return Rule([broadcasting(value.shape) for value in op.operands], [dims] * len(op.results), linear=linear)
+
+
+@rule("add", "add_any", "sub", "neg", "real", "imag", "conj")
+def additive(op: Op) -> Rule:
+    return elementwise(op, [range(len(op.operands))])
+
+
+@rule("mul")
+def multiply(op: Op) -> Rule:
+    """Lets a partial sum through only where `(a + b) * c` is `a * c + b * c` for every a and b.
+
+    That always holds for integers. For floats it fails if c is infinite (`0 * inf` is NaN), or if c is so large that
+    the terms overflow though their sum does not. So c must be a constant of at most `_LARGEST_SCALE`.
+    """
+    if op.results[0].dtype != op.operands[0].dtype:
+        return elementwise(op)  # A term that has wrapped in the narrow type would be wrong in the wide one.
+    is_integer = jnp.issubdtype(op.results[0].dtype, jnp.integer)
+    sides = [side for side in (0, 1) if is_integer or _magnitude(op.operands[1 - side]) <= _LARGEST_SCALE]
+    return elementwise(op, [[side] for side in sides])
+
+
+@rule("div")
+def divide(op: Op) -> Rule:
+    """Lets a partial sum through only a division by a constant that is not small, as in a mean. See `multiply`."""
+    return elementwise(op, [[0]] if _magnitude(op.operands[1]) >= 1 / _LARGEST_SCALE else [])
+
+
+def _magnitude(value: Value) -> float:
+    """Returns the absolute value of a constant float scalar. For anything else it is NaN, which fails every test."""
+    is_known = value.constant is not None and value.rank == 0 and jnp.issubdtype(value.dtype, jnp.floating)
+    return abs(float(value.constant)) if is_known else math.nan
+
+
+@rule("select_n")
+def select(op: Op) -> Rule:
+    return elementwise(op, [range(1, len(op.operands))])
+
+
+@rule("convert_element_type")
+def convert(op: Op) -> Rule:
+    """Lets a partial sum through only a cast that adds precision and keeps the range, such as bfloat16 to float32.
+
+    Terms that are rounded or have wrapped no longer add up to the converted sum. With a wider range, a sum that
+    overflows on one device would stay finite.
+    """
+    old, new = op.operands[0].dtype, op.results[0].dtype
+    floats = jnp.issubdtype(old, jnp.floating) and jnp.issubdtype(new, jnp.floating)
+    adds_precision = floats and new.itemsize > old.itemsize and jnp.finfo(new).maxexp == jnp.finfo(old).maxexp
+    return elementwise(op, [[0]] if old == new or adds_precision else [])
+
+
+@rule("bitcast_convert_type")
+def bitcast(op: Op) -> Rule:
+    """The side with the narrower dtype has one more dimension, which spells out each wider element."""
+    operand, result = op.operands[0], op.results[0]
+    dims = parallel(min(operand.shape, result.shape, key=len))
+    return Rule([[*dims, None][: operand.rank]], [[*dims, None][: result.rank]])
+
+
+def multiply_high(x: jax.Array, y: jax.Array) -> jax.Array:
+    """Long multiplication on half words. XLA cannot compile its own `mulhi` in a `shard_map`, or in every fusion."""
+    half = jnp.asarray(4 * x.dtype.itemsize, x.dtype)
+    low = (1 << half) - 1
+    first = (x >> half) * (y & low) + lax.shift_right_logical((x & low) * (y & low), half)
+    second = (x & low) * (y >> half) + (first & low)
+    return (x >> half) * (y >> half) + (first >> half) + (second >> half)
+
+
+@decomposition("mulhi")
+def spell_out_mulhi(op: Op) -> Callable[..., jax.Array]:
+    return multiply_high

@@ -1,0 +1,78 @@
+"""Fourier transforms. One transform needs its whole axis, so we cut the work into many short ones.
+
+The planner can then split each step along a different dimension, with an all-to-all between them.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+from jax.lax import FftType
+
+from meshcut.ir import Op
+from meshcut.rules.factors import Rule, parallel
+from meshcut.rules.registry import decomposition, rule
+
+# A signal is cut up only if it is long, and there are too few signals to go round a large mesh.
+_LONG_SIGNAL = 1 << 16
+_FEW_SIGNALS = 512
+_FLOPS_PER_BUTTERFLY = 50
+"""Five operations, at a tenth of the speed of a matrix product."""
+
+
+@rule("fft")
+def fft(op: Op) -> Rule:
+    (length,), batch = op.params["fft_lengths"], op.operands[0].shape[:-1]
+    dims = [*parallel(batch), None]
+    flops = _FLOPS_PER_BUTTERFLY * math.prod(batch) * length * math.log2(1 + length)
+    return Rule([dims], [dims], flops=flops)
+
+
+@decomposition("fft")
+def shorter_transforms(op: Op) -> Callable[..., Any] | None:
+    kind, lengths = op.params["fft_type"], op.params["fft_lengths"]
+    if len(lengths) != 1:
+        return partial(_axis_by_axis, kind, lengths)
+    (length,) = lengths
+    if length < _LONG_SIGNAL or math.prod(op.operands[0].shape[:-1]) >= _FEW_SIGNALS:
+        return None
+    rows = next(rows for rows in range(math.isqrt(length), 0, -1) if length % rows == 0)
+    return partial(_long_transform, kind, rows, length) if rows > 1 else None
+
+
+def _along(x: jax.Array, kind: FftType, axis: int) -> jax.Array:
+    return lax.fft(x.swapaxes(axis, -1), kind, (x.shape[axis],)).swapaxes(axis, -1)
+
+
+def _axis_by_axis(kind: FftType, lengths: tuple[int, ...], x: jax.Array) -> jax.Array:
+    """Only the last axis is ever real, so it comes first on the way in and last on the way back."""
+    forward = kind in (FftType.FFT, FftType.RFFT)
+    if lengths and forward:
+        x = lax.fft(x, kind, lengths[-1:])
+    for axis in range(-len(lengths), -1):
+        x = _along(x, FftType.FFT if forward else FftType.IFFT, axis)
+    return lax.fft(x, kind, lengths[-1:]) if lengths and not forward else x
+
+
+def _long_transform(kind: FftType, rows: int, length: int, x: jax.Array) -> jax.Array:
+    if kind == FftType.RFFT:
+        return _four_steps(FftType.FFT, rows, lax.complex(x, jnp.zeros_like(x)))[..., : length // 2 + 1]
+    if kind == FftType.IRFFT:
+        mirrored = jnp.flip(x[..., 1 : (length + 1) // 2], -1).conj()
+        return _four_steps(FftType.IFFT, rows, jnp.concatenate([x, mirrored], -1)).real
+    return _four_steps(kind, rows, x)
+
+
+def _four_steps(kind: FftType, rows: int, x: jax.Array) -> jax.Array:
+    """Bailey's method: as a matrix, transform the columns, rotate each element, transform the rows, transpose."""
+    matrix = _along(x.reshape(*x.shape[:-1], rows, -1), kind, -2)
+    row, column = (lax.broadcasted_iota(np.int32, matrix.shape, matrix.ndim - back) for back in (2, 1))
+    step = (-2 if kind == FftType.FFT else 2) * math.pi / x.shape[-1]
+    angle = (row * column).astype(jnp.finfo(x.dtype).dtype) * step
+    matrix *= lax.complex(jnp.cos(angle), jnp.sin(angle))
+    return _along(matrix, kind, -1).swapaxes(-1, -2).reshape(x.shape)

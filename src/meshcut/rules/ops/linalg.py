@@ -1,0 +1,77 @@
+"""Linear algebra. Each matrix stays whole; batches of them, and right-hand sides, are split."""
+
+import math
+from dataclasses import replace
+from typing import Any
+
+import jax
+
+from meshcut.ir import Op
+from meshcut.rules.context import ShardContext
+from meshcut.rules.factors import Factor, Rule, parallel
+from meshcut.rules.registry import rule
+
+_CUBES = {
+    "cholesky": 1 / 3,
+    "lu": 2 / 3,
+    "geqrf": 4 / 3,
+    "geqp3": 4 / 3,
+    "householder_product": 4 / 3,
+    "tridiagonal": 4 / 3,
+    "symmetric_product": 2,
+    "qr": 8 / 3,
+    "hessenberg": 10 / 3,
+    "eigh": 9,
+    "svd": 21,
+    "eig": 25,
+    "schur": 25,
+}
+"""Flops for an n by n matrix, in units of n cubed (Golub and Van Loan)."""
+_SLOWER_THAN_MATMUL = 10
+
+
+def _batched(op: Op, core_rank: int, flops: float) -> Rule:
+    """`core_rank` counts the first operand's dimensions that belong to one problem."""
+    batch = parallel(op.operands[0].shape[:-core_rank])
+
+    def lower(local: ShardContext, *blocks: jax.Array) -> Any:
+        # LAPACK may iterate for ever on NaN, or follow a wild pivot out of its array.
+        return local.apply(*(local.operand(i).mask(x, range(len(batch)), 0) for i, x in enumerate(blocks)))
+
+    operands, results = ([batch + [None] * (x.rank - len(batch)) for x in side] for side in (op.operands, op.results))
+    return Rule(operands, results, flops=_SLOWER_THAN_MATMUL * flops, lower=lower)
+
+
+@rule(*_CUBES)
+def factorize(op: Op) -> Rule:
+    matrices = op.operands[0]
+    return _batched(op, 2, _CUBES[op.name] * matrices.type.size * min(matrices.shape[-2:]))
+
+
+@rule("cholesky_update")
+def update_factor(op: Op) -> Rule:
+    return _batched(op, 2, 4 * op.operands[0].type.size)
+
+
+@rule("lu_pivots_to_permutation")
+def pivots(op: Op) -> Rule:
+    return _batched(op, 1, op.results[0].type.size)
+
+
+@rule("triangular_solve", "ormqr")
+def solve(op: Op) -> Rule:
+    from_left = op.params["left_side" if op.name == "triangular_solve" else "left"]
+    flops = math.prod(op.results[0].shape) * op.operands[0].shape[-1]
+    return _each_right_hand_side(op, _batched(op, 2, flops), -1 if from_left else -2)
+
+
+@rule("tridiagonal_solve")
+def solve_tridiagonal(op: Op) -> Rule:
+    return _each_right_hand_side(op, _batched(op, 1, 8 * op.results[0].type.size), -1)
+
+
+def _each_right_hand_side(op: Op, batched: Rule, dim: int) -> Rule:
+    """The last operand and the result hold independent vectors, side by side along `dim`."""
+    vectors = list(batched.results[0])
+    vectors[dim] = Factor(op.results[0].shape[dim])
+    return replace(batched, operands=[*batched.operands[:-1], vectors], results=[vectors])

@@ -1,0 +1,204 @@
+"""Reductions that no reduce_op describes. Each device finds its candidates, and small groups merge them in stages."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+from jax.extend.core import jaxpr_as_fun
+
+from meshcut.ir import Op
+from meshcut.rules.context import ShardContext, identity
+from meshcut.rules.factors import AnyOf, Dim, Factor, Rule
+from meshcut.rules.helpers.groups import Group, blocks_sent_in_stages
+from meshcut.rules.helpers.regroup import with_dims
+from meshcut.rules.registry import decomposition, rule
+from meshcut.sharding import ReduceOp, Transfer, ceil_div
+
+_MOST_CANDIDATES = 1 << 15
+"""Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
+_PIECE = 1 << 16
+_FLOPS_PER_CANDIDATE = 100
+
+
+def _factors(
+    op: Op, axes: Sequence[int], candidate_bytes: int, sets_sent: Callable[[int], float] = blocks_sent_in_stages
+) -> list[Dim]:
+    """`candidate_bytes` is the size of one set of candidates for the whole result."""
+    operand_bytes = max(sum(operand.type.bytes for operand in op.operands), 1)
+
+    def moved(num_shards: int) -> float:
+        return sets_sent(num_shards) * candidate_bytes * num_shards / operand_bytes
+
+    return [Factor(size, moved if dim in axes else None) for dim, size in enumerate(op.operands[0].shape)]
+
+
+def _along(local: ShardContext, axes: Sequence[int]) -> Group:
+    return Group(local, tuple(sub_axis for axis in axes for sub_axis in local.operand().sharding.dims[axis]))
+
+
+@rule("reduce")
+def reduce_by_function(op: Op) -> Rule:
+    """Splits `lax.reduce` with a function of the user's, for which no identity is known.
+
+    So each element carries a flag that says whether it is real, and the function is wrapped to skip those that are
+    not. The initial value joins in once, at the end.
+    """
+    axes, count = op.params["dimensions"], len(op.results)
+    dims = _factors(op, axes, sum(result.type.bytes + result.type.size for result in op.results))
+    function = jaxpr_as_fun(op.params["jaxpr"])
+
+    def combine(left: list[jax.Array], right: list[jax.Array]) -> list[jax.Array]:
+        (left_is_real, *lefts), (right_is_real, *rights) = left, right
+        choices = zip(function(*lefts, *rights), lefts, rights, strict=True)
+        chosen = (lax.select(right_is_real, lax.select(left_is_real, both, b), a) for both, a, b in choices)
+        return [left_is_real | right_is_real, *chosen]
+
+    def lower(local: ShardContext, *operands: jax.Array) -> Any:
+        blocks, initial, group = operands[:count], operands[count:], _along(local, axes)
+        if group.size == 1:
+            return local.apply(*operands)
+        is_real, nothing = local.operand().mask(jnp.ones(blocks[0].shape, bool), axes, False), [np.False_, *initial]
+        flagged = lax.reduce([is_real, *blocks], nothing, combine, axes)
+        for stage in group.stages():
+            flagged = lax.reduce([stage.all_gather(x) for x in flagged], nothing, combine, [0])
+        start = [jnp.broadcast_to(x, flagged[0].shape) for x in (jnp.ones((), bool), *initial)]
+        return lax.reduce([jnp.stack(pair) for pair in zip(start, flagged, strict=True)], nothing, combine, [0])[1:]
+
+    kept = [factor for dim, factor in enumerate(dims) if dim not in axes]
+    return Rule([dims] * count + [[]] * count, [kept] * count, lower=lower)
+
+
+@rule("argmax", "argmin")
+def arg_extreme(op: Op) -> Rule:
+    """Finds the best value, and then the first position that has it. A NaN spreads, so then only NaNs can win."""
+    (axis,), operand, result = op.params["axes"], op.operands[0], op.results[0]
+    candidate_bytes = result.type.size * (operand.dtype.itemsize + result.dtype.itemsize)
+    dims = _factors(op, [axis], candidate_bytes, sets_sent=lambda num_shards: 2 * (num_shards - 1) / num_shards)
+    reduce_op = ReduceOp.MAX if op.name == "argmax" else ReduceOp.MIN
+    worst = identity(reduce_op, operand.dtype)
+
+    def lower(local: ShardContext, block: jax.Array) -> jax.Array:
+        placed = local.operand()
+        if placed.num_shards(axis) == 1:
+            return local.apply(block)
+        block = placed.mask(block, [axis], worst)
+        found = local.apply(block, index_dtype=np.dtype(np.int32))
+        best, position = _pick(block, found, axis), found + placed.start(axis)
+        group = _along(local, [axis])
+        has_won = (best == group.all_reduce(best, reduce_op)) | jnp.isnan(best)
+        return group.all_reduce(jnp.where(has_won, position, operand.shape[axis]), ReduceOp.MIN).astype(result.dtype)
+
+    return Rule([dims], [dims[:axis] + dims[axis + 1 :]], lower=lower)
+
+
+def _pick(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
+    return jnp.take_along_axis(array, jnp.expand_dims(index, axis), axis, mode="clip").squeeze(axis)
+
+
+@rule("top_k")
+def top_k(op: Op) -> Rule:
+    """Splits `top_k`. Along a split axis, each device finds its own best k and devices then merge those candidates.
+
+    There are two ways to merge, and the planner may use each on some of the devices that split the axis:
+
+    - With many rows, one all-to-all gives each device all the candidates for a few rows. The result is split by rows.
+    - With few rows, small groups all-gather and merge in stages. Every member ends with the same result.
+    """
+    k, axis, operand = op.params["k"], op.params["axis"], op.operands[0]
+    dtype = _comparable(operand.dtype)
+    candidate_bytes = op.results[0].type.size * dtype.itemsize + op.results[1].type.bytes
+    dims: list[Any] = _factors(op, [axis], candidate_bytes)
+    staged = dims[axis]
+
+    def moved(num_shards: int) -> float:
+        return (num_shards - 1) * candidate_bytes / max(operand.type.bytes, 1)
+
+    # Each of these factors splits the operand along the axis, and the results along a dimension of rows.
+    rows = {dim: min(size, operand.shape[axis]) for dim, size in enumerate(operand.shape) if dim != axis}
+    exchanged = {dim: Factor(size, moved) for dim, size in rows.items() if size > 1}
+    result = [AnyOf((factor, exchanged[dim])) if dim in exchanged else factor for dim, factor in enumerate(dims)]
+    dims[axis], result[axis] = AnyOf((staged, *exchanged.values())), None
+
+    def lower(local: ShardContext, block: jax.Array) -> Any:
+        placed, group = local.operand(), Group(local, local.sub_axes(staged))
+        values, positions = _best(placed.mask(block.astype(dtype), [axis], _lowest(dtype)), k, axis)
+        positions += placed.start(axis)
+        if placed.num_shards(axis) > group.size:
+            total = values.shape[axis] * placed.num_shards(axis)
+            source = with_dims(placed, axis, 1, [total], [placed.sharding.dims[axis]])
+            target = with_dims(local.result(), axis, 1, [total], [group.sub_axes])
+            exchange = Transfer(source.shape, source.sharding, target.sharding)
+            values, positions = _merge(local.transfer(exchange, values), local.transfer(exchange, positions), k, axis)
+        for stage in group.stages():
+            values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
+            values, positions = _merge(values, positions, k, axis)
+        return values.astype(operand.dtype), positions
+
+    return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
+
+
+def _merge(values: jax.Array, positions: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
+    """Keeps the best k candidates. They come in the order of their blocks, so the lowest position wins a tie."""
+    values, winners = _best(values, k, axis)
+    return values, jnp.take_along_axis(positions, winners, axis, mode="clip")
+
+
+def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
+    """At most k. XLA's scratch is many times the length of a line, so a long line goes in pieces."""
+    length, piece = candidates.shape[axis], max(_PIECE, 8 * k)
+    if length <= 2 * piece:
+        return lax.top_k(candidates, min(k, length), axis=axis)
+    padding = [(0, -length % piece if dim == axis else 0, 0) for dim in range(candidates.ndim)]
+    before, after = candidates.shape[:axis], candidates.shape[axis + 1 :]
+    pieces = lax.pad(candidates, _lowest(candidates.dtype), padding).reshape(
+        *before, ceil_div(length, piece), piece, *after
+    )
+    values, positions = lax.top_k(pieces, k, axis=axis + 1)
+    positions += piece * lax.broadcasted_iota(np.int32, positions.shape, axis)
+    return _merge(lax.collapse(values, axis, axis + 2), lax.collapse(positions, axis, axis + 2), k, axis)
+
+
+def _comparable(dtype: Any) -> np.dtype:
+    """Returns the type in which candidates are ranked, which is float32 for narrower floats.
+
+    `_lowest` has no equivalent in those: some have no negative NaN, and XLA changes the bits of a NaN in others.
+    """
+    return np.dtype(np.float32) if jnp.issubdtype(dtype, jnp.floating) and dtype.itemsize < 4 else dtype
+
+
+def _lowest(dtype: Any) -> np.ndarray:
+    """top_k orders floats by their bits, which puts a NaN with every bit set below minus infinity."""
+    if jnp.issubdtype(dtype, jnp.floating):
+        return np.asarray(-1, f"int{8 * dtype.itemsize}").view(dtype)
+    return identity(ReduceOp.MAX, dtype)
+
+
+@decomposition("top_k")
+def top_k_by_sorting(op: Op) -> Callable[..., Any] | None:
+    k, axis = op.params["k"], op.params["axis"]
+
+    def by_sorting(x: jax.Array) -> list[jax.Array]:
+        rank = x
+        if jnp.issubdtype(x.dtype, jnp.floating):
+            wide = x.astype(_comparable(x.dtype))
+            bits = lax.bitcast_convert_type(wide, f"int{8 * wide.dtype.itemsize}")
+            rank = jnp.where(bits < 0, bits ^ jnp.iinfo(bits.dtype).max, bits)
+        _, *results = lax.sort([~rank, x, lax.broadcasted_iota(np.int32, x.shape, axis)], axis)
+        return [lax.slice_in_dim(result, 0, k, axis=axis) for result in results]
+
+    return by_sorting if k > _MOST_CANDIDATES else None
+
+
+@decomposition("approx_top_k")
+def exact_top_k(op: Op) -> Callable[..., Any]:
+    """The exact answer meets any recall target, and is what JAX gives on anything but a TPU."""
+    axis, sign = op.params["reduction_dimension"], jnp.positive if op.params["is_max_k"] else jnp.negative
+
+    def exact(x: jax.Array) -> tuple[jax.Array, jax.Array]:
+        values, positions = lax.top_k(sign(x), op.results[0].shape[axis], axis=axis)
+        return sign(values), positions
+
+    return exact

@@ -1,0 +1,84 @@
+"""A job that exists only in the process which called `train`, as in a notebook. Feeders ask it for their batches."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from meshcut import rpc
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.frontend import Job, named_leaves, user_code
+from meshcut.frontend.retracing import with_checked_batches
+from meshcut.ir.keys import to_stored
+
+BATCH_TIMEOUT_S = 24 * 3600.0
+"""The step's deadline is what limits a slow batch."""
+
+
+class Request(msgspec.Struct):
+    function: str
+    step: int
+
+
+class Reply(msgspec.Struct):
+    arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
+    error: str | None = None
+
+
+class RemoteJob:
+    """The feeder's side."""
+
+    def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
+        self._channel = rpc.connect_blocking(address, secret, Reply, BATCH_TIMEOUT_S)
+
+    def batch(self, step: int) -> dict[str, np.ndarray]:
+        return self._ask(Request("batch", step))
+
+    def eval_batch(self, step: int) -> dict[str, np.ndarray]:
+        return self._ask(Request("eval_batch", step))
+
+    def _ask(self, request: Request) -> dict[str, np.ndarray]:
+        self._channel.send(request)
+        reply = self._channel.receive()
+        if reply.error:
+            raise BadInput(reply.error)
+        return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in reply.arrays.items()}
+
+
+@contextlib.contextmanager
+def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
+    """On loopback, from another thread."""
+    started: Future[tuple[rpc.Address, Any]] = Future()
+    job = with_checked_batches(job)
+
+    async def answer(channel: rpc.Channel) -> None:
+        async for request in channel:
+            channel.send(_make(job, request))
+
+    async def serve() -> None:
+        stop, loop = asyncio.Event(), asyncio.get_running_loop()
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, Request, answer)) as server:
+            started.set_result((server.address, lambda: loop.call_soon_threadsafe(stop.set)))
+            await stop.wait()
+
+    threading.Thread(target=lambda: asyncio.run(serve()), name="meshcut-batches", daemon=True).start()
+    address, stop_serving = started.result(timeout=60)
+    try:
+        yield address
+    finally:
+        stop_serving()
+
+
+def _make(job: Job, request: Request) -> Reply:
+    make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
+    try:
+        with user_code(f"running {request.function}({request.step})", remedy=""):
+            arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
+    except MeshcutError as error:
+        return Reply({}, str(error))
+    return Reply({name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()})

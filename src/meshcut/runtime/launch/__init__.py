@@ -1,0 +1,1 @@
+"""What the `train` and `agent` commands do: compile, start the other processes, and watch them."""

@@ -1,0 +1,199 @@
+"""Real worker processes on this machine, for running a compiled function from Python."""
+
+import asyncio
+import itertools
+import secrets
+import threading
+import time
+from collections.abc import Coroutine, Mapping, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+
+from meshcut import rpc
+from meshcut.backends import blocks
+from meshcut.backends.executable import Bundle, Leaf
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.input.ring import block_of
+from meshcut.runtime.os import processes
+from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
+from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.worker import call_loop as caller
+
+T = TypeVar("T")
+
+
+class LocalPool:
+    """Processes are started as bundles need them, and kept for the next bundle, whatever its mesh.
+
+        with Workers() as workers:
+            workers.load(bundle)
+            outputs = workers.call([x, w])      # whole NumPy arrays in, whole NumPy arrays out
+
+    If a worker fails, all of them are ended and the call raises MeshcutError. The next call starts new ones.
+    """
+
+    def __init__(self, engine: str = "native") -> None:
+        self.sent_bytes = 0
+        """In the last call, by the worker that sent most."""
+        self.process_bytes = 0
+        """The most that any worker has held so far."""
+        self._bundle: Bundle | None = None
+        processes.open_standard_streams()
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="meshcut-workers", daemon=True)
+        self._thread.start()
+        self._pool = self._run(_Pool.start(engine))
+
+    def __enter__(self) -> "LocalPool":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def load(self, bundle: Bundle) -> None:
+        self._bundle = bundle
+        self._run(self._pool.load(bundle))
+
+    def call(self, inputs: Sequence[Any], function: str = "call") -> list[np.ndarray]:
+        """Inputs and outputs are in the order of the function's leaves. Replicas of an output must agree."""
+        if self._bundle is None:
+            raise BadInput("No bundle is loaded. Call Workers.load first.")
+        executable, ranks = self._bundle.functions[function], range(self._bundle.mesh.size)
+        arrays = [_checked(leaf, value) for leaf, value in zip(executable.inputs, inputs, strict=True)]
+        calls = [
+            caller.Call(
+                function, [block_of(*pair, rank).tobytes() for pair in zip(arrays, executable.inputs, strict=True)]
+            )
+            for rank in ranks
+        ]
+        replies = self._run(self._pool.call(self._bundle, calls))
+        self.sent_bytes = max(reply.sent_bytes for reply in replies)
+        self.process_bytes = max(reply.process_bytes for reply in replies)
+        outputs = enumerate(executable.outputs)
+        return [_assemble(leaf, [reply.blocks[index] for reply in replies]) for index, leaf in outputs]
+
+    def close(self) -> None:
+        if not self._loop.is_closed():
+            self._run(self._pool.close())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+
+class _Pool:
+    def __init__(self, engine: str) -> None:
+        processes.allow_many_files()
+        self._file = processes.MemoryFile("bundle")
+        setup = ChildSetup(secrets.token_hex(8), rpc.Secret.generate(), engine, 0, program_path=self._file.path)
+        self._forks = ForkServer(setup, self._on_notice)
+        self._ids = itertools.count()
+        self._generations = itertools.count(1)
+        self._children: list[tuple[int, rpc.Channel]] = []
+        self._listening: list[caller.Listening] = []
+        self._pids: dict[int, int] = {}
+        self._exits: dict[int, str] = {}
+        self._loaded: Bundle | None = None
+
+    @classmethod
+    async def start(cls, engine: str) -> "_Pool":
+        return cls(engine)
+
+    async def load(self, bundle: Bundle) -> None:
+        if not all(worker.can_reconnect for worker in self._listening):
+            self._end_all()
+        size, had = bundle.mesh.size, len(self._children)
+        for child in itertools.islice(self._ids, max(size - had, 0)):
+            self._children.append((child, await rpc.adopt(self._forks.fork(child, "caller"), caller.Reply)))
+        self._listening += await self._exchange(dict.fromkeys(range(had, size)))
+        self._file.replace(msgspec.msgpack.encode(bundle))
+        generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
+        await self._exchange({rank: caller.LoadBundle(generation, rank, endpoints) for rank in range(size)})
+        self._loaded = bundle
+
+    async def call(self, bundle: Bundle, calls: list[caller.Call]) -> list[caller.Returned]:
+        if self._loaded is not bundle:
+            await self.load(bundle)
+        return await self._exchange(dict(enumerate(calls)))
+
+    async def close(self) -> None:
+        self._end_all()
+        self._forks.close()
+        self._file.close()
+        await asyncio.sleep(0)
+
+    async def _exchange(self, requests: Mapping[int, caller.Request | None]) -> list[Any]:
+        tasks = [asyncio.create_task(self._ask(rank, request)) for rank, request in requests.items()]
+        watching = asyncio.create_task(self._watch_for_pauses(list(requests)))
+        replies = asyncio.gather(*tasks)
+        try:
+            await asyncio.wait([replies, watching], return_when=asyncio.FIRST_COMPLETED)
+            return (replies if replies.done() else watching).result()
+        except BaseException:
+            self._end_all()
+            raise
+        finally:
+            for task in (*tasks, watching):
+                task.cancel()
+            replies.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+    async def _ask(self, rank: int, request: caller.Request | None) -> caller.Reply:
+        child, channel = self._children[rank]
+        if request is not None:
+            channel.send(request)
+        try:
+            reply = await channel.receive()
+        except rpc.ChannelClosed:
+            await asyncio.sleep(0.1)  # For word of how it ended.
+            raise MeshcutError(f"Worker {rank} {self._exits.get(child, 'is gone')}.") from None
+        if isinstance(reply, caller.Raised):
+            await asyncio.sleep(0.3 if reply.is_consequence else 0)  # The cause makes a better message.
+            raise MeshcutError(f"Worker {rank} failed: {reply.reason}")
+        return reply
+
+    async def _watch_for_pauses(self, ranks: list[int]) -> list[Any]:
+        paused_since: dict[int, float] = {}
+        while True:
+            await asyncio.sleep(1.0)
+            now = time.monotonic()
+            pids = {rank: self._pids.get(self._children[rank][0]) for rank in ranks}
+            paused = [rank for rank, pid in pids.items() if pid and processes.is_paused(pid)]
+            paused_since = {rank: paused_since.get(rank, now) for rank in paused}
+            for rank, since in paused_since.items():
+                if now - since >= Timing().silence_s:
+                    raise MeshcutError(f"Worker {rank} has been paused for {now - since:.0f} s.")
+
+    def _end_all(self) -> None:
+        for child, channel in self._children:
+            self._forks.kill(child)
+            channel.close()
+        self._children, self._listening, self._loaded = [], [], None
+
+    def _on_notice(self, notice: Notice | None) -> None:
+        match notice:
+            case Forked(child, pid):
+                self._pids[child] = pid
+            case Exited(child, how):
+                self._exits[child] = how
+
+
+def _checked(leaf: Leaf, value: Any) -> np.ndarray:
+    array = np.asarray(value)
+    if array.shape != leaf.shape or array.dtype != leaf.dtype:
+        found, wanted = f"{array.dtype}{list(array.shape)}", f"{leaf.dtype}{list(leaf.shape)}"
+        raise BadInput(f"Input {leaf.name!r} is {found}, but the function was compiled for {wanted}. Compile it again.")
+    return array
+
+
+def _assemble(leaf: Leaf, replies: list[bytes]) -> np.ndarray:
+    received = [np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape) for data in replies]
+    return blocks.join(received, leaf.shape, leaf.sharding)

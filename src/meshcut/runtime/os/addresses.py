@@ -1,0 +1,76 @@
+"""Which addresses to listen on, and which to tell others. Everything is on loopback unless the user names another."""
+
+import ipaddress
+import socket
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from meshcut.errors import BadInput
+from meshcut.rpc import LOOPBACK, Address
+from meshcut.runtime.config import Network
+
+T = TypeVar("T")
+EVERY_INTERFACE = "0.0.0.0"
+
+
+def open_listener(address: Address) -> socket.socket:
+    """A host name is listened for on every interface, because a machine may know its own name as loopback."""
+    host = address.host if _is_numeric(address.host) or _is_loopback(address.host) else EVERY_INTERFACE
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        return socket.create_server((host, address.port), family=family, backlog=4096)
+    except OSError as error:
+        raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another with --listen.") from None
+
+
+def network_towards(coordinators: Sequence[Address], host: str | None, ports: tuple[int, int] | None) -> Network:
+    """Without a `host`, other machines are told the address from which this one reaches the coordinators."""
+    if host is not None:
+        return Network(host if _is_numeric(host) or _is_loopback(host) else EVERY_INTERFACE, host, ports)
+    if all(_is_loopback(coordinator.host) for coordinator in coordinators):
+        return Network(LOOPBACK, LOOPBACK, ports)
+    for coordinator in coordinators:
+        if (source := _source_towards(coordinator)) and not _is_loopback(source):
+            return Network(source, source, ports)
+    return Network(EVERY_INTERFACE, socket.gethostname(), ports)
+
+
+async def listen_somewhere(network: Network, listen: Callable[[Address], Awaitable[T]]) -> T:
+    """Starts at the top of the range, since workers start at the bottom."""
+    *others, last = reversed(network.port_range or [0])
+    for port in others:
+        try:
+            return await listen(Address(network.bind, port))
+        except BadInput:
+            continue
+    return await listen(Address(network.bind, last))
+
+
+def parse_ports(text: str | None) -> tuple[int, int] | None:
+    if text is None:
+        return None
+    first, _, last = text.partition("-")
+    if not (first.isdigit() and last.isdigit() and 0 < int(first) <= int(last) < 2**16):
+        raise BadInput(f"{text!r} is not a range of ports. Write it as FIRST-LAST, such as 9000-9099.")
+    return int(first), int(last)
+
+
+def _source_towards(address: Address) -> str | None:
+    try:
+        with socket.socket(socket.AF_INET6 if ":" in address.host else socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.connect(tuple(address))  # Chooses a route, and sends nothing.
+            return probe.getsockname()[0]
+    except OSError:
+        return None
+
+
+def _is_numeric(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def _is_loopback(host: str) -> bool:
+    return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"

@@ -1,0 +1,129 @@
+"""The client's side of the fork server, which turns the second that importing JAX takes into milliseconds."""
+
+import asyncio
+import contextlib
+import signal
+import socket
+import subprocess
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+
+from meshcut.backends.cpu.determinism import worker_environment
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.os import processes
+
+PACKET_BYTES = 1 << 17
+WATCH_EVERY_S = 1.0
+MAX_PAUSE_S = 10.0
+
+
+class Fork(msgspec.Struct, tag=True):
+    """Comes with the socket that the child is to use."""
+
+    child: int
+    role: str
+
+
+class KillChild(msgspec.Struct, tag=True):
+    """By way of the parent, which alone knows that the process id has not been given to someone else."""
+
+    child: int
+
+
+class KillAll(msgspec.Struct, tag=True):
+    pass
+
+
+class Forked(msgspec.Struct, tag=True):
+    child: int
+    pid: int
+
+
+class Exited(msgspec.Struct, tag=True):
+    child: int
+    how: str
+
+
+Request = ChildSetup | Fork | KillChild | KillAll
+Notice = Forked | Exited
+
+
+class ForkServer:
+    """`notify` gets None if the server itself dies, and all its children with it."""
+
+    def __init__(self, setup: ChildSetup, notify: Callable[[Notice | None], None]) -> None:
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            environment = worker_environment()
+            self._process = processes.start_module("meshcut.runtime.os.fork_server", [theirs.fileno()], environment)
+        self._socket.setblocking(False)
+        self._notify = notify
+        self._is_serving = False
+        self._paused_s = 0.0
+        self._unsent: deque[tuple[Request, socket.socket | None]] = deque()
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._socket, self._receive)
+        self._send(setup)
+        self._watchdog = self._loop.call_later(WATCH_EVERY_S, self._kill_if_paused)
+
+    def fork(self, child: int, role: str) -> socket.socket:
+        ours, theirs = socket.socketpair()
+        self._send(Fork(child, role), theirs)
+        return ours
+
+    def kill(self, child: int) -> None:
+        self._send(KillChild(child))
+
+    def close(self) -> None:
+        """Returns when the server and all its children are gone."""
+        self._loop.remove_reader(self._socket)
+        self._loop.remove_writer(self._socket)
+        self._watchdog.cancel()
+        if self._is_serving:
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                self._socket.send(msgspec.msgpack.encode(KillAll()))
+                self._process.send_signal(signal.SIGCONT)
+                self._process.wait(10)
+        self._process.kill()
+        self._process.wait()
+        self._socket.close()
+
+    def _kill_if_paused(self) -> None:
+        """While it is paused, nobody can be replaced."""
+        self._paused_s = self._paused_s + WATCH_EVERY_S if processes.is_paused(self._process.pid) else 0.0
+        if self._paused_s > MAX_PAUSE_S:
+            self._process.kill()
+        self._watchdog = self._loop.call_later(WATCH_EVERY_S, self._kill_if_paused)
+
+    def _send(self, request: Request, sock: socket.socket | None = None) -> None:
+        self._unsent.append((request, sock))
+        self._flush()
+
+    def _flush(self) -> None:
+        while self._unsent:
+            request, sock = self._unsent[0]
+            try:
+                socket.send_fds(self._socket, [msgspec.msgpack.encode(request)], [sock.fileno()] if sock else [])
+            except BlockingIOError:
+                self._loop.add_writer(self._socket, self._flush)
+                return
+            except OSError:
+                break  # The reader finds that the server is gone.
+            self._unsent.popleft()
+            if sock:
+                sock.close()
+        self._loop.remove_writer(self._socket)
+
+    def _receive(self) -> None:
+        try:
+            packet = self._socket.recv(PACKET_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            packet = b""
+        self._is_serving = bool(packet)
+        if not packet:
+            self._loop.remove_reader(self._socket)
+        self._notify(msgspec.msgpack.decode(packet, type=Notice) if packet else None)

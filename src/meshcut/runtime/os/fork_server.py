@@ -1,0 +1,138 @@
+"""The parent of a machine's workers. It has imported JAX but has no backend and no threads, so it is safe to fork."""
+
+import contextlib
+import gc
+import importlib
+import os
+import select
+import signal
+import socket
+import sys
+import time
+import traceback
+from typing import NoReturn
+
+import msgspec
+
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.os import processes
+from meshcut.runtime.os.fork_client import PACKET_BYTES, Exited, Fork, Forked, KillAll, KillChild, Notice
+from meshcut.runtime.worker import train_loop  # noqa: F401  (imported once, for all workers)
+from meshcut.runtime.worker.engine import import_engine
+
+ORPHAN_GRACE_S = 3.0
+"""When the agent dies, its workers get this long to report their aborts."""
+
+_MODULES = {
+    "worker": "meshcut.runtime.worker.train_loop",
+    "caller": "meshcut.runtime.worker.call_loop",
+    "feeder": "meshcut.runtime.input.loader",
+}
+"""For each role, the module whose `main` a child runs."""
+
+
+class Server:
+    def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
+        self._socket = sock
+        self._setup = setup
+        self._pids: dict[int, int] = {}
+        self._wakeups, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+
+    def serve(self) -> None:
+        """Returns when the children should be killed."""
+        while True:
+            readable, _, _ = select.select([self._socket.fileno(), self._wakeups], [], [])
+            if self._wakeups in readable:
+                os.read(self._wakeups, 4096)
+                self._reap()
+            if self._socket.fileno() not in readable:
+                continue
+            match self._receive():
+                case Fork() as request, [fd]:
+                    self._fork(request, fd)
+                case KillChild(child), _ if child in self._pids:
+                    os.kill(self._pids[child], signal.SIGKILL)
+                case KillAll(), _:
+                    return
+                case None, _:
+                    return self._let_orphans_report()
+
+    def kill_all(self) -> None:
+        for pid in self._pids.values():
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._pids.values():
+            os.waitpid(pid, 0)
+
+    def _receive(self) -> tuple[Fork | KillChild | KillAll | None, list[int]]:
+        try:
+            packet, fds, _, _ = socket.recv_fds(self._socket, PACKET_BYTES, 1)
+        except ConnectionError:
+            return None, []
+        return msgspec.msgpack.decode(packet, type=Fork | KillChild | KillAll) if packet else None, fds
+
+    def _fork(self, request: Fork, fd: int) -> None:
+        if (pid := os.fork()) == 0:
+            self._become(request.role, fd)
+        os.close(fd)
+        self._pids[request.child] = pid
+        self._tell(Forked(request.child, pid))
+
+    def _become(self, role: str, fd: int) -> NoReturn:
+        try:
+            processes.die_with_parent()
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            self._socket.close()
+            os.close(self._wakeups)
+            os.close(self._waker)
+            os.set_inheritable(fd, False)
+            importlib.import_module(_MODULES[role]).main(socket.socket(fileno=fd), self._setup)
+        except BaseException:
+            if not _has_hung_up(fd):  # Otherwise it only tripped over what its agent took along.
+                traceback.print_exc()
+            os._exit(1)
+        os._exit(0)
+
+    def _reap(self) -> None:
+        while self._pids and (found := os.waitpid(-1, os.WNOHANG))[0]:
+            child = next(child for child, pid in self._pids.items() if pid == found[0])
+            del self._pids[child]
+            self._tell(Exited(child, processes.describe_exit(os.waitstatus_to_exitcode(found[1]))))
+
+    def _tell(self, notice: Notice) -> None:
+        with contextlib.suppress(ConnectionError):
+            self._socket.send(msgspec.msgpack.encode(notice))
+
+    def _let_orphans_report(self) -> None:
+        deadline = time.monotonic() + ORPHAN_GRACE_S
+        while self._pids and time.monotonic() < deadline:
+            time.sleep(0.02)
+            self._reap()
+
+
+def _has_hung_up(fd: int) -> bool:
+    poller = select.poll()
+    poller.register(fd, select.POLLRDHUP)
+    return any(events & select.POLLRDHUP for _, events in poller.poll(100))
+
+
+def main() -> None:
+    processes.wake_when_orphaned()
+    sock = socket.socket(fileno=int(sys.argv[1]))
+    if not (packet := sock.recv(PACKET_BYTES)):
+        return
+    setup = msgspec.msgpack.decode(packet, type=ChildSetup)
+    gc.disable()
+    import_engine(setup.engine)
+    gc.freeze()  # Otherwise each child's collector would write to, and so copy, every page of these objects.
+    gc.enable()
+    server = Server(sock, setup)
+    server.serve()
+    server.kill_all()
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

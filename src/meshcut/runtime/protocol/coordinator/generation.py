@@ -1,0 +1,53 @@
+"""The coordinator's view of one generation: which steps and saves every machine has finished."""
+
+from meshcut.runtime.protocol.agent.progress import merge_reports
+from meshcut.runtime.protocol.coordinator.pacing import StepWindow
+from meshcut.runtime.protocol.messages import Fault, SaveReport, Stall, Start, Status, StepMetrics
+
+
+class GenerationState:
+    def __init__(self, generation: int, start: Start, pacer: StepWindow, agents: list[str]) -> None:
+        self.generation = generation
+        self.start = start
+        self.pacer = pacer
+        self.fault: Fault | None = None
+        self._finished = dict.fromkeys(agents, start.step)
+        self._batches_until = dict.fromkeys(agents, start.step)
+        self._stalls: dict[str, Stall | None] = dict.fromkeys(agents)
+        self._metrics: dict[int, StepMetrics] = {}
+        self._reports: dict[int, dict[str, SaveReport]] = {}
+
+    @property
+    def batches_until(self) -> int:
+        """The last step whose batch every machine has."""
+        return min(self._batches_until.values())
+
+    def hear(self, now: float, status: Status) -> list[StepMetrics]:
+        """The steps that every worker has finished as of this status, and had not before."""
+        self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
+        self._batches_until[status.agent] = status.batches_until
+        self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
+        for report in status.saves:
+            if report.step > self.pacer.settled:
+                self._reports.setdefault(report.step, {})[status.agent] = report
+        steps = range(self.pacer.finished + 1, min(self._finished.values()) + 1)
+        if steps:
+            self.pacer.finish(now, steps[-1])
+        return [self._metrics.pop(step) for step in steps]
+
+    def stall(self) -> Stall | None:
+        """Of the whole mesh, once every machine has reported on the earliest open step."""
+        step = self.pacer.finished + 1
+        stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
+        if len(stalls) < len(self._stalls):
+            return None
+        return Stall(step, min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls))
+
+    def complete_save(self) -> SaveReport | None:
+        """The oldest unsettled save, once every machine has reported on it."""
+        reports = self._reports.get(self.pacer.saves[0], {}) if self.pacer.saves else {}
+        return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
+
+    def settle(self, now: float, step: int) -> None:
+        del self._reports[step]
+        self.pacer.settle(now, step)

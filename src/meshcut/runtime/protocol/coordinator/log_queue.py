@@ -1,0 +1,52 @@
+"""Puts a coordinator's requests to the log one at a time, and repeats each until its outcome is known."""
+
+from collections import deque
+
+from meshcut.runtime.protocol.events import Effect, LogRequest
+
+RETRY_AFTER_S = 0.5
+
+
+class LogWriteQueue:
+    def __init__(self, effects: list[Effect]) -> None:
+        self._effects = effects
+        self._queue: deque[LogRequest] = deque()
+        self._in_flight = False
+        self._sent_at = 0.0
+        self._retry_at = float("-inf")
+        self._failing_since: float | None = None
+
+    @property
+    def idle(self) -> bool:
+        return not self._queue and not self._in_flight
+
+    def unanswered_s(self, now: float) -> float:
+        """Returns for how long the request in flight has had no answer, or 0 if there is none."""
+        return now - self._sent_at if self._in_flight else 0.0
+
+    def ask(self, request: LogRequest) -> None:
+        self._queue.append(request)
+
+    def answered(self) -> None:
+        if self._queue:
+            self._queue.popleft()
+        self._in_flight, self._failing_since = False, None
+
+    def failed(self, now: float) -> float:
+        """For how long the log has been failing."""
+        self._in_flight, self._retry_at = False, now + RETRY_AFTER_S
+        if not self._queue:
+            return 0.0
+        if self._failing_since is None:
+            self._failing_since = now
+        return now - self._failing_since
+
+    def give_up(self) -> None:
+        """An answer that is on its way will still arrive."""
+        self._queue.clear()
+        self._failing_since = None
+
+    def send(self, now: float) -> None:
+        if self._queue and not self._in_flight and now >= self._retry_at:
+            self._in_flight, self._sent_at = True, now
+            self._effects.append(self._queue[0])

@@ -1,0 +1,433 @@
+"""The coordinator of one job. It leads by having begun the log's latest generation; until then it stands by.
+
+    STANDBY -> CLAIMING -> GATHERING -> PLACING -> RUNNING -> DONE
+                   ^                                  |
+                   +------------ any fault -----------+
+
+Safety rests on the log alone. If two coordinators believe that they lead, only one of them can commit.
+"""
+
+import enum
+
+import msgspec
+
+from meshcut.checkpoint import Checkpoint, Machine, Placement, Save
+from meshcut.checkpoint.shards import digest
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.election import LeaderElection
+from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.metrics import to_json
+from meshcut.runtime.protocol.stragglers import Stragglers
+from meshcut.runtime.protocol.wait_notice import WaitNotice
+
+LOG_PATIENCE_S = 60.0
+
+
+class CoordinatorConfig(msgspec.Struct, frozen=True):
+    program: str
+    rank_order: tuple[int, ...]
+    last_step: int
+    commit_every: int | None = None
+    copies: int | None = None
+    """How many machines keep each shard. None on a shared file system."""
+    seat: int = 0
+    """This coordinator's place in the list. Earlier seats take over sooner."""
+    seats: int = 1
+    timing: m.Timing = m.Timing()
+    stall_limit_s: float = m.STALL_LIMIT_S
+    machine: str = ""
+    """The name of the machine that this coordinator runs on."""
+
+
+class Phase(enum.Enum):
+    STANDBY = enum.auto()
+    CLAIMING = enum.auto()
+    GATHERING = enum.auto()
+    PLACING = enum.auto()
+    RUNNING = enum.auto()
+    DONE = enum.auto()
+
+
+class Coordinator:
+    def __init__(self, now: float, mission: CoordinatorConfig) -> None:
+        self.phase = Phase.STANDBY
+        self.generation = 0
+        """The one that it began last, or 0 while it does not lead."""
+        self._mission = mission
+        self._timing = mission.timing
+        self._effects: list[s.Effect] = []
+        self._scribe = LogWriteQueue(self._effects)
+        self._waiting = WaitNotice(self._effects)
+        self._roster = Membership(mission.rank_order)
+        self._succession = LeaderElection(now, mission.seat, mission.timing)
+        self._strikes = RetryPolicy()
+        self._stragglers = Stragglers(self._roster, mission.stall_limit_s, self._effects)
+        self._log_is_slow = False
+        self._cadence = CheckpointInterval(now)
+        self._log: s.LogState | None = None
+        self._machines: tuple[Machine, ...] = ()
+        self._is_first_generation = False
+        self._judged_generation = 0
+        self._attempt: GenerationState | None = None
+        """The generation that runs, or the one that failed, until the next is ready."""
+        self._last_save: m.SaveReport | None = None
+        self._abandoned: Save | None = None
+        self._save_before: int | None = None
+        self._stopping = False
+        self._serial = 0
+        self._now = self._ticked_at = self._not_before = now
+
+    def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
+        self._succession.awake(now)
+        self._now = now
+        if self.phase is not Phase.DONE:
+            self._apply(event)
+            self._advance()
+        effects, self._effects[:] = list(self._effects), []
+        return effects
+
+    @property
+    def _committed(self) -> int | None:
+        return self._log.step if self._log else None
+
+    def _apply(self, event: s.Event | m.Status | m.Finish) -> None:
+        match event:
+            case m.Status():
+                self._hear(event)
+            case m.Finish(program, outcome) if program == self._mission.program:
+                self._conclude(outcome)
+            case s.AgentLost(agent) if agent in self._roster.members:
+                self._drop(self._roster.members[agent], "is gone")
+            case s.Stop():
+                self._stopping = True
+                if self._attempt and self.phase is Phase.RUNNING:
+                    self._attempt.pacer.stop_soon()
+                    self._order_all()
+            case s.Tick():
+                self._tick()
+            case s.LogFailed(reason, permanent=True):
+                self._finish(reason)
+            case s.LogFailed(reason):
+                self._log_failed(reason)
+            case s.Fenced() if self._mission.seats == 1 and not self.generation:
+                self._scribe.answered()
+                self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
+            case s.Fenced(generation):
+                self._scribe.answered()
+                self._step_down("another coordinator has begun a later generation", generation)
+            case s.GenerationBegun() | s.Placed() | s.Committed():
+                self._scribe.answered()
+                self._log_answered(event)
+
+    # Agents.
+
+    def _hear(self, status: m.Status) -> None:
+        if (member := self._roster.hear(self._now, status)) is None:
+            return
+        self._succession.hear(self._now, status)
+        if self.generation and status.generation > self.generation:
+            self._step_down("the agents follow a later generation")
+        if status.generation == self.generation:
+            member.all_alive_at = max(member.all_alive_at, status.all_alive_at)
+        if (attempt := self._attempt) and status.joined == attempt.generation:
+            if self.phase is Phase.RUNNING:
+                self._follow(attempt, member)
+            if status.fault:
+                self._fail(status.fault)
+        if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
+            member.leaves_after = attempt.pacer.save_soon()
+            self._order_all()
+        if self.phase is Phase.GATHERING:
+            self._assign()
+        if status.sent_at - member.answered_up_to >= self._timing.heartbeat_s / 2:
+            self._order([member])
+
+    def _follow(self, attempt: GenerationState, member: Member) -> None:
+        for done in attempt.hear(self._now, member.status):
+            self._record("step", step=done.step, metrics=to_json(done.metrics))
+            if done.evaluation is not None:
+                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
+        if member.status.batches_failed and attempt.pacer.save_before_failure(member.status.batches_until):
+            self._order(self._roster.working)
+
+    def _assign(self) -> None:
+        if gained := self._roster.assign():
+            self._order(gained)
+
+    def _drop(self, member: Member, symptom: str) -> None:
+        del self._roster.members[member.status.agent]
+        if member.ranks and self.phase is Phase.RUNNING:
+            self._fail(Fault(Cause.MACHINE, f"the agent on {member.status.machine} {symptom}", min(member.ranks)))
+
+    def _order(self, members: list[Member]) -> None:
+        lease_s = self._timing.silence_s
+        if self._attempt and self.phase is Phase.RUNNING:
+            # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
+            all_alive_at = min(member.all_alive_at for member in self._roster.working)
+            if stall := self._attempt.stall():
+                all_alive_at = min(all_alive_at, stall.since)
+            lease_s = min(lease_s, all_alive_at + self._timing.abort_by_s - self._now)
+        for member in members:
+            member.answered_up_to = member.status.sent_at
+            answer = self._orders_for(member, lease_s) if self.generation else m.StandingBy()
+            self._effects.append(s.ToAgent(member.status.agent, answer))
+
+    def _orders_for(self, member: Member, lease_s: float) -> m.Assignment:
+        attempt = self._attempt
+        running = attempt if self.phase is Phase.RUNNING and member.ranks else None
+        saved = running and member.leaves_after is not None and running.pacer.settled >= member.leaves_after
+        self._serial += 1
+        return m.Assignment(
+            generation=self.generation,
+            serial=self._serial,
+            lease_until=member.status.sent_at + lease_s,
+            sent_at=self._now,
+            program=self._mission.program,
+            ranks=member.ranks,
+            pace=running.pacer.pace if running else None,
+            start=running.start if running and member.status.joined < self.generation else None,
+            fault=attempt.fault if attempt else None,
+            retained=self._log.retained if self._log else None,
+            abandoned=self._abandoned,
+            may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
+        )
+
+    def _order_all(self) -> None:
+        self._order(list(self._roster.members.values()))
+
+    # The log.
+
+    def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed) -> None:
+        match answer:
+            case s.GenerationBegun(generation, log, homes) if self.phase is Phase.CLAIMING:
+                self.generation, self._log, self._roster.homes, self.phase = generation, log, homes, Phase.GATHERING
+                self._is_first_generation = answer.is_first
+                self._roster.assign()
+                self._order_all()
+            case s.Placed(checkpoint) if self.phase is Phase.PLACING:
+                self.phase = Phase.GATHERING
+                self._start(checkpoint)
+            case s.Committed(log) if log.step is not None:
+                self._log = log
+                self._record("commit", step=log.step, digest=log.digest, slowest=_slowest(self._last_save))
+                if self._attempt and self.phase is Phase.RUNNING:
+                    self._attempt.settle(self._now, log.step)
+                    self._order_all()
+
+    def _log_failed(self, reason: str) -> None:
+        failing_s = self._scribe.failed(self._now)
+        self._waiting.because(self._now, f"cannot write to the commit log: {reason}")
+        is_forestalled = not self.generation and not self._roster.is_mostly_leaderless
+        if self._mission.seats > 1 and (is_forestalled or failing_s > 2 * self._timing.silence_s):
+            self._step_down("this coordinator cannot reach the log, and another might")
+        elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
+            self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
+
+    def _step_down(self, reason: str, rival_generation: int = 0) -> None:
+        if self._mission.seats == 1:
+            self._finish(f"Another `meshcut train` has taken over this run: {reason}. Only one may run at a time.")
+            return
+        if self.generation:
+            self._record("stepped_down", generation=self.generation, reason=reason)
+        self._scribe.give_up()
+        self.phase, self.generation, self._attempt = Phase.STANDBY, 0, None
+        self._succession.give_way(self._now, rival_generation)
+        for member in self._roster.members.values():
+            member.ranks = ()
+
+    # Moving from phase to phase.
+
+    def _advance(self) -> None:
+        if self.phase is Phase.STANDBY:
+            self._consider_takeover()
+        elif self.phase is Phase.GATHERING:
+            self._gather()
+        elif self.phase is Phase.RUNNING and self._attempt:
+            self._run(self._attempt)
+        if self.phase is not Phase.DONE:
+            self._scribe.send(self._now)
+
+    def _consider_takeover(self) -> None:
+        """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
+        if self._mission.seats == 1:
+            self._claim(known_generation=None)
+        elif self._stopping:
+            self._conclude(m.Outcome())
+        elif self._succession.is_due(self._now, self._roster.is_mostly_leaderless) and self._scribe.idle:
+            self._claim(self._succession.known_generation)
+
+    def _claim(self, known_generation: int | None) -> None:
+        self.phase = Phase.CLAIMING
+        self._scribe.ask(
+            s.BeginGeneration("a coordinator took the lead", True, self._roster.log_length, known_generation)
+        )
+
+    def _gather(self) -> None:
+        if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):
+            self._finish(None)
+            return
+        self._assign()
+        if self._now < self._not_before or not self._roster.endpoints(self.generation, self._mission.program):
+            return
+        # Only now has every survivor said what it saw, so only now is the last failure judged.
+        if failure := self._unjudged_failure():
+            self._attempt, self._judged_generation = None, self.generation - 1
+            self._learn_from(*failure)
+            self._advance()
+            return
+        if self._mission.copies and self._roster.may_count_a_machine_twice(self._timing.silence_s):
+            return
+        self._machines = self._roster.machines()
+        if self._mission.copies and (problem := self._roster.cannot_keep_copies(self._mission.copies)):
+            self._finish(problem)
+            return
+        self.phase = Phase.PLACING
+        self._scribe.ask(s.RecordPlacement(self._placement()))
+
+    def _placement(self) -> Placement | None:
+        return Placement(self._machines, self._mission.copies) if self._mission.copies else None
+
+    def _unjudged_failure(self) -> tuple[Fault, int] | None:
+        """And its step. Of a generation that another coordinator led, only the agents can tell."""
+        if self._attempt and self._attempt.fault:
+            return self._attempt.fault, self._attempt.fault.step or self._attempt.pacer.finished + 1
+        statuses = (member.status for member in self._roster.working if member.status.joined > self._judged_generation)
+        return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
+
+    def _learn_from(self, fault: Fault, step: int) -> None:
+        self._cadence.failures += 1
+        self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
+        if diagnosis := self._strikes.add(self._now, fault, step):
+            self._finish(diagnosis)
+            return
+        self._not_before = self._now + self._strikes.backoff_s(fault.cause)
+        if fault.cause is Cause.ERROR or self._strikes.count(fault.cause) > 2:
+            self._save_before = step - 1  # If it is going to happen again, the work up to it should not be lost.
+        if self._roster.suspect(fault.suspect, is_recurring=self._strikes.count(fault.cause) > 1):
+            self._roster.assign()
+            self._order_all()
+
+    def _start(self, checkpoint: Checkpoint | None) -> None:
+        endpoints = self._roster.endpoints(self.generation, self._mission.program)
+        if not endpoints or self._stopping or self._machines != self._roster.machines():
+            return
+        pacer = StepWindow(self._committed, self._mission.last_step, self._mission.commit_every, self._cadence)
+        if self._save_before is not None:
+            pacer.save_at(self._save_before)
+        checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._roster.spares())
+        start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
+        self._attempt = GenerationState(
+            self.generation, start, pacer, [member.status.agent for member in self._roster.working]
+        )
+        self.phase = Phase.RUNNING
+        if not self._is_first_generation:
+            self._record("resume", step=start.step, generation=self.generation)
+        self._order_all()
+
+    def _run(self, attempt: GenerationState) -> None:
+        pacer = attempt.pacer
+        self._strikes.progress(self._committed or 0, pacer.finished)
+        if pacer.settled >= pacer.last_step:
+            self._finish(None)
+            return
+        if self._scribe.idle and (report := attempt.complete_save()):
+            self._settle_save(attempt, report)
+        # Once a machine is leaving, no step beyond its save could be kept.
+        is_ending = any(pacer.ends_with(member.leaves_after) for member in self._roster.working)
+        if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now, attempt.batches_until):
+            self._order(self._roster.working)
+
+    def _settle_save(self, attempt: GenerationState, report: m.SaveReport) -> None:
+        if not report.error:
+            self._last_save, self._cadence.cost_s = report, report.cost_s
+            checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
+            self._scribe.ask(s.WriteCommit(report.step, checksums, digest.spell(report.digest_share)))
+            return
+        self._record("save_failed", step=report.step, reason=report.error)
+        self._abandoned = Save(attempt.generation, report.step)
+        self._effects.append(s.Discard(self._abandoned))
+        if report.step < attempt.pacer.last_step:
+            attempt.settle(self._now, report.step)
+            self._order_all()
+        elif self._stopping:
+            self._finish(f"Could not save step {report.step} before stopping: {report.error}")
+        else:
+            self._fail(Fault(Cause.STORAGE, report.error))
+
+    def _fail(self, fault: Fault) -> None:
+        if self._attempt:
+            self._attempt.fault = m.root_cause(self._attempt.fault, fault)
+        if self.phase is Phase.RUNNING:
+            self.phase = Phase.CLAIMING
+            self._order_all()
+            self._scribe.ask(s.BeginGeneration(fault.reason, takeover=False))
+
+    def _hand_over(self, member: Member, reason: str) -> None:
+        """Ends the running generation, and moves a machine's ranks to spares. Work goes on from the latest commit."""
+        fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
+        self._roster.hand_over(member, self._committed or 0)
+        self._fail(fault)
+
+    def _finish(self, error: str | None) -> None:
+        log, save = self._log, self._last_save
+        outcome = m.Outcome(
+            committed_step=self._committed,
+            state_digest=log.digest if log else None,
+            measured_sent_bytes=save.sent_bytes if save else None,
+            measured_process_bytes=save.process_bytes if save else None,
+            error=error,
+        )
+        finish = m.Finish(self._mission.program, outcome, log.retained if log else None, self.generation)
+        self._effects += [s.ToAgent(agent, finish) for agent in self._roster.members]
+        self._conclude(outcome)
+
+    def _conclude(self, outcome: m.Outcome) -> None:
+        self.phase = Phase.DONE
+        self._effects.append(s.Conclude(outcome))
+
+    # Time.
+
+    def _tick(self) -> None:
+        if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
+            self._roster.forgive(self._now, gap - self._timing.heartbeat_s)
+        self._ticked_at = self._now
+        for member in list(self._roster.members.values()):
+            if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
+                self._drop(member, f"has been silent for {silent_s:.1f} s")
+        stall = self._attempt.stall() if self._attempt and self.phase is Phase.RUNNING else None
+        if stall and stall.lasted_s >= self._timing.deadlock_s:
+            self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
+        if self.generation:
+            self._watch_stragglers()
+        if self._roster.missing_slots and (self.generation or not self._roster.has_leader):
+            self._waiting.because(self._now, self._roster.describe_shortage())
+        elif self._scribe.idle:
+            self._waiting.over()
+
+    def _watch_stragglers(self) -> None:
+        self._stragglers.report()
+        if self.phase is Phase.RUNNING and (member := self._stragglers.choose_victim(self._committed or 0)):
+            self._hand_over(member, str(member.status.slowdown))
+        waited_s = self._scribe.unanswered_s(self._now)
+        reason = f"the coordinator has waited for the commit log for {waited_s:.0f} s"
+        was_slow, self._log_is_slow = self._log_is_slow, waited_s >= self._timing.slow_s
+        if self._log_is_slow and not was_slow:
+            self._record("slow", host=self._mission.machine, reason=reason)
+        if self._log_is_slow and waited_s >= self._mission.stall_limit_s and self._mission.seats > 1:
+            self._step_down(reason)
+
+    def _record(self, event: str, **fields: object) -> None:
+        self._effects.append(s.Record(event, fields))
+
+
+def _slowest(report: m.SaveReport | None) -> dict[str, float] | None:
+    if report is None or not report.least_busy_s:
+        return None
+    busy_s, rank = report.busiest
+    return {"rank": rank, "busy_s": round(busy_s, 6), "fastest_busy_s": round(report.least_busy_s, 6)}

@@ -1,0 +1,277 @@
+"""The agent's process: connections to the coordinators, its children, and this machine's disk."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import secrets
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from meshcut import checkpoint as store
+from meshcut import rpc
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
+from meshcut.runtime.disk_watch import DiskTimer
+from meshcut.runtime.input.ring import batches_ahead
+from meshcut.runtime.os import processes
+from meshcut.runtime.os.addresses import listen_somewhere, network_towards
+from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
+from meshcut.runtime.os.supervisor import Done, run_supervised
+from meshcut.runtime.protocol import Agent
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import FromChild, FromCoordinator
+from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_events
+from meshcut.runtime.telemetry.events import EventWriter
+from meshcut.runtime.telemetry.timeline import Traced
+
+FETCH_TIMEOUT_S = 300.0
+HEAL_AGAIN_S = 10.0
+MACHINE_EVENTS = (b'"event":"abort"', b'"event":"worker_started"', b'"event":"agent_started"')
+
+
+class AgentService(EventLoop):
+    def __init__(self, setup: AgentSetup) -> None:
+        name = f"{setup.machine}/{secrets.token_hex(6)}"
+        self._disk_timer = DiskTimer(store.Disk())
+        self._shards = store.Shards(setup.run_dir, self._disk_timer.disk)
+        super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._shards.log_length()).handle)
+        self._setup = setup
+        self._network = network_towards(setup.coordinators, setup.host, setup.ports)
+        self._program_file = processes.MemoryFile("program")
+        self._batch_file = processes.MemoryFile("batches")
+        self._cores_file = processes.MemoryFile("cores")
+        self._forks = ForkServer(self._child_setup(name), self._on_notice)
+        self._events = EventWriter(setup.run_dir)
+        self._sweeper = ThreadPoolExecutor(1)
+        self._copies: store.CopyService | None = None
+        self._has_own_disk = asyncio.Event()
+        self._coordinators: dict[int, rpc.Channel] = {}
+        self._children: dict[int, rpc.Channel] = {}
+        self._pids: dict[int, int] = {}
+        self._fetching: dict[int, asyncio.Task] = {}
+        self._serving: asyncio.Task | None = None
+        self._healing: asyncio.Task | None = None
+        self._etcd: store.Etcd | None = None
+        self._heard_at: float | None = None
+        self._sockets: dict[int, asyncio.Task] = {}
+        for index, address in enumerate(setup.coordinators):
+            self.spawn(self._keep_connected(index, address))
+        self.spawn(self._exit_if_no_coordinator())
+        self.spawn(self._probe_disk())
+
+    def perform(self, effect: s.Effect) -> None:
+        match effect:
+            case s.ToChild(child, message) if child in self._children:
+                self._children[child].send(message)
+            case s.ToCoordinator(index, message) if index in self._coordinators:
+                self._coordinators[index].send(message)
+            case s.Probe(child) if child in self._pids:
+                pid = self._pids[child]
+                self.feed(s.Probed(child, *processes.activity(pid), paused=processes.is_paused(pid)))
+            case s.Spawn(child, role):
+                self._sockets[child] = self.spawn(rpc.adopt(self._forks.fork(child, role.value), FromChild | Traced))
+            case s.HangUp(child) if child in self._children:
+                self._children[child].close()
+            case s.Kill(child):
+                self._forks.kill(child)
+            case s.Record(event, fields):
+                self._events.record(event, fields)
+            case s.FetchProgram(index) if index not in self._fetching or self._fetching[index].done():
+                self._fetching[index] = self.spawn(self._fetch(self._setup.coordinators[index]))
+            case s.Quit(finish, error, exit_code):
+                if finish and finish.retained and self._copies:
+                    self._sweeper.submit(self._shards.collect, finish.retained)
+                self.finish(Done(finish.outcome if finish else None, error, exit_code))
+            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self._copies:
+                self._tend_disk(self._copies, effect)
+
+    async def close(self) -> None:
+        done = (
+            self.done.result() if self.done.done() and not self.done.cancelled() and not self.done.exception() else None
+        )
+        if done is not None and done.outcome is None:
+            await asyncio.sleep(0.5)  # The run goes on without this machine, so its workers report their aborts.
+        self._forks.close()
+        for channel in self._coordinators.values():
+            channel.close()
+        await asyncio.to_thread(self._events.close)
+        await asyncio.to_thread(self._sweeper.shutdown)
+
+    # Children.
+
+    def _child_setup(self, name: str) -> ChildSetup:
+        setup = self._setup
+        return ChildSetup(
+            agent=name,
+            secret=setup.secret,
+            engine=setup.engine,
+            slots=setup.slots,
+            network=self._network,
+            timing=setup.timing,
+            run_dir=setup.run_dir,
+            program_path=self._program_file.path,
+            batches_path=self._batch_file.path,
+            cores_path=self._cores_file.path,
+            workers_per_core=setup.slots / len(os.sched_getaffinity(0)),
+            likely_job=setup.likely_job,
+        )
+
+    def _on_notice(self, notice: Notice | None) -> None:
+        match notice:
+            case Forked(child, pid):
+                self._pids[child] = pid
+                self.spawn(self._listen_to(child, pid))
+            case Exited(child, how):
+                del self._pids[child]
+                self.feed(s.ChildExited(child, how))
+            case None:
+                os._exit(1)  # The workers went with their parent. The supervisor starts this machine afresh.
+
+    async def _listen_to(self, child: int, pid: int) -> None:
+        self._children[child] = channel = await self._sockets.pop(child)
+        self.feed(s.ChildStarted(child, pid))
+        async for message in channel:
+            if isinstance(message, Traced):
+                for coordinator in self._coordinators.values():
+                    coordinator.send(message)
+            else:
+                self.feed(s.ChildSaid(child, message))
+        del self._children[child]
+
+    # Coordinators.
+
+    async def _keep_connected(self, index: int, address: rpc.Address) -> None:
+        async for channel in connections(address, self._setup.secret, FromCoordinator):
+            if self._heard_at is None:
+                self._announce()
+            self._coordinators[index] = channel
+            mirroring = self.spawn(self._mirror_to(channel))
+            self.feed(s.CoordinatorReached(index))
+            with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+                while True:
+                    async with asyncio.timeout(self._setup.timing.silence_s + self._setup.timing.heartbeat_s):
+                        message = await channel.receive()
+                    self._heard_at = time.monotonic()
+                    self.feed(s.CoordinatorSaid(index, message))
+            mirroring.cancel()
+            if index in self._fetching:
+                self._fetching.pop(index).cancel()  # Its connection is as dead as this one, and would not show it.
+            del self._coordinators[index]
+            self.feed(s.CoordinatorLost(index))
+
+    def _announce(self) -> None:
+        """Not before a coordinator answers: a run that is refused must leave nothing on disk."""
+        self._heard_at = time.monotonic()
+        try:
+            os.makedirs(self._setup.run_dir, exist_ok=True)
+        except OSError as error:
+            raise BadInput(f"Cannot use {self._setup.run_dir} as a run directory: {error.strerror}.") from None
+        self._events.record("agent_started", {"host": self._setup.machine, "pid": os.getpid()})
+
+    async def _mirror_to(self, channel: rpc.Channel) -> None:
+        await self._has_own_disk.wait()
+        await mirror_events(self._setup.run_dir, channel, lambda line: any(kind in line for kind in MACHINE_EVENTS))
+
+    async def _exit_if_no_coordinator(self) -> None:
+        began_at, patience_s = time.monotonic(), self._setup.patience_s
+        if patience_s is None:
+            return
+        while time.monotonic() - (self._heard_at or began_at) < patience_s:
+            await asyncio.sleep(1.0)
+        addresses = ", ".join(map(str, self._setup.coordinators))
+        raise MeshcutError(f"No coordinator has answered at {addresses} for {patience_s:g} s. Start `meshcut train`.")
+
+    async def _fetch(self, address: rpc.Address) -> None:
+        try:
+            with contextlib.closing(await rpc.connect(address, self._setup.secret, PackedProgram)) as channel:
+                channel.send(FetchProgram())
+                packed = await asyncio.wait_for(channel.receive(), FETCH_TIMEOUT_S)
+        except (rpc.ChannelClosed, TimeoutError):
+            return
+        program = await asyncio.to_thread(self._unpack, packed)
+        if program.etcd:  # Once only, and to the end, whatever becomes of this fetch.
+            self._serving = self._serving or self.spawn(self._serve_copies(program.etcd))
+            await asyncio.shield(self._serving)
+        address_of_copies = rpc.Address(self._network.advertise, self._copies.address.port) if self._copies else None
+        ahead = batches_ahead(program.bundle, self._setup.slots)
+        self.feed(s.ProgramFetched(program.id, ahead, program.last_step, address_of_copies, program.step_deadline_s))
+
+    def _unpack(self, packed: PackedProgram) -> Program:
+        data = zlib.decompress(packed.data) if packed.compressed else packed.data
+        program = msgspec.msgpack.decode(data, type=Program)
+        if program.bundle.engine != self._setup.engine:
+            raise BadInput(f"This run uses the {program.bundle.engine} engine. Start the agent with that --engine.")
+        if program.etcd is None and not self._sees_log_of(program):
+            raise BadInput(
+                f"{self._setup.run_dir} on {self._setup.machine} is not the directory that `meshcut train` uses. "
+                "Put the run on a shared file system, or give `meshcut train` --etcd for machines with local disks."
+            )
+        self._program_file.replace(data)
+        return program
+
+    def _sees_log_of(self, program: Program) -> bool:
+        run = store.open_log(self._setup.run_dir).run
+        return run is not None and run.plan_hash == program.bundle.plan_hash
+
+    # This machine's own disk.
+
+    async def _probe_disk(self) -> None:
+        while True:
+            await asyncio.sleep(self._setup.timing.heartbeat_s)
+            self.feed(s.DiskProbed(self._disk_timer.longest_call_s()))
+
+    async def _serve_copies(self, etcd: store.Etcd) -> None:
+        setup, self._etcd = self._setup, etcd
+        with contextlib.suppress(OSError):  # Only a convenience for later commands, and the disk may be full.
+            await asyncio.to_thread(store.remember_etcd, setup.run_dir, etcd)
+        start = functools.partial(store.CopyService.start, self._shards, setup.secret, setup.machine)
+        self._copies = await listen_somewhere(self._network, start)
+        self._has_own_disk.set()
+
+    def _tend_disk(self, copies: store.CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+        match effect:
+            case s.Replicate():
+                self.spawn(self._replicate(copies, effect))
+            case s.Heal(checkpoint):
+                if self._healing:
+                    self._healing.cancel()
+                self._healing = self.spawn(self._heal(copies, checkpoint))
+            case s.Collect(retained):
+                self._sweeper.submit(self._shards.collect, retained)
+            case s.Discard(save):
+                self._sweeper.submit(self._shards.discard, save)
+
+    async def _replicate(self, copies: store.CopyService, order: s.Replicate) -> None:
+        error, began_at = None, time.monotonic()
+        try:
+            await copies.replicate(order.placement, order.save, order.checksums)
+        except store.SaveFailed as failure:
+            error = str(failure)
+        self.feed(s.Replicated(order.save, error, time.monotonic() - began_at))
+
+    async def _heal(self, copies: store.CopyService, checkpoint: store.Checkpoint) -> None:
+        """The latest commit at once, then every kept one, until that works. By then most are usually retired."""
+        await copies.heal(checkpoint)
+        while True:
+            await asyncio.sleep(HEAL_AGAIN_S)
+            with contextlib.suppress(MeshcutError):
+                kept = await asyncio.to_thread(lambda: store.open_log(self._setup.run_dir, self._etcd).commits)
+                due = [commit for commit in reversed(kept) if commit.save <= checkpoint.commit.save]
+                if not any([await copies.heal(msgspec.structs.replace(checkpoint, commit=commit)) for commit in due]):
+                    return
+
+
+async def serve(setup: AgentSetup, stop: asyncio.Event) -> Done:
+    shell = AgentService(setup)
+    try:
+        return await shell.run(stop)
+    finally:
+        await shell.close()
+
+
+if __name__ == "__main__":
+    run_supervised(AgentSetup, serve)

@@ -1,0 +1,204 @@
+"""The coordinator's process: sockets to the agents, and a thread for the commit log."""
+
+import asyncio
+import contextlib
+import math
+import os
+import socket
+import sys
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from meshcut import checkpoint as store
+from meshcut import rpc
+from meshcut.errors import MeshcutError
+from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, PackedProgram
+from meshcut.runtime.os.supervisor import Done, run_supervised
+from meshcut.runtime.protocol import Coordinator
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
+from meshcut.runtime.services.event_loop import MIRROR_EVERY_S, EventLoop, connections, mirror_events
+from meshcut.runtime.telemetry.events import EventWriter
+from meshcut.runtime.telemetry.timeline import Traced, TracedAt, append_record
+
+LINGER_S = 2.0
+RECORD_PATIENCE_S = 1.0
+READ_LOG_EVERY_S = 10.0
+
+
+def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
+    """Carries out one request. May raise whatever the log raises."""
+    match request:
+        case s.BeginGeneration(reason, takeover, log_length, known_generation):
+            if takeover:
+                log.refresh(log_length)
+            # A rival whose generation no agent has heard of yet may be about to tell them.
+            is_rivals = not log.leads and log.leader not in ("", ADMISSION, leader)
+            if known_generation is not None and known_generation < log.generation and is_rivals:
+                return s.Fenced(log.generation)
+            is_first = log.leader in ("", ADMISSION) and log.latest is None
+            log.begin_generation(leader, reason[:1000])
+            homes = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
+            return s.GenerationBegun(log.generation, _state_of(log), homes, is_first)
+        case s.RecordPlacement(placement):
+            if placement:
+                log.record_placement(placement)
+            return s.Placed(log.checkpoint())
+        case s.WriteCommit(step, checksums, digest):
+            log.commit(step, checksums, keep, digest)
+            return s.Committed(_state_of(log))
+
+
+def _state_of(log: store.CommitLog) -> s.LogState:
+    latest = log.latest
+    return s.LogState(latest.step if latest else None, latest.digest if latest else None, log.retained)
+
+
+class CoordinatorService(EventLoop):
+    def __init__(self, setup: CoordinatorSetup, listener: socket.socket) -> None:
+        self._coordinator = Coordinator(time.monotonic(), setup.mission)
+        super().__init__(self._coordinator.handle)
+        self._setup = setup
+        self._events = EventWriter(setup.run_dir)
+        self._shards = store.Shards(setup.run_dir)
+        self._log: store.CommitLog | None = None
+        self._log_thread = ThreadPoolExecutor(1)
+        self._sweeper = ThreadPoolExecutor(1)
+        self._channels: dict[str, rpc.Channel] = {}
+        self._serials: dict[str, int] = {}
+        self._farewell: Finish | None = None
+        """For agents that turn up while the others are being told."""
+        self._packed: asyncio.Future[bytes] | None = None
+        listener.setblocking(False)
+        incoming = Status | Finish | FetchProgram | EventLines | Traced
+        self._server = rpc.Server(listener, setup.secret, incoming, self._serve)
+        self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
+        for standby in setup.others if setup.etcd else ():
+            self.spawn(self._mirror_to(standby))
+        self.spawn(self._notice_the_end())
+
+    def perform(self, effect: s.Effect) -> None:
+        match effect:
+            case s.ToAgent(agent, message) if agent in self._channels:
+                self._channels[agent].send(message)
+                self._farewell = message if isinstance(message, Finish) else self._farewell
+            case s.Record("slow", fields):
+                self.spawn(self._report_slow(fields))
+            case s.Record(event, fields):
+                self._events.record(event, fields)
+            case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit():
+                self.spawn(self._ask_log(effect))
+            case s.Discard(save):
+                self._sweeper.submit(self._shards.discard, save)
+            case s.Conclude(outcome):
+                self.finish(Done(outcome))
+
+    async def close(self) -> None:
+        """Agents hang up once they have heard that the run is over."""
+        deadline = time.monotonic() + LINGER_S
+        while self._channels and time.monotonic() < deadline:
+            await asyncio.sleep(0.005)
+        if self._setup.others and self._setup.etcd:
+            await asyncio.sleep(3 * MIRROR_EVERY_S)
+        await asyncio.to_thread(self._events.close)
+        await asyncio.to_thread(self._sweeper.shutdown)
+
+    async def _serve(self, channel: rpc.Channel) -> None:
+        agent, machine, offset_s = None, "", math.inf
+        try:
+            async for message in channel:
+                match message:
+                    case Status() if self._farewell:
+                        channel.send(self._farewell)
+                    case Status() if message.serial >= self._serials.get(message.agent, 0):
+                        # Only then, because a connection that the agent has given up may still deliver.
+                        self._serials[message.agent] = message.serial
+                        agent, self._channels[message.agent] = message.agent, channel
+                        machine, offset_s = message.machine, min(offset_s, time.monotonic() - message.sent_at)
+                        self.feed(message)
+                    case Finish():
+                        self.feed(message)
+                    case Traced() if agent and (path := self._setup.timeline_path):
+                        append_record(path, TracedAt(message, machine, agent, offset_s))  # The file is in memory.
+                    case FetchProgram():
+                        channel.send(await self._program_for(channel))
+                    case EventLines(lines) if not self._events.closed:
+                        self._events.merge(lines)
+                        if agent is None:
+                            channel.send(StandingBy())  # Another coordinator, which needs to know that we hear it.
+        finally:
+            if agent is not None and self._channels.get(agent) is channel:
+                del self._channels[agent]
+                self.feed(s.AgentLost(agent))
+
+    async def _report_slow(self, fields: dict[str, Any]) -> None:
+        """Records a `slow` event. The disk that is stuck may hold events.jsonl, and then the user is told directly."""
+        recording = asyncio.wrap_future(self._events.record("slow", fields))
+        recorded, _ = await asyncio.wait([recording], timeout=RECORD_PATIENCE_S)
+        if not recorded:
+            news = f"meshcut: {fields['host']} is holding up the run: {fields['reason']}"
+            await asyncio.to_thread(print, news, file=sys.stderr, flush=True)
+
+    async def _program_for(self, channel: rpc.Channel) -> PackedProgram:
+        if channel.peer_host == channel.local_host:
+            return PackedProgram(self._setup.program, compressed=False)
+        if self._packed is None:
+            self._packed = asyncio.ensure_future(asyncio.to_thread(zlib.compress, self._setup.program, 3))
+        return PackedProgram(await asyncio.shield(self._packed), compressed=True)
+
+    async def _mirror_to(self, address: rpc.Address) -> None:
+        async for channel in connections(address, self._setup.secret, StandingBy):
+            sending = self.spawn(mirror_events(self._setup.run_dir, channel, lambda _: True))
+            with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+                while True:
+                    channel.send(EventLines([]))
+                    await asyncio.wait_for(channel.receive(), 2 * self._setup.mission.timing.silence_s)
+                    await asyncio.sleep(self._setup.mission.timing.heartbeat_s)
+            sending.cancel()
+
+    async def _notice_the_end(self) -> None:
+        """A standby that was away when the run ended has no agent left to tell it so."""
+        setup, mission = self._setup, self._setup.mission
+        while True:
+            await asyncio.sleep(READ_LOG_EVERY_S)
+            if self._coordinator.phase is Phase.STANDBY:
+                with contextlib.suppress(MeshcutError, OSError):
+                    latest = await asyncio.to_thread(lambda: store.open_log(setup.run_dir, setup.etcd).latest)
+                    if latest and latest.step >= mission.last_step:
+                        self.feed(Finish(mission.program, Outcome(latest.step, latest.digest)))
+
+    async def _ask_log(self, request: s.LogRequest) -> None:
+        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        if isinstance(result, s.GenerationBegun | s.Committed):
+            self._sweeper.submit(self._shards.collect, result.log.retained)
+        if isinstance(result, s.GenerationBegun) and isinstance(request, s.BeginGeneration) and request.takeover:
+            self._events.record("leading", {"host": self._setup.machine, "generation": result.generation})
+            if result.log.step is not None:
+                self._events.record_if_missing("commit", {"step": result.log.step, "digest": result.log.digest})
+        self.feed(result)
+
+    def _use_log(self, request: s.LogRequest) -> s.Event:
+        setup = self._setup
+        try:
+            self._log = self._log or store.open_log(setup.run_dir, setup.etcd)
+            return answer(self._log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
+        except store.Fenced:
+            return s.Fenced()
+        except (store.LogUnavailable, store.SaveFailed, OSError) as error:
+            return s.LogFailed(str(error))
+        except MeshcutError as error:
+            return s.LogFailed(str(error), permanent=True)
+
+
+async def serve(setup: CoordinatorSetup, stop: asyncio.Event) -> Done:
+    shell = CoordinatorService(setup, socket.socket(fileno=int(sys.argv[3])))
+    done = await shell.run(stop)
+    await shell.close()
+    return done
+
+
+if __name__ == "__main__":
+    run_supervised(CoordinatorSetup, serve)

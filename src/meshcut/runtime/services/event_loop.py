@@ -1,0 +1,111 @@
+"""What the coordinator's and the agent's shells have in common."""
+
+import asyncio
+import contextlib
+import sys
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any
+
+from meshcut import rpc
+from meshcut.runtime.config import EventLines
+from meshcut.runtime.congestion import CongestionGuard
+from meshcut.runtime.os.supervisor import Done
+from meshcut.runtime.protocol.events import Effect, Stop, Tick
+from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.telemetry.events import EventTail
+
+TICK_S = 0.1
+MIRROR_EVERY_S = 0.1
+MIRROR_LINES = 4096
+FIRST_REDIAL_S = 0.02
+LAST_REDIAL_S = 0.5
+
+
+class EventLoop:
+    """Feeds events to a state machine one at a time, and carries out its effects in order."""
+
+    def __init__(self, handle: Callable[[float, Any], list[Effect]]) -> None:
+        self.done: asyncio.Future[Done] = asyncio.get_running_loop().create_future()
+        self._handle = handle
+        self._pending: deque[Any] = deque()
+        self._tasks: set[asyncio.Task] = set()
+
+    def perform(self, effect: Effect) -> None:
+        raise NotImplementedError
+
+    def feed(self, event: Any) -> None:
+        self._pending.append(event)
+        if len(self._pending) > 1:
+            return  # An effect caused this event, and the effects after it come first.
+        while self._pending:
+            for effect in [] if self.done.done() else self._handle(time.monotonic(), self._pending[0]):
+                self.perform(effect)
+            self._pending.popleft()
+
+    def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task:
+        """If it raises, so does the shell."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._finished)
+        return task
+
+    def finish(self, done: Done) -> None:
+        if not self.done.done():
+            self.done.set_result(done)
+
+    async def run(self, stop: asyncio.Event) -> Done:
+        self.spawn(self._tick())
+        self.spawn(self._pass_on(stop))
+        self.spawn(self._guard_against_congestion())
+        return await self.done
+
+    def _finished(self, task: asyncio.Task) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) and not self.done.done():
+            self.done.set_exception(error)
+
+    async def _tick(self) -> None:
+        while True:
+            self.feed(Tick())
+            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(0)  # After a stall, what arrived meanwhile is handled before anyone is judged.
+
+    async def _guard_against_congestion(self) -> None:
+        guard = CongestionGuard()
+        while True:
+            await asyncio.sleep(Timing().heartbeat_s)
+            guard.adjust()
+
+    async def _pass_on(self, stop: asyncio.Event) -> None:
+        await stop.wait()
+        self.feed(Stop())
+
+
+async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -> AsyncIterator[rpc.Channel]:
+    """A new connection each time the caller is done with the last."""
+    delay_s, warned = FIRST_REDIAL_S, False
+    while True:
+        try:
+            with contextlib.closing(await rpc.connect(address, secret, incoming)) as channel:
+                yield channel
+            delay_s = FIRST_REDIAL_S
+        except rpc.ChannelClosed as failure:
+            if "different secret" in str(failure) and not warned:
+                warned = True
+                print(f"meshcut: {failure}. Copy the job's secret file to this machine.", file=sys.stderr)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, LAST_REDIAL_S)
+
+
+async def mirror_events(run_dir: str, channel: rpc.Channel, wanted: Callable[[bytes], bool]) -> None:
+    """Sends a machine's history, old and new, to a coordinator that cannot see its disk."""
+    tail = EventTail(run_dir)
+    with contextlib.suppress(rpc.ChannelClosed):
+        while not channel.closed:
+            lines = await asyncio.to_thread(lambda: list(filter(wanted, tail.read())))
+            for start in range(0, len(lines), MIRROR_LINES):
+                channel.send(EventLines(lines[start : start + MIRROR_LINES]))
+                await channel.drain()
+            await asyncio.sleep(MIRROR_EVERY_S)

@@ -1,0 +1,1 @@
+"""What a run records about itself: events, status and timelines."""

@@ -1,0 +1,223 @@
+"""A run's history: `events.jsonl`, one JSON object a line. Many processes append to it, and anyone may follow it.
+
+The history is a record and not a promise, so a disk that cannot take it never stops the run. It is synced about once a
+second, so a power cut loses only its last moments.
+"""
+
+import contextlib
+import fcntl
+import os
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from meshcut.checkpoint.disk import Disk, sync_ancestors
+from meshcut.checkpoint.locks import open_lock_file
+
+Event = dict[str, Any]
+Observer = Callable[[Event], None]
+
+LOCK_TIMEOUT_S = 0.05
+SYNC_EVERY_S = 1.0
+MAX_QUEUED_BYTES = 64 << 20
+"""While the disk is stuck, `step` events beyond this much are dropped. Other events are few, and are all kept."""
+
+
+def events_path(run_dir: str | Path) -> Path:
+    """Returns where a run directory keeps its history."""
+    return Path(run_dir) / "events.jsonl"
+
+
+def encode_event(event: str, fields: dict[str, Any]) -> bytes:
+    """Returns the line for an event that happens now."""
+    return msgspec.json.encode({"time": time.time(), "event": event, **fields}) + b"\n"
+
+
+def decode_events(lines: Iterable[bytes]) -> list[Event]:
+    """Parses lines into events, skipping any that a power cut or a full disk left unfinished."""
+    events = []
+    for line in lines:
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            event = msgspec.json.decode(line, type=Event)
+            if isinstance(event.get("event"), str) and type(event.get("time")) in (float, int):
+                events.append(event)
+    return events
+
+
+def read_events(run_dir: str | Path) -> list[Event]:
+    """Returns a run's whole history, in the order in which it was written."""
+    return decode_events(EventTail(run_dir).read())
+
+
+def append_lines(run_dir: str | Path, lines: bytes) -> None:
+    """Appends whole lines to the history. If the disk refuses, all but `step` events go to standard error."""
+    try:
+        with _append_lock(run_dir), open(events_path(run_dir), "a+b", buffering=0) as file:
+            size = os.fstat(file.fileno()).st_size
+            is_torn = size > 0 and os.pread(file.fileno(), 1, size - 1) != b"\n"
+            Disk().append(file.fileno(), b"\n" + lines if is_torn else lines)
+    except OSError as error:
+        for line in lines.decode(errors="replace").splitlines():
+            if '"event":"step"' not in line:
+                print(f"meshcut: cannot record {line[:300]}: {error.strerror}", file=sys.stderr)
+
+
+@contextlib.contextmanager
+def _append_lock(run_dir: str | Path) -> Iterator[None]:
+    """Takes turns with other writers, because appends are not atomic on NFS.
+
+    The lock is on a private file, since any reader could lock the history itself. Its holder may be paused, so after a
+    short wait we append without it.
+    """
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            file = open_lock_file(Path(run_dir) / "events.lock")
+            stack.callback(os.close, file)
+            deadline = time.monotonic() + LOCK_TIMEOUT_S
+            while not _try_lock(file) and time.monotonic() < deadline:
+                time.sleep(0.002)
+        yield
+
+
+def _try_lock(file: int) -> bool:
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+class EventTail:
+    """Follows the history as it grows, like `tail -f`."""
+
+    def __init__(self, run_dir: str | Path, from_end: bool = False) -> None:
+        self._path = events_path(run_dir)
+        self._offset = self._path.stat().st_size if from_end and self._path.exists() else 0
+
+    def read(self) -> list[bytes]:
+        """Returns the whole lines that were added since the last call."""
+        try:
+            with open(self._path, "rb") as file:
+                file.seek(self._offset)
+                lines = [line for line in file if line.endswith(b"\n")]
+        except OSError:
+            return []
+        self._offset += sum(map(len, lines))
+        return lines
+
+
+class _Queued(NamedTuple):
+    """A line that waits to be written, and the condition under which it is left out."""
+
+    line: bytes
+    unless_repeated: bool = False
+    """Leave it out if the history has this very line."""
+    unless_contained: bytes | None = None
+    """Leave it out if any line of the history contains this."""
+
+
+class EventWriter:
+    """Appends events from a background thread, so that a slow disk cannot make its owner miss a heartbeat.
+
+    All that has queued up is written in one append, so the history lags by one append however slow each is. A second
+    thread syncs the file, which also covers the lines that this machine's workers add.
+    """
+
+    def __init__(self, run_dir: str | Path) -> None:
+        self.closed = False
+        self._run_dir = run_dir
+        self._tail = EventTail(run_dir)
+        self._seen: set[int] = set()
+        self._queue: list[_Queued] = []
+        self._queued_bytes = 0
+        self._queue_written = _uncancellable_future()
+        self._changed = threading.Condition()
+        self._all_written = threading.Event()
+        self._synced_bytes = 0
+        self._writer = threading.Thread(target=self._keep_writing, name="write-events", daemon=True)
+        self._syncer = threading.Thread(target=self._keep_syncing, name="sync-events", daemon=True)
+        self._writer.start()
+        self._syncer.start()
+
+    def record(self, event: str, fields: dict[str, Any]) -> Future[None]:
+        """Queues an event that happens now. The future is done once the append has been tried."""
+        is_dropped = event == "step" and self._queued_bytes > MAX_QUEUED_BYTES
+        return self._enqueue([] if is_dropped else [_Queued(encode_event(event, fields))])
+
+    def record_if_missing(self, event: str, fields: dict[str, Any]) -> None:
+        """Queues an event unless the history has it. An earlier coordinator may have died before recording it."""
+        without_time = msgspec.json.encode({"event": event, **fields})[1:-1]
+        self._enqueue([_Queued(encode_event(event, fields), unless_contained=without_time)])
+
+    def merge(self, lines: list[bytes]) -> None:
+        """Queues another machine's lines, except those that are here already."""
+        self._enqueue([_Queued(line, unless_repeated=True) for line in lines])
+
+    def close(self) -> None:
+        """Returns once everything that was queued is written and synced."""
+        with self._changed:
+            self.closed = True
+            self._changed.notify()
+        self._writer.join()
+        self._all_written.set()
+        self._syncer.join()
+
+    def _enqueue(self, lines: list[_Queued]) -> Future[None]:
+        with self._changed:
+            self._queue += lines
+            self._queued_bytes += sum(len(queued.line) for queued in lines)
+            self._changed.notify()
+            return self._queue_written
+
+    def _keep_writing(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._queue or self.closed)
+                batch, self._queue, self._queued_bytes = self._queue, [], 0
+                written, self._queue_written = self._queue_written, _uncancellable_future()
+            if not batch:
+                return
+            if lines := self._without_known(batch):
+                append_lines(self._run_dir, b"".join(lines))
+            written.set_result(None)
+
+    def _without_known(self, batch: list[_Queued]) -> list[bytes]:
+        if any(queued.unless_repeated for queued in batch):
+            self._seen.update(map(hash, self._tail.read()))
+        lines: dict[bytes, None] = {}  # An ordered set.
+        for line, unless_repeated, part in batch:
+            if unless_repeated and hash(line) in self._seen:
+                continue
+            if part and any(part in known for known in [*lines, *EventTail(self._run_dir).read()]):
+                continue
+            lines[line] = None
+        return list(lines)
+
+    def _keep_syncing(self) -> None:
+        while not self._all_written.wait(SYNC_EVERY_S):
+            self._sync()
+        self._sync()
+
+    def _sync(self) -> None:
+        """Makes the history durable, if it has grown. The first time, that includes the file's name."""
+        path = events_path(self._run_dir)
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            if size != self._synced_bytes:
+                os.fdatasync(file.fileno())
+                if not self._synced_bytes:
+                    sync_ancestors(Disk(), path)
+                self._synced_bytes = size
+
+
+def _uncancellable_future() -> Future[None]:
+    """Returns a future that several waiters can share, since none of them can cancel it."""
+    future: Future[None] = Future()
+    future.set_running_or_notify_cancel()
+    return future

@@ -1,0 +1,179 @@
+"""How a run is doing, from its commit log and its events. It disturbs nothing, and works during a run or after it."""
+
+import itertools
+import statistics
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from meshcut import checkpoint
+from meshcut.errors import BadInput
+from meshcut.runtime.launch import slurm
+from meshcut.runtime.telemetry.events import Event, read_events
+
+RECENT_STEPS = 200
+RECENT_FAILURES = 5
+
+
+class Failure(msgspec.Struct, frozen=True):
+    time: float
+    step: int
+    reason: str
+
+
+class SlowestWorker(msgspec.Struct, frozen=True):
+    """Busy time leaves out waiting for other workers, which is what makes all their steps equally long."""
+
+    rank: int
+    busy_s: float
+    fastest_busy_s: float
+    host: str | None = None
+
+
+class RunStatus(msgspec.Struct, frozen=True):
+    live: bool | None
+    """None for a user who may only read the run directory, and so cannot see its lock."""
+    slurm_jobs: list[str]
+    mesh: dict[str, int] | None
+    committed_step: int | None
+    state_digest: str | None
+    kept_steps: list[int]
+    """Those whose log entries are intact."""
+    log_problem: str | None
+    step: int | None
+    step_time: float | None
+    metrics: dict[str, Any] | None
+    median_step_s: float | None
+    steps_per_hour: float | None
+    """Goodput: committed steps, over the time from the run's start to its last event."""
+    goodput_kept: float | None
+    """The share of that time which those steps would take at the median speed."""
+    steps_missing_from_history: int
+    """Committed steps that have no event here. If there are any, failures may be missing too."""
+    failures: int
+    recent_failures: list[Failure]
+    slowest: SlowestWorker | None
+    waiting: str | None
+
+
+class _Step(msgspec.Struct):
+    time: float
+    step: int
+    metrics: dict[str, Any]
+
+
+class _Started(msgspec.Struct):
+    rank: int
+    host: str
+
+
+def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
+    events = read_events(run_dir)
+    run, commits, started_at, problem = _read_log(run_dir, etcd)
+    live, jobs = checkpoint.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
+    if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):
+        raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
+    steps, failures = _of_kind(events, "step", _Step), _failures(events)
+    committed = commits[-1].step if commits else None
+    step_s = _median_step_s(steps[-RECENT_STEPS:])
+    recorded = {step.step for step in steps if 0 < step.step <= (committed or 0)}
+    steps_per_s = _committed_steps_per_s(events, recorded, started_at)
+    last = next((event for event in reversed(events) if event["event"] in ("step", "resume", "waiting")), {})
+    return RunStatus(
+        live=live,
+        slurm_jobs=jobs,
+        mesh=run.schema.mesh.sizes if run else None,
+        committed_step=committed,
+        state_digest=commits[-1].digest if commits else None,
+        kept_steps=[commit.step for commit in commits],
+        log_problem=problem,
+        step=steps[-1].step if steps else None,
+        step_time=steps[-1].time if steps else None,
+        metrics=steps[-1].metrics if steps else None,
+        median_step_s=step_s,
+        steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
+        goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
+        steps_missing_from_history=(committed or 0) - len(recorded),
+        failures=len(failures),
+        recent_failures=failures[-RECENT_FAILURES:],
+        slowest=_slowest(events),
+        waiting=str(last.get("reason")) if live is not False and last.get("event") == "waiting" else None,
+    )
+
+
+def _committed_steps_per_s(events: Sequence[Event], recorded: set[int], started_at: float | None) -> float | None:
+    """Returns the goodput, or None if it cannot be known. `recorded` are the committed steps that have an event.
+
+    The history may have lost its beginning or its end. So the start comes from the commit log, and steps count only as
+    far as the history goes: otherwise steps would be counted without the time that they took.
+    """
+    if not recorded or (started_at is None and 1 not in recorded):
+        return None
+    times = [event["time"] for event in events] + ([started_at] if started_at else [])
+    return max(recorded) / (max(times) - min(times)) if max(times) > min(times) else None
+
+
+class _FromLog(NamedTuple):
+    run: checkpoint.Run | None
+    commits: list[checkpoint.Commit]
+    started_at: float | None
+    problem: str | None
+
+
+def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
+    """A log that is damaged is reported, along with whatever can still be read from it."""
+    problem = None
+    for skip_damaged in (False, True):
+        try:
+            log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
+            return _FromLog(log.run, log.commits, log.started_at, problem)
+        except checkpoint.Damaged as damage:
+            problem = problem or str(damage)
+        except checkpoint.LogUnavailable as error:
+            return _FromLog(None, [], None, str(error))
+    return _FromLog(None, [], None, problem)
+
+
+def _of_kind(events: Sequence[Event], kind: str, shape: type) -> list[Any]:
+    found = (_as(event, shape) for event in events if event["event"] == kind)
+    return [event for event in found if event is not None]
+
+
+def _as(value: object, shape: type) -> Any:
+    try:
+        return msgspec.convert(value, shape)
+    except msgspec.ValidationError:
+        return None
+
+
+def _failures(events: Sequence[Event]) -> list[Failure]:
+    """A `failure` event is the verdict, and comes once the mesh is whole again. Until then, aborts stand in for it."""
+    found: list[Failure] = []
+    aborted_generation, awaits_verdict = 0, False
+    for event in sorted(events, key=lambda event: event["time"]):
+        failure, generation = _as(event, Failure) if "reason" in event else None, event.get("generation")
+        if failure and event["event"] == "abort" and isinstance(generation, int) and generation > aborted_generation:
+            found.append(failure)
+            aborted_generation, awaits_verdict = generation, True
+        elif failure and event["event"] == "failure":
+            if awaits_verdict:
+                failure = msgspec.structs.replace(failure, time=found.pop().time)
+            found.append(failure)
+            awaits_verdict = False
+    return found
+
+
+def _median_step_s(steps: Sequence[_Step]) -> float | None:
+    gaps = [new.time - old.time for old, new in itertools.pairwise(steps) if new.step == old.step + 1]
+    return statistics.median(gaps) if gaps else None
+
+
+def _slowest(events: Sequence[Event]) -> SlowestWorker | None:
+    reported = next((event["slowest"] for event in reversed(events) if event.get("slowest")), None)
+    slowest = _as(reported, SlowestWorker)
+    if slowest is None:
+        return None
+    hosts = {started.rank: started.host for started in _of_kind(events, "worker_started", _Started)}
+    return msgspec.structs.replace(slowest, host=hosts.get(slowest.rank))

@@ -1,0 +1,175 @@
+"""A worker's line to its agent: a thread that keeps the lease, and aborts whatever the working thread is doing."""
+
+import contextlib
+import os
+import select
+import socket
+import threading
+import time
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from meshcut.rpc import BlockingChannel, ChannelClosed, frames
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.congestion import CongestionGuard
+from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
+from meshcut.runtime.os import processes
+from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
+from meshcut.runtime.protocol.messages import Cause, Failed, Fault, FromChild, Heartbeat, Join, Load, ToWorker
+from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
+from meshcut.runtime.telemetry.events import append_lines, encode_event
+from meshcut.runtime.telemetry.timeline import Traced
+from meshcut.runtime.worker.engine import Engine, Waits
+
+T = TypeVar("T")
+
+BACKLOG_BYTES = 16 << 10
+
+
+class GenerationOver(Exception):
+    pass
+
+
+class AgentLink:
+    def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
+        self.lease = WorkerLease()
+        self.engine: Engine | None = None
+        self.disk_timer: DiskTimer | None = None
+        self.saver: WriterWatchdog | None = None
+        self._blocked = False
+        self._socket = sock
+        self._channel = BlockingChannel(sock, ToWorker)
+        self._setup = setup
+        self._changed = threading.Condition()
+        self._requests: list[Load | Join] = []
+        self._unsent: deque[memoryview] = deque()
+        self._pulse = 0
+        self._congestion = CongestionGuard()
+        processes.start_helper("control", self._keep_in_touch)
+
+    # For the working thread.
+
+    def next_request(self) -> Load | Join:
+        return self.wait(lambda: self._requests.pop(0) if self._requests else None)
+
+    def wait(self, ready: Callable[[], T | None], generation: int | None = None) -> T:
+        """Until `ready` returns something. Waking now and then is what tells a waiting thread from a frozen one."""
+        with self._changed:
+            while True:
+                self._pulse += 1
+                if generation is not None and not self.lease.holds(generation):
+                    raise GenerationOver
+                if (result := ready()) is not None:
+                    return result
+                self._changed.wait(self._setup.timing.pulse_s)
+
+    @contextlib.contextmanager
+    def patience(self) -> Iterator[None]:
+        """Around a read or a connection, which may rightly use no processor time for a long while."""
+        self._blocked = True
+        try:
+            yield
+        finally:
+            self._blocked = False
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether a large message is still unsent. The next step waits for it, so that such messages never pile up."""
+        return any(len(frame.obj) > BACKLOG_BYTES for frame in self._unsent)  # type: ignore[arg-type]
+
+    # For any thread.
+
+    def wake(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+    def tell(self, message: FromChild | Traced | None) -> None:
+        """Never blocks: an agent that is paused must not keep its workers from aborting."""
+        with self._changed:
+            if message is not None:
+                self._unsent.append(memoryview(frames.encode(message)))
+            had_backlog = self.has_backlog
+            with contextlib.suppress(OSError):
+                while self._unsent:
+                    sent = self._socket.send(self._unsent[0], socket.MSG_DONTWAIT)
+                    self._unsent[0] = self._unsent[0][sent:]
+                    if not self._unsent[0]:
+                        self._unsent.popleft()
+            if had_backlog and not self.has_backlog:
+                self._changed.notify_all()
+
+    def apply(self, event: LeaseEvent) -> None:
+        with self._changed:
+            before = self.lease.permit
+            for effect in self.lease.handle(time.monotonic(), event):
+                match effect:
+                    case Tell(message):
+                        self.tell(message)
+                    case Halt(generation, reason) if self.engine:
+                        self.engine.halt(generation, reason)
+                    case Record(name, fields):
+                        append_lines(self._setup.run_dir, encode_event(name, fields))
+            if (permit := self.lease.permit) is not before:
+                if permit and self.engine:
+                    self.engine.extend_lease(permit.lease_until)
+                self._changed.notify_all()
+
+    # The thread itself.
+
+    def _keep_in_touch(self) -> None:
+        """Serves the agent until it hangs up, and then ends the process. An exception is a crash, and says so."""
+        exit_code = 1
+        try:
+            self._listen()
+            self.apply(AgentGone())
+            exit_code = 0
+        except BaseException as error:
+            traceback.print_exc()
+            if permit := self.lease.permit:
+                self.apply(
+                    Failed(permit.generation, Fault(Cause.CRASH, f"a worker's control thread failed: {error!r}"))
+                )
+        finally:
+            os._exit(exit_code)
+
+    def _listen(self) -> None:
+        poller = select.poll()
+        beat_at = time.monotonic()
+        with contextlib.suppress(ChannelClosed):
+            while True:
+                poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._unsent else 0))
+                wake_at = min(beat_at, permit.lease_until) if (permit := self.lease.permit) else beat_at
+                happened = poller.poll(max(wake_at - time.monotonic(), 0) * 1000)
+                if happened and happened[0][1] & ~select.POLLOUT:
+                    self._receive()  # Whatever has arrived is read before the lease is judged.
+                elif time.monotonic() >= wake_at:
+                    beat_at = time.monotonic() + self._setup.timing.heartbeat_s
+                    self._beat()
+                    self._congestion.adjust()
+                else:
+                    self.tell(None)
+
+    def _receive(self) -> None:
+        message = self._channel.receive()
+        if not isinstance(message, Load):
+            self.apply(message)
+        if isinstance(message, Load | Join):
+            with self._changed:
+                self._requests.append(message)
+                self._changed.notify_all()
+
+    def _beat(self) -> None:
+        self.apply(Tick())
+        permit, waits, looked_at = self.lease.permit, Waits(), time.monotonic()
+        if permit and self.engine:
+            waits = self.engine.look(permit.generation)
+            if fault := self.engine.fault(permit.generation):
+                self.apply(Failed(permit.generation, fault))
+        if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
+            self._pulse += 1
+        pulse = self._pulse + (self.engine.pulse() if self.engine else 0)
+        saver_hung_s = self.saver.hung_s() if self.saver else 0.0
+        disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
+        self.tell(Heartbeat(pulse, looked_at, waits.link_silence_s, waits.stuck_s, saver_hung_s, disk_call_s))

@@ -1,0 +1,200 @@
+"""One device. It loads the program once, and then runs one generation after another until its agent hangs up."""
+
+import contextlib
+import os
+import socket
+import time
+from collections.abc import Iterator, Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from meshcut import checkpoint as store
+from meshcut.backends.executable import Leaf
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
+from meshcut.runtime.input.ring import BatchReader, BatchRing
+from meshcut.runtime.os import processes
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.metrics import Metrics, to_message
+from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
+from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
+from meshcut.runtime.worker.engine import Block, Engine, start_engine
+from meshcut.runtime.worker.snapshot import Snapshot
+
+CROWDED_NICENESS = 10
+BACKSTOP_SLACK_BYTES = 256 << 20
+"""The limit counts address space that is never touched, such as thread stacks and kernels' reserves."""
+
+
+class Worker:
+    def __init__(self, agent_link: AgentLink, setup: ChildSetup, engine: Engine, program: Program) -> None:
+        self._agent_link = agent_link
+        self._setup = setup
+        self._engine = engine
+        self._program = program
+        self._bundle = bundle = program.bundle
+        self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
+        self._state: list[Block] = []
+        self._sent_bytes = 0
+        self._busy_s = 0.0
+        """Of a step, not counting waits for other workers. Older steps count for less and less."""
+        engine.load(bundle)
+        self._is_limited = False
+        self._recorder = Recorder(program.traced_steps, agent_link.tell)
+        schema = store.Schema.of(bundle.mesh, bundle.state)
+        # With local disks, a shard is read again at once, to be copied.
+        agent_link.disk_timer = timer = DiskTimer(store.Disk() if program.etcd else store.UncachedDisk())
+        agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
+        shards = store.Shards(setup.run_dir, timer.disk)
+        self._snapshot = Snapshot(schema, shards, self._recorder, self._saved, watchdog)
+
+    def serve(self) -> None:
+        while True:
+            self._agent_link.tell(m.Ready(self._engine.endpoint))
+            join = self._agent_link.next_request()
+            assert isinstance(join, m.Join)
+            generation = join.permit.generation
+            try:
+                self._run_generation(generation, join)
+            except GenerationOver:
+                pass
+            except Exception as error:
+                self._agent_link.apply(m.Failed(generation, self._diagnose(generation, join.rank, error)))
+            self._state = []
+            if not self._engine.survives_abort:
+                self._agent_link.tell(m.NeedsRestart())
+                self._agent_link.wait(lambda: None)
+
+    def _run_generation(self, generation: int, join: m.Join) -> None:
+        rank, start = join.rank, join.start
+        batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
+        self._recorder.rank, span = rank, self._recorder.span
+        with self._agent_link.patience(), span("connect", start.step + 1):
+            self._engine.connect(self._program.id, generation, rank, start.endpoints)
+        if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
+            processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+            self._is_limited = True
+        with span("restore", start.step + 1):
+            if start.checkpoint:
+                self._restore(generation, rank, start.checkpoint)
+            else:
+                self._initialise(generation, rank)
+        step, saved = start.step, False
+        while True:
+            with span("wait", step + 1):
+                turn = self._await_turn(generation, step, saved)
+            if turn == "save":
+                with span("snapshot", step):
+                    views = map(self._engine.view, self._state)
+                    self._snapshot.save(rank, store.Save(generation, step), views, self._sent_bytes, self._busy_s)
+                saved = True
+            else:
+                step, saved = step + 1, False
+                self._agent_link.apply(m.StepDone(generation, step, self._step(rank, step, batches)))
+
+    def _await_turn(self, generation: int, step: int, saved: bool) -> Literal["save", "step"]:
+        lease = self._agent_link.lease
+
+        def turn() -> Literal["save", "step"] | None:
+            now = time.monotonic()
+            if lease.permit and step in lease.permit.saves and not saved:
+                return "save" if lease.allows(now, generation, 0) and not self._snapshot.in_use else None
+            return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
+
+        return self._agent_link.wait(turn, generation)
+
+    def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
+        engine, count = self._engine, len(self._state)
+        sent_before, stalled_before_s, began_at = engine.sent_bytes(), engine.stalled_s(), time.monotonic()
+        results = self._call("step", step, batches)
+        self._state = results[:count]
+        self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
+        busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
+        self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
+        metrics, evaluation = self._plain(rank, self._bundle.metrics, results[count:]), None
+        del results
+        if self._program.evaluates_after(step):
+            values = self._call("evaluate", step, batches)
+            evaluation = self._plain(rank, self._bundle.functions["evaluate"].outputs, values)
+        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+
+    def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
+        engine = self._engine
+        inputs = [*self._state, *map(engine.put, batches.read(step, function))]
+        if not self._recorder.wants(step):
+            return engine.call(function, inputs)
+        engine.record_collectives(MAX_COLLECTIVES_A_CALL)
+        stalled_before_s, start_s = engine.stalled_s(), time.monotonic()
+        results = engine.call(function, inputs)
+        call = Span("call", step, start_s, time.monotonic(), function, waited_s=engine.stalled_s() - stalled_before_s)
+        collectives = [
+            Span("transfer" if background else "collective", step, began_s, ended_s, function, index, waited_s, peer)
+            for index, background, began_s, ended_s, waited_s, peer in engine.take_collectives()
+        ]
+        self._recorder.add([call, *collectives])
+        return results
+
+    def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
+        """Metrics are replicated, so only rank 0 reports them."""
+        reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
+        return {leaf.name or "value": to_message(self._engine.view(block)) for leaf, block in reported}
+
+    def _initialise(self, generation: int, rank: int) -> None:
+        (key,) = self._bundle.functions["init"].inputs
+        key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
+        self._state = self._engine.call("init", [self._engine.put(key_data)])
+        if self._program.init_from is None:
+            return
+        with self._reading(generation), store.open_weights(self._program.init_from) as weights:
+            self._snapshot.forget()
+            for index, (leaf, block) in enumerate(zip(self._bundle.state, self._snapshot.blocks, strict=True)):
+                if leaf.name in weights.names:
+                    weights.read_block(leaf, rank, block)
+                    self._state[index] = None  # Freed first, so that the bound holds.
+                    self._state[index] = self._engine.put(block)
+
+    def _restore(self, generation: int, rank: int, checkpoint: store.Checkpoint) -> None:
+        if not self._snapshot.holds(rank, checkpoint.commit.save):
+            with self._reading(generation):
+                self._snapshot.read(rank, checkpoint, self._setup.secret)
+        self._state = [self._engine.put(block) for block in self._snapshot.blocks]
+
+    @contextlib.contextmanager
+    def _reading(self, generation: int) -> Iterator[None]:
+        """For reading from a disk into the snapshot."""
+        self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
+        with self._agent_link.patience():
+            yield
+
+    def _saved(self, saved: m.Saved) -> None:
+        self._agent_link.tell(saved)
+        self._agent_link.wake()
+
+    def _diagnose(self, generation: int, rank: int, error: Exception) -> Fault:
+        if isinstance(error, store.Unreachable):
+            return Fault(Cause.MACHINE, str(error))
+        if isinstance(error, store.Damaged | BadInput):
+            return Fault(Cause.DAMAGE, str(error), rank)
+        return self._engine.fault(generation) or Fault(
+            Cause.ERROR, f"worker {rank}: {type(error).__name__}: {error}", rank
+        )
+
+
+def main(sock: socket.socket, setup: ChildSetup) -> None:
+    agent_link = AgentLink(sock, setup)
+    if setup.workers_per_core > 1:
+        os.nice(CROWDED_NICENESS)  # For this thread and those that it starts: heartbeats and the agent come first.
+    try:
+        agent_link.engine = engine = start_engine(setup)
+        agent_link.next_request()
+        program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
+        worker = Worker(agent_link, setup, engine, program)
+    except MeshcutError as error:
+        agent_link.tell(m.CannotLoad(str(error), error.exit_code))
+        agent_link.wait(lambda: None)
+    else:
+        worker.serve()

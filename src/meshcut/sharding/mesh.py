@@ -1,0 +1,150 @@
+"""A named grid of devices, cut into prime-sized parts.
+
+Users name whole axes. The compiler only ever sees their parts, so "half of `model`" needs no special case:
+
+    Mesh.of({"data": 3, "model": 4}).sub_axes      # data, model:hi2, model:lo2
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
+
+from meshcut.errors import BadInput
+
+MOST_DEVICES = 1 << 16
+
+
+class SubAxis(NamedTuple):
+    """One prime digit of the device number. Devices are numbered in row-major order of the mesh."""
+
+    stride: int
+    size: int
+    axis: str
+    axis_stride: int
+    axis_size: int
+
+    def coordinate(self, device: Any) -> Any:
+        """`device` may be an integer, a NumPy array or a traced JAX value."""
+        return device // self.stride % self.size
+
+
+SubAxes = tuple[SubAxis, ...]
+
+
+def num_shards(sub_axes: Iterable[SubAxis]) -> int:
+    """How many blocks these parts cut a dimension into."""
+    return math.prod(sub_axis.size for sub_axis in sub_axes)
+
+
+def ceil_div(size: Any, count: int) -> Any:
+    """`size` may be an integer, a NumPy array or a traced JAX value."""
+    return -(-size // count)
+
+
+def block_index(sub_axes: Iterable[SubAxis], device: Any) -> Any:
+    """Which of those blocks `device` holds. The first part is the most significant."""
+    runs = _runs(sub_axes)
+    # Out of order, shifts would look to LLVM like a reversal of bits, for which it uses an instruction that few have.
+    coordinate = _coordinate_by_shifts if runs == sorted(runs, reverse=True) else SubAxis.coordinate
+    index = device * 0
+    for run in runs:
+        index = index * run.size + coordinate(run, device)
+    return index
+
+
+def _coordinate_by_shifts(sub_axis: SubAxis, device: Any) -> Any:
+    """XLA copies index arithmetic into every kernel that uses it, and a signed // or % is a dozen instructions."""
+    above = (
+        device >> (sub_axis.stride.bit_length() - 1) if sub_axis.stride.bit_count() == 1 else device // sub_axis.stride
+    )
+    return above & (sub_axis.size - 1) if sub_axis.size.bit_count() == 1 else above % sub_axis.size
+
+
+def describe_sub_axes(sub_axes: Iterable[SubAxis]) -> str:
+    """Names parts as users do, joining neighbours: "data,model:hi2"."""
+    return _describe_sub_axes(tuple(sub_axes))
+
+
+@lru_cache(maxsize=4096)
+def _describe_sub_axes(sub_axes: SubAxes) -> str:
+    return ",".join(_describe_run(run) for run in _runs(sub_axes))
+
+
+def _runs(sub_axes: Iterable[SubAxis]) -> list[SubAxis]:
+    """Joins neighbouring digits of one axis into a larger digit."""
+    runs: list[SubAxis] = []
+    for sub_axis in sub_axes:
+        if runs and runs[-1].axis == sub_axis.axis and runs[-1].stride == sub_axis.stride * sub_axis.size:
+            runs[-1] = sub_axis._replace(size=runs[-1].size * sub_axis.size)
+        else:
+            runs.append(sub_axis)
+    return runs
+
+
+def _describe_run(run: SubAxis) -> str:
+    below = run.stride // run.axis_stride
+    if run.size == run.axis_size:
+        return run.axis
+    if below == 1:
+        return f"{run.axis}:lo{run.size}"
+    if below * run.size == run.axis_size:
+        return f"{run.axis}:hi{run.size}"
+    return f"{run.axis}:mid{run.size}@{below}"
+
+
+@dataclass(frozen=True)
+class Mesh:
+    axes: tuple[tuple[str, int], ...]
+
+    @staticmethod
+    def of(sizes: Mapping[str, int]) -> "Mesh":
+        for name, size in sizes.items():
+            if not isinstance(name, str) or not name or int(size) != size or size < 1:
+                raise BadInput(f"Mesh axis {name!r} has size {size!r}. Give each axis a name and a size of 1 or more.")
+        if (devices := math.prod(sizes.values())) > MOST_DEVICES:
+            raise BadInput(f"The mesh has {devices:,} devices. Meshcut plans for at most {MOST_DEVICES:,}.")
+        return Mesh(tuple((name, int(size)) for name, size in sizes.items()))
+
+    @property
+    def sizes(self) -> dict[str, int]:
+        return dict(self.axes)
+
+    @property
+    def size(self) -> int:
+        return math.prod(size for _, size in self.axes)
+
+    @property
+    def sub_axes(self) -> SubAxes:
+        """Most significant first. An axis of size 1 has none."""
+        return _sub_axes(self.axes)
+
+    def sub_axes_of(self, axis: str) -> SubAxes:
+        return tuple(sub_axis for sub_axis in self.sub_axes if sub_axis.axis == axis)
+
+    def __str__(self) -> str:
+        return ",".join(f"{name}={size}" for name, size in self.axes)
+
+
+@cache
+def _sub_axes(axes: tuple[tuple[str, int], ...]) -> SubAxes:
+    sub_axes, stride = [], 1
+    for name, size in reversed(axes):
+        axis_stride = stride
+        for prime in prime_factors(size):
+            sub_axes.append(SubAxis(stride, prime, name, axis_stride, size))
+            stride *= prime
+    return tuple(reversed(sub_axes))
+
+
+def prime_factors(n: int) -> list[int]:
+    """In increasing order, with repeats."""
+    factors, prime = [], 2
+    while n > 1:
+        if n % prime == 0:
+            factors.append(prime)
+            n //= prime
+        else:
+            prime += 1
+    return factors

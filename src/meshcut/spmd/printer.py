@@ -1,0 +1,82 @@
+"""A per-device program as text, in the project's notation:
+
+%12 : bf16[1024/data, 4096/model, 5120] = reduce_scatter(%11)      model.py:88  587 MB x 48
+"""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterator
+
+from meshcut.ir.printer import describe_constant, describe_params
+from meshcut.spmd.program import (
+    Array,
+    AsyncDone,
+    AsyncStart,
+    Body,
+    Compute,
+    Constant,
+    Control,
+    Instruction,
+    Program,
+    Reshard,
+    Stream,
+)
+from meshcut.spmd.traffic import Sending, sendings
+from meshcut.target import Target
+from meshcut.units import describe_bytes
+
+
+def print_program(program: Program, target: Target) -> str:
+    sent: dict[Instruction, list[Sending]] = defaultdict(list)
+    for sending in sendings(program, target):
+        sent[sending.instruction].append(sending)
+    lines = []
+    for text, instruction in _Printer(with_params=False).lines(program.main, ""):
+        notes = [str(instruction.source)] if instruction else []
+        if moves := sent.get(instruction):  # type: ignore[arg-type]
+            notes.append(f"{describe_bytes(sum(move.bytes_each_time for move in moves))} x {moves[0].trips}")
+        lines.append(f"{text:<100}  {'  '.join(notes)}".rstrip())
+    return "\n".join(lines)
+
+
+def program_hash(program: Program) -> str:
+    """Names everything that decides what devices do, and nothing else: not file names or line numbers."""
+    lines = [str(program.mesh), *(text for text, _ in _Printer(with_params=True).lines(program.main, ""))]
+    return hashlib.sha256("\n".join(lines).encode()).hexdigest()[:16]
+
+
+class _Printer:
+    def __init__(self, with_params: bool):
+        self.with_params = with_params
+        self.names: dict[Array, str] = {}
+
+    def define(self, array: Array) -> str:
+        self.names[array] = f"%{len(self.names)}"
+        return f"{self.names[array]} : {array}"
+
+    def use(self, arrays: list[Array]) -> str:
+        return ", ".join(self.names[array] for array in arrays)
+
+    def lines(self, body: Body, indent: str) -> Iterator[tuple[str, Instruction | None]]:
+        for param in body.params:
+            yield f"{indent}{self.define(param)} = argument({param.value.name})", None
+        for instruction in body.instructions:
+            if isinstance(instruction, Constant):
+                self.names[instruction.results[0]] = describe_constant(instruction.results[0].value)
+                continue
+            call = f"{self.verb(instruction)}({self.use(instruction.operands)})"
+            yield f"{indent}{', '.join(map(self.define, instruction.results))} = {call}", instruction
+            for inner in instruction.bodies if isinstance(instruction, Control) else ():
+                yield from self.lines(inner, indent + "    ")
+        yield f"{indent}return {self.use(body.results)}", None
+
+    def verb(self, instruction: Instruction) -> str:
+        if isinstance(instruction, Reshard):
+            kinds = "+".join(dict.fromkeys(transfer.kind.value for transfer, _ in instruction.transfers))
+            if isinstance(instruction, Stream):
+                return f"stream {kinds} in slabs of {','.join(str(len(slab)) for slab in instruction.slabs)}"
+            return f"begin {kinds}" if isinstance(instruction, AsyncStart) else kinds
+        if not isinstance(instruction, Compute | Control):
+            return "finish" if isinstance(instruction, AsyncDone) else "unreduce"
+        shows_params = self.with_params or isinstance(instruction, Control)
+        return instruction.op.name + (describe_params(instruction.op) if shows_params else "")

@@ -1,0 +1,78 @@
+"""What a program sends in one step."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshcut.ir import Source
+from meshcut.planner import WHILE_TRIPS
+from meshcut.sharding import Kind, Transfer
+from meshcut.sharding.collective_plan import sent_elements
+from meshcut.spmd.program import Body, Compute, Control, Program, Reshard
+from meshcut.target import Target
+
+
+@dataclass(frozen=True)
+class Traffic:
+    sent_bytes: int
+    """By the device that sends most. Of a cond's branches the costliest counts."""
+    collectives: int
+
+
+@dataclass(frozen=True)
+class Sending:
+    """One array on the move. Several share an instruction when they travel in one bucket."""
+
+    instruction: Compute | Reshard
+    position: int
+    transfer: Transfer
+    bytes_each_time: int
+    trips: int
+
+    @property
+    def source(self) -> Source:
+        return (
+            self.instruction.sources[self.position]
+            if isinstance(self.instruction, Reshard)
+            else self.instruction.source
+        )
+
+
+def traffic(program: Program, target: Target) -> Traffic:
+    def total(body: Body) -> np.ndarray:
+        """Bytes for each device, and then the number of collectives."""
+        sums = np.zeros(program.mesh.size + 1, np.int64)
+        for instruction in body.instructions:
+            if isinstance(instruction, Control) and instruction.bodies:
+                inner = [total(each) for each in instruction.bodies]
+                sums += np.max(inner, 0) if instruction.op.name == "cond" else trips_of(instruction) * sum(inner)
+            elif isinstance(instruction, Compute | Reshard):
+                for bucket in instruction.buckets:
+                    moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
+                    for transfer, dtype in moves:
+                        sums[:-1] += sent_elements(transfer, program.mesh, target) * dtype.itemsize
+                    sums[-1] += bool(moves)
+        return sums
+
+    sums = total(program.main)
+    return Traffic(int(sums[:-1].max()), int(sums[-1]))
+
+
+def sendings(program: Program, target: Target) -> Iterator[Sending]:
+    def visit(body: Body, trips: int) -> Iterator[Sending]:
+        for instruction in body.instructions:
+            if isinstance(instruction, Control):
+                for inner in instruction.bodies:
+                    yield from visit(inner, trips * trips_of(instruction))
+            elif isinstance(instruction, Compute | Reshard):
+                for position, (transfer, dtype) in enumerate(instruction.transfers):
+                    if transfer.kind is not Kind.SLICE:
+                        sent = int(sent_elements(transfer, program.mesh, target).max()) * dtype.itemsize
+                        yield Sending(instruction, position, transfer, sent, trips)
+
+    return visit(program.main, 1)
+
+
+def trips_of(control: Control) -> int:
+    return control.op.params.get("length", WHILE_TRIPS if control.op.name == "while" else 1)

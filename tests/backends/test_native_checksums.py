@@ -1,0 +1,91 @@
+"""A bit that flips between two machines ends the collective with a fault, wherever in a message it is."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+import pytest
+
+from meshcut.backends.executable import Bucket, Move
+from meshcut.sharding import Sharding, Transfer
+from tests.backends.test_native_faults import PAIR, add_ones, fault_of, summing
+from tests.support.ranks import Ranks
+
+HEADER_BYTES = 64
+
+
+class DamagingLink:
+    """Forwards rank 1's connections to rank 0, and flips chosen bits of what rank 1 sends."""
+
+    def __init__(self, listener: socket.socket, target: tuple[str, int]) -> None:
+        self._position, self._flips = 0, {}
+        threading.Thread(target=self._accept, args=(listener, target), daemon=True).start()
+
+    def flip(self, masks: dict[int, int]) -> None:
+        """Takes a mask for each byte to damage. The next byte that is sent is number 0."""
+        self._position, self._flips = 0, masks
+
+    def _accept(self, listener: socket.socket, target: tuple[str, int]) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = listener.accept()[0], socket.create_connection(target)
+                threading.Thread(target=self._forward, args=(near, far, True), daemon=True).start()
+                threading.Thread(target=self._forward, args=(far, near, False), daemon=True).start()
+
+    def _forward(self, source: socket.socket, target: socket.socket, damages: bool) -> None:
+        with source, contextlib.suppress(OSError):
+            while data := bytearray(source.recv(1 << 16)):
+                if damages:
+                    for position, mask in self._flips.items():
+                        if 0 <= position - self._position < len(data):
+                            data[position - self._position] ^= mask
+                    self._position += len(data)
+                target.sendall(data)
+
+
+@contextlib.contextmanager
+def over_a_damaging_link(bucket: Bucket) -> Iterator[tuple[Ranks, DamagingLink]]:
+    with Ranks(PAIR, 1) as ranks, socket.create_server(("127.0.0.1", 0)) as listener:
+        real = ranks.addresses[0]
+        ranks.addresses[0] = msgspec.structs.replace(real, port=listener.getsockname()[1])
+        ranks.load([bucket])
+        yield ranks, DamagingLink(listener, (real.host, real.port))
+
+
+def assert_found(ranks: Ranks, link: DamagingLink, work, masks: dict[int, int]) -> None:
+    link.flip({})
+    ranks.connect()
+    link.flip(masks)
+    receiver, _ = ranks.start(0, work), ranks.start(1, work)
+    fault = fault_of(receiver)
+    assert (fault.kind, fault.suspect) == ("corrupt", 1), masks
+
+
+def gathering(size: int) -> Bucket:
+    return Bucket((Move(Transfer((2 * size,), Sharding((PAIR.sub_axes,)), Sharding.replicated(1)), "int32"),))
+
+
+def test_every_byte_of_a_message_is_checked():
+    bucket, block = gathering(3), np.ones(3, np.int32)
+    with over_a_damaging_link(bucket) as (ranks, link):
+        for position in range(HEADER_BYTES + 32):  # The payload and the trailer, with its zeros, take 32 bytes.
+            assert_found(ranks, link, lambda _, end: end.transfer(bucket, [block]), {position: 1 << position % 8})
+
+
+@pytest.mark.parametrize("position", [0, 700_001, (4 << 20) - 1])
+def test_a_large_payload_that_is_received_in_place_is_checked(position):
+    bucket, block = gathering(1 << 20), np.ones(1 << 20, np.int32)
+    with over_a_damaging_link(bucket) as (ranks, link):
+        assert_found(ranks, link, lambda _, end: end.transfer(bucket, [block]), {HEADER_BYTES + position: 0x10})
+
+
+def test_terms_of_a_sum_are_checked_even_if_the_errors_cancel_in_tcps_checksum():
+    bucket = summing(PAIR.sub_axes, 100_000)
+    with over_a_damaging_link(bucket) as (ranks, link):
+        assert_found(ranks, link, add_ones(bucket), {HEADER_BYTES + 400: 1, HEADER_BYTES + 402: 1})
+        link.flip({})
+        ranks.connect()
+        assert all((total == 2).all() for total in ranks.each(add_ones(bucket)))

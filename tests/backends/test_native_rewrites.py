@@ -1,0 +1,174 @@
+"""The rewrites of reductions and of bf16 moves must not change what a program means."""
+
+import itertools
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+
+from meshcut.backends.cpu import build
+from tests.support import one_device
+
+
+def run(function, *arrays):
+    return one_device.run(one_device.compile_local(function, arrays), arrays)
+
+
+def lowered(function, *arrays) -> str:
+    inputs, outputs = one_device.leaves(arrays), one_device.leaves(jax.eval_shape(function, *arrays))
+    return str(build.lower(lambda _: function, inputs, outputs, 0, one_device.MESH, one_device.LINKS)[0])
+
+
+@pytest.mark.parametrize("shape", [(70, 33, 20), (3, 5003, 2), (2, 1, 10_007), (1100, 1, 40), (4, 0, 50)])
+@pytest.mark.parametrize("dtype", ["float32", "complex64", "int32"])
+def test_reductions_over_any_dimensions(shape, dtype):
+    x = np.random.default_rng(0).integers(-5, 6, shape).astype(dtype)
+    choices = [dims for count in range(4) for dims in itertools.combinations(range(3), count)]
+
+    def reductions(np, x):
+        sums = [np.sum(x, dims, dtype=dtype) for dims in choices]
+        return (
+            sums + [np.max(x.real, dims, initial=-9) for dims in choices] + [np.all(x != 5, dims) for dims in choices]
+        )
+
+    for got, want in zip(run(lambda x: reductions(jnp, x), x), reductions(np, x), strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+def test_a_sum_counts_its_start_once():
+    x = np.ones((5000, 64), np.float32)
+    got = run(lambda x: [lax.reduce(x, np.float32(7), lambda a, b: a + b, dims) for dims in ((0,), (0, 1))], x)
+    assert (got[0][0], got[1]) == (5007, 320_007)
+
+
+@pytest.mark.parametrize("shape", [(20_000_003,), (1 << 20, 16), (1 << 22, 3)])
+def test_long_sums_are_accurate(shape):
+    """One after another in f32, these are off by a tenth or more."""
+    (got,) = run(lambda x: [x.sum(0)], np.full(shape, 0.1, np.float32))
+    np.testing.assert_allclose(got, 0.1 * shape[0], rtol=3e-5)
+
+
+def test_bf16_is_summed_in_f32():
+    rows, columns = run(
+        lambda x: [lax.reduce_sum(x, (1,)), lax.reduce_sum(x, (0,))], np.ones((1024, 512), jnp.bfloat16)
+    )
+    assert (rows[0], columns[0]) == (512, 1024)
+
+
+def test_moving_bf16_keeps_every_bit():
+    def function(x, index):
+        def body(carry, row):
+            return lax.cond(index > 0, lambda: jnp.flip(row), lambda: carry), jnp.pad(carry, 1)[::2]
+
+        last, stacked = lax.scan(body, x[0], x)
+        looped = lax.while_loop(lambda s: s[0] < index, lambda s: (s[0] + 1, jnp.roll(s[1], 1, 0)), (0, x))[1]
+        return [last, stacked, looped.T, x[jnp.array([3, 1]) * index], jnp.concatenate([x, -x])]
+
+    x = np.random.default_rng(0).normal(size=(9, 11)).astype(jnp.bfloat16)
+    x[0, :2] = -0.0, np.inf
+    for got, want in zip(run(function, x, np.array(2, np.int32)), function(x, 2), strict=True):
+        assert got.tobytes() == np.asarray(want).tobytes()
+
+
+def test_transposes_and_sums_of_products_are_folded():
+    def function(a, b, c):
+        return [jnp.einsum("bshk,bthk->shtb", a, b.transpose(1, 0, 2, 3)) + jnp.einsum("bshk,bthk->shtb", a, c)]
+
+    shapes = (2, 9, 4, 15), (6, 2, 4, 15), (2, 6, 4, 15)
+    arrays = [np.random.default_rng(0).integers(-3, 4, shape).astype(np.float32) for shape in shapes]
+    text = lowered(function, *arrays)
+    assert "stablehlo.add" not in text
+    assert "accumulate = true" in text
+    np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])
+
+
+def test_equal_operations_are_merged_but_none_is_taken_out_of_a_loop():
+    """A loop that used the table from outside would keep it in memory, where its own is fused away."""
+
+    def scaled(x):
+        return x * jnp.tanh(lax.iota(jnp.float32, x.size))
+
+    def function(x):
+        return [scaled(x), scaled(x + 1), lax.fori_loop(0, 3, lambda _, x: scaled(x), x)]
+
+    assert lowered(function, np.ones(1000, np.float32)).count("stablehlo.tanh") == 2
+
+
+def test_an_addend_that_is_still_needed_survives():
+    def function(a, b):
+        first = a @ b
+        return [first + b @ a, first, a + a @ a]
+
+    a, b = np.random.default_rng(0).integers(-3, 4, (2, 20, 20)).astype(np.float32)
+    for got, want in zip(run(function, a, b), function(a, b), strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int32", "complex64"])
+def test_large_transposes_keep_every_bit(dtype):
+    bits = np.random.default_rng(0).integers(0, 256, (3, 70, 17, 33, np.dtype(dtype).itemsize), np.uint8)
+    x, orders = bits.view(dtype)[..., 0], list(itertools.permutations(range(4)))
+
+    def function(x):
+        return [x.transpose(order) for order in orders]
+
+    assert "meshcut_transpose" in lowered(function, x)
+    for got, want in zip(run(function, x), function(x), strict=True):
+        assert got.tobytes() == want.tobytes()
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+def test_a_scan_neither_copies_its_weights_nor_fills_its_results_first(reverse):
+    def function(x, weights):
+        return list(lax.scan(lambda h, w: ((h @ w) % 3,) * 2, x, weights, reverse=reverse))
+
+    rng = np.random.default_rng(0)
+    arrays = [rng.integers(0, 3, shape).astype(np.float32) for shape in ((400, 40), (5, 40, 40))]
+    text = lowered(function, *arrays)
+    assert "dynamic_slice" not in text
+    assert "meshcut_fence" in text
+    for got, want in zip(run(function, *arrays), function(*arrays), strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+@pytest.mark.parametrize(("trips", "row"), [(4, lambda i: i), (5, lambda i: i + 1), (5, lambda i: i - i)])
+def test_a_stack_that_is_only_partly_overwritten_keeps_its_fill(trips, row):
+    def function(x):
+        def body(state):
+            i, stack = state
+            return i + 1, lax.dynamic_update_slice(stack, x[None], (row(i), 0), allow_negative_indices=False)
+
+        return [lax.while_loop(lambda state: state[0] < trips, body, (0, jnp.full((5, x.size), 7.0)))[1]]
+
+    x = np.ones(20_000, np.float32)
+    np.testing.assert_array_equal(run(function, x)[0], function(x)[0])
+
+
+@pytest.mark.parametrize("index", [-3, 2, 99])
+def test_a_folded_slice_is_clamped(index):
+    def function(a, b, i):
+        return [lax.dynamic_slice(a, (i, i), (20, 30), allow_negative_indices=False) @ b]
+
+    rng = np.random.default_rng(0)
+    arrays = [rng.integers(0, 3, shape).astype(np.float32) for shape in ((27, 35), (30, 20))] + [
+        np.array(index, np.int32)
+    ]
+    np.testing.assert_array_equal(run(function, *arrays)[0], function(*arrays)[0])
+
+
+@pytest.mark.parametrize("index", [-1, 0, 2])
+def test_an_index_outside_a_slice_does_not_reach_its_neighbours(index):
+    """Under `jax.jit` these go wrong, so the reference runs one operation at a time."""
+
+    def function(x, start, i):
+        block = lax.dynamic_slice_in_dim(x, start, 2, 1, allow_negative_indices=False)
+        return [
+            lax.dynamic_slice_in_dim(block, i, 1, 1, allow_negative_indices=False),
+            lax.scatter(block, i[None], jnp.zeros(2), lax.ScatterDimensionNumbers((0,), (1,), (1,)), mode="drop"),
+        ]
+
+    arrays = np.arange(12, dtype=np.float32).reshape(2, 6), np.array(2, np.int32), np.array(index, np.int32)
+    for got, want in zip(run(function, *arrays), function(*map(jnp.asarray, arrays)), strict=True):
+        np.testing.assert_array_equal(got, want)

@@ -1,0 +1,61 @@
+"""Real workers stay within their bounds when a job has large constants, sub-byte state or large metrics."""
+
+from pathlib import Path
+
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+from meshcut.backends.executable import Leaf
+from meshcut.sharding import Sharding
+from tests.backends import hungry_job
+from tests.runtime.commands import train
+from tests.support import one_device
+
+pytestmark = pytest.mark.processes
+
+
+def run_within_bound(run_dir: Path, kind: str, *flags: str, steps: int = 3) -> tuple[dict, list[dict]]:
+    """Returns the run's result and its steps' metrics."""
+    flags = "--set", f"kind={kind}", "--commit-every", "1", *flags
+    with train(run_dir, *flags, steps=steps, mesh="d=2", job=hungry_job.__file__) as command:
+        result = command.result()
+        assert result["measured_process_bytes"] <= result["process_bytes"]
+        return result, [event["metrics"] for event in command.events("step")]
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_closed_over_array_is_held_once(tmp_path, engine):
+    result, metrics = run_within_bound(tmp_path, "closed_over", "--engine", engine, "--eval-every", "2")
+    table = hungry_job.table()
+    assert table.nbytes < result["peak_bytes"] < 1.1 * table.nbytes
+    assert result["process_bytes"] - result["peak_bytes"] < 220e6
+    assert metrics[2] == {"first": table[0, 0] + table[1, 0]}
+
+
+def test_sub_byte_state_is_saved_and_restored_without_copies(tmp_path):
+    run_within_bound(tmp_path, "sub_byte", steps=1)
+    _, metrics = run_within_bound(tmp_path, "sub_byte", steps=2)
+    assert metrics == [{"w": [-3, -3], "f": -1.5}, {"w": [-3, -3], "f": 1.5}]
+
+
+def test_large_metrics_are_reported_in_full(tmp_path):
+    _, (first, second, _) = run_within_bound(tmp_path, "histograms")
+    assert first["0"][0] == "inf"
+    assert np.array_equal(np.float32(first["59"]) + 1, second["59"]) and len(second["59"]) == 1 << 14
+
+
+@pytest.mark.parametrize("dtype", ["bool", "int2", "uint4", "float4_e2m1fn", "bfloat16", "complex64"])
+def test_closed_over_arrays_of_any_dtype_keep_their_values(dtype):
+    table = np.random.default_rng(0).integers(0, 2, (700, 500)).astype(dtype).T
+    index = np.array([499, 3], np.int32)
+    executable = one_device.compile_local(lambda index: [jnp.asarray(table)[index]], [index])
+    assert [constant.shape for constant in executable.constants] == [table.shape]
+    assert executable.outputs == (Leaf("0", (2, 700), dtype, Sharding.replicated(2)),)
+    assert one_device.run(executable, [index])[0].tobytes() == table[index].tobytes()
+
+
+def test_an_array_of_equal_elements_takes_no_memory():
+    zeros = np.zeros(1 << 22, np.float32)
+    executable = one_device.compile_local(lambda x: [(x + zeros).sum()], [np.float32(1)])
+    assert one_device.bundle_of(call=executable).peak_bytes < zeros.nbytes / 4

@@ -1,0 +1,62 @@
+"""Three real etcd members on loopback."""
+
+import contextlib
+import random
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from meshcut import checkpoint
+from meshcut.checkpoint.etcd import EtcdCluster
+from meshcut.checkpoint.etcd_members import Members, make_certificates
+from meshcut.rpc import Address
+
+
+def free_ports(count):
+    """The first of some consecutive ports, below those that the kernel hands to outgoing connections."""
+    while True:
+        first = random.SystemRandom().randrange(12000, 30000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for port in range(first, first + count):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+class TrialCluster(contextlib.AbstractContextManager):
+    def __init__(self, root, tls=False):
+        first = free_ports(6)
+        self.root = root
+        self.tls_dir = root / "tls" if tls else None
+        self.members = Members(tuple(Address("127.0.0.1", first + 2 * i) for i in range(3)), self.tls_dir)
+        if tls:
+            make_certificates(self.tls_dir, ["127.0.0.1"])
+        self.processes = {}
+        for index in range(3):
+            self.start(index, new=True)
+        self.wait_for(0, 1, 2)
+
+    def settings(self, *indices, name="run"):
+        return checkpoint.Etcd.of([self.members.endpoints[index] for index in indices or range(3)], name, self.tls_dir)
+
+    def data_dir(self, index):
+        return self.root / f"member{index}"
+
+    def start(self, index, new=False, say=print):
+        command = self.members.prepare(self.members.addresses[index], self.data_dir(index), new, say)
+        self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def start_together(self, *indices):
+        with ThreadPoolExecutor(len(indices)) as pool:
+            list(pool.map(self.start, indices))
+
+    def wait_for(self, *indices):
+        for index in indices:
+            EtcdCluster(self.settings(index), patience_s=120).call("/kv/range", {"key": "AA=="})
+
+    def kill(self, *indices):
+        for index in indices:
+            self.processes[index].kill()
+            self.processes.pop(index).wait()
+
+    def __exit__(self, *_):
+        self.kill(*self.processes)

@@ -1,0 +1,175 @@
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from meshcut import checkpoint
+from meshcut.checkpoint import etcd
+from meshcut.checkpoint.etcd_wal import log_end
+from meshcut.errors import BadInput
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import assert_holds_step, save_step, small_schema, start_run
+from tests.support.needs import needs_etcd
+
+pytestmark = needs_etcd
+CHECKSUMS = [1, 2, 3, 4]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with TrialCluster(tmp_path) as trial:
+        yield trial
+
+
+def steps(run_dir, settings):
+    return [commit.step for commit in checkpoint.open_log(run_dir, settings).commits]
+
+
+def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path):
+    run_dir = tmp_path / "run"
+    with TrialCluster(tmp_path, tls=True) as cluster:
+        old = start_run(run_dir, small_schema(), etcd=cluster.settings(0))
+        save_step(old, checkpoint.Shards(run_dir), 1)
+        assert checkpoint.open_log(run_dir, cluster.settings(1)).begin_generation("new") == 2
+        with pytest.raises(checkpoint.Fenced):
+            old.commit(2, CHECKSUMS)
+        assert checkpoint.open_log(tmp_path / "other", cluster.settings(name="run/log")).generation == 0
+
+        checkpoint.remember_etcd(run_dir, cluster.settings())
+        with checkpoint.read_saved(run_dir) as reader:
+            assert_holds_step(reader)
+        stranger = etcd.EtcdCluster(replace(cluster.settings(), cert_file=None, key_file=None), patience_s=0)
+        with pytest.raises(checkpoint.LogUnavailable):
+            stranger.call("/kv/range", {"key": "AA=="})
+
+
+def test_commits_go_on_while_each_member_in_turn_is_frozen(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    for index in range(3):
+        cluster.processes[index].send_signal(signal.SIGSTOP)
+        log.commit(index + 1, CHECKSUMS, keep=None)
+        cluster.processes[index].send_signal(signal.SIGCONT)
+        cluster.wait_for(index)
+    assert steps(tmp_path, cluster.settings()) == [1, 2, 3]
+
+
+def test_a_minority_neither_writes_nor_answers(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    log.commit(1, CHECKSUMS)
+    cluster.kill(1, 2)
+    with pytest.raises(checkpoint.LogUnavailable):
+        log.commit(2, CHECKSUMS)
+    with pytest.raises(checkpoint.LogUnavailable):
+        log.refresh()
+    cluster.start_together(1, 2)
+    cluster.wait_for(0, 1, 2)
+    log.commit(2, CHECKSUMS)
+    assert steps(tmp_path, cluster.settings()) == [1, 2]
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_member_that_lost_data_rejoins_as_new_and_catches_up(cluster, tmp_path, disk):
+    def member_ids():
+        listed = etcd.EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {})
+        return {member.id for member in listed.members}
+
+    log, before = start_run(tmp_path, small_schema(), etcd=cluster.settings(1, 2)), member_ids()
+    shutil.copytree(cluster.data_dir(0), tmp_path / "old")
+    log.commit(1, CHECKSUMS, keep=None)
+    cluster.kill(0)
+    log.commit(2, CHECKSUMS, keep=None)
+    shutil.rmtree(cluster.data_dir(0))
+    if disk == "old":
+        shutil.move(tmp_path / "old", cluster.data_dir(0))
+    cluster.start(0)
+    cluster.wait_for(0)
+    assert (len(member_ids()), len(member_ids() & before)) == (3, 2)
+    cluster.kill(2)
+    cluster.wait_for(0)
+    assert steps(tmp_path, cluster.settings(0)) == [1, 2]
+
+
+def test_an_empty_member_does_not_vote_when_the_others_have_no_majority(cluster):
+    def interrupt(message):
+        raise InterruptedError(message)
+
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.data_dir(0))
+    with pytest.raises(InterruptedError, match="waits for the others"):
+        cluster.start(0, say=interrupt)
+
+
+def commit_what_only_member_1_keeps(cluster, tmp_path):
+    """Member 2 misses a commit, and member 0 takes part in it and is then put back to before it."""
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings(0, 1))
+    log.commit(1, CHECKSUMS, keep=None)
+    cluster.kill(2)
+    shutil.copytree(cluster.data_dir(0), tmp_path / "old")
+    log.commit(2, CHECKSUMS, keep=None)
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.data_dir(0))
+    shutil.move(tmp_path / "old", cluster.data_dir(0))
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls):
+    with TrialCluster(tmp_path, tls) as cluster, ThreadPoolExecutor(1) as pool:
+        commit_what_only_member_1_keeps(cluster, tmp_path)
+        stale_pair = pool.submit(cluster.start_together, 0, 2)
+        try:
+            with pytest.raises(checkpoint.LogUnavailable):
+                checkpoint.open_log(tmp_path, cluster.settings(0, 2))
+        finally:
+            cluster.start(1)
+        stale_pair.result()
+        cluster.wait_for(0, 1, 2)
+        assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1, 2]] * 3
+
+
+def test_a_member_keeps_its_disk_until_the_others_have_committed_without_it(cluster):
+    """They may lose their majority just after answering, and one of them may not have caught up."""
+
+    def lose_the_majority(message):
+        if "waits for the others" in message:
+            raise InterruptedError
+        if "rejoins" in message:
+            cluster.kill(1, 2)
+
+    cluster.kill(0)
+    cluster.wait_for(1, 2)
+    with pytest.raises(InterruptedError):
+        cluster.start(0, say=lose_the_majority)
+    assert not (cluster.data_dir(0) / "rejoining").exists()
+
+
+def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, tmp_path):
+    start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(1))
+    cluster.start_together(0, 1, 2)
+    cluster.wait_for(0, 1, 2)
+    assert steps(tmp_path, cluster.settings(1)) == [1]
+
+
+def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
+    start_run(tmp_path, small_schema(), etcd=cluster.settings(0)).commit(1, CHECKSUMS)
+    member = etcd.EtcdCluster(cluster.settings(0))._members[0][1]
+    status = member.post(member.get_url("/maintenance/status"), json={})
+    cluster.kill(0, 1, 2)
+    term, position = log_end(cluster.data_dir(0))
+    assert (term, position) == (int(status["raftTerm"]), int(status["raftIndex"]))
+
+    (file,) = cluster.data_dir(0).glob("member/wal/*.wal")
+    data = file.read_bytes()
+    with file.open("r+b") as damaged:
+        damaged.seek(data.rindex(b"meshcut/run/log"))
+        damaged.write(bytes(8))
+    assert log_end(cluster.data_dir(0)) == (term, position - 1)
+
+
+def test_a_directory_with_its_own_log_refuses_etcd(tmp_path):
+    start_run(tmp_path, small_schema())
+    with pytest.raises(BadInput, match="Leave out --etcd"):
+        checkpoint.open_log(tmp_path, checkpoint.Etcd(("127.0.0.1:1",), "run"))

@@ -1,0 +1,137 @@
+import contextlib
+import tracemalloc
+from unittest import mock
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+import pytest
+import safetensors.numpy
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshcut import checkpoint
+from meshcut.checkpoint.formats import export, weights
+from meshcut.checkpoint.formats.orbax import export_orbax
+from meshcut.errors import BadInput
+from meshcut.sharding import Mesh
+from tests.checkpoint.support import MESH, blocks_of, flip_byte, leaf, save_step, small_schema, start_run, state_at
+from tests.checkpoint.test_shards import ARRAYS, schemas
+
+
+def exported(run_dir, schema, write=export.export_safetensors):
+    save_step(start_run(run_dir, schema), checkpoint.Shards(run_dir), 1)
+    with checkpoint.read_saved(run_dir) as reader:
+        write(reader, run_dir / "out")
+    return run_dir / "out"
+
+
+def assert_blocks_load(source, schema, state):
+    with checkpoint.open_weights(str(source)) as stored:
+        for rank in range(schema.mesh.size):
+            for saved, expected in zip(schema.leaves, blocks_of(schema, state, rank), strict=True):
+                block = np.zeros_like(expected)
+                stored.read_block(saved, rank, block)
+                assert block.tobytes() == expected.tobytes(), saved.name
+
+
+def test_an_export_is_safetensors_and_the_same_from_any_mesh(tmp_path):
+    path = exported(tmp_path / "a", small_schema())
+    loaded = safetensors.numpy.load_file(path)
+    for name, array in state_at(small_schema(), 1).items():
+        assert (loaded[name].dtype, loaded[name].shape) == (array.dtype, array.shape)
+        assert loaded[name].tobytes() == array.tobytes()
+    assert path.read_bytes() == exported(tmp_path / "b", small_schema(Mesh.of({"data": 3}))).read_bytes()
+
+
+@pytest.mark.parametrize("write", [export.export_safetensors, export_orbax])
+def test_a_damaged_commit_leaves_no_export(tmp_path, write):
+    commit = save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 1)
+    flip_byte(checkpoint.Shards(tmp_path).path(commit.save, 3), -1)
+    with checkpoint.read_saved(tmp_path) as reader, pytest.raises(checkpoint.Damaged):
+        write(reader, tmp_path / "out")
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["log", "shards"]
+
+
+def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
+    monkeypatch.setattr(export, "WINDOW_BYTES", 1 << 20)
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (2, 1500, 2000), "float32", "data", None, "model")])
+    save_step(start_run(tmp_path, schema), checkpoint.Shards(tmp_path), 1)
+    block = np.empty(schema.leaves[0].block_shape, "float32")
+    tracemalloc.start()
+    with checkpoint.read_saved(tmp_path) as reader:
+        export.export_safetensors(reader, tmp_path / "out")
+    assert tracemalloc.get_traced_memory()[1] < 3 << 20
+    tracemalloc.reset_peak()
+    with checkpoint.open_weights(str(tmp_path / "out")) as stored:
+        stored.read_block(schema.leaves[0], 3, block)
+    assert tracemalloc.get_traced_memory()[1] < checkpoint.SCRATCH_BYTES
+    tracemalloc.stop()
+    assert block.tobytes() == blocks_of(schema, state_at(schema, 1), 3)[0].tobytes()
+
+
+@settings(max_examples=60, deadline=None)
+@given(ARRAYS.flatmap(lambda arrays: st.tuples(schemas(arrays), schemas(arrays))), st.sampled_from([16, 64, 512]))
+def test_any_export_starts_a_run_of_any_sharding(tmp_path_factory, pair, slab_bytes):
+    old, new = pair
+    with mock.patch.object(weights, "SLAB_BYTES", slab_bytes), mock.patch.object(export, "WINDOW_BYTES", 200):
+        assert_blocks_load(exported(tmp_path_factory.mktemp("run"), old), new, state_at(old, 1))
+
+
+def test_weights_are_gathered_from_many_files_prefixed_and_converted(tmp_path):
+    w, b = np.arange(63).reshape(9, 7).astype("bfloat16"), np.arange(7, dtype="float32")
+    safetensors.numpy.save_file({"w": w}, tmp_path / "model-1.safetensors")
+    safetensors.numpy.save_file({"b": b, "extra": b}, tmp_path / "model-2.safetensors")
+    schema = small_schema()
+    with pytest.raises(BadInput, match="PREFIX=PATH"):
+        checkpoint.check_weights(str(tmp_path), schema.leaves)
+    source, note = checkpoint.check_weights(f"params={tmp_path}", schema.leaves)
+    assert "2 of the state's 3" in note and "`init`: count" in note and "ignored: params/extra" in note
+    assert_blocks_load(source, checkpoint.Schema.of(MESH, schema.leaves[:2]), {"params/w": w, "params/b": b})
+    with pytest.raises(BadInput, match=r"bfloat16\[9, 7\] in .* float32\[7, 9\] in the job"):
+        checkpoint.check_weights(source, [leaf(MESH, "params/w", (7, 9), "float32")])
+
+
+@settings(max_examples=300, deadline=None)
+@given(st.integers(0, 150), st.integers(0, 4), st.binary(max_size=4) | st.from_regex(rb"-?[0-9]{1,2}", fullmatch=True))
+def test_any_weights_file_loads_or_is_bad_input(tmp_path_factory, start, length, noise):
+    content = bytearray(safetensors.numpy.save({"w": np.ones((4, 3), "float32")}, {"dtype:v": "int4"}))
+    content[start : start + length] = noise
+    path = tmp_path_factory.getbasetemp() / "fuzzed.safetensors"
+    path.write_bytes(content)
+    with contextlib.suppress(BadInput), checkpoint.open_weights(str(path)) as stored:
+        if "w" in stored.names:
+            stored.read_block(leaf(MESH, "w", (4, 3), "float32", "data"), 2, np.empty((2, 3), "float32"))
+
+
+def test_orbax_restores_an_export(tmp_path, monkeypatch):
+    ocp = pytest.importorskip("orbax.checkpoint")
+    monkeypatch.setattr(export, "WINDOW_BYTES", 60)
+    path, state = exported(tmp_path, small_schema(), export_orbax), state_at(small_schema(), 1)
+    tree = {"params": {"w": state["params/w"], "b": state["params/b"]}, "count": state["count"]}
+    for target in (None, jax.tree.map(jnp.zeros_like, tree)):
+        restored = ocp.StandardCheckpointer().restore(path, target)
+        assert jax.tree.map(lambda x: x.tobytes(), restored) == jax.tree.map(lambda x: x.tobytes(), tree)
+    assert_blocks_load(path, small_schema(), state)
+    next((path / "params.w" / "c" / "1").iterdir()).unlink()
+    with pytest.raises(BadInput, match="Cannot read the Orbax checkpoint"):
+        assert_blocks_load(path, small_schema(), state)
+
+
+@pytest.mark.parametrize("options", [None, {"use_zarr3": True}, {"use_ocdbt": False}])
+def test_a_run_starts_from_what_orbax_saved(tmp_path, options):
+    ocp = pytest.importorskip("orbax.checkpoint")
+    params = {"w": jnp.arange(63.0).reshape(9, 7), "layers": [jnp.arange(7, dtype="bfloat16")]}
+    tree = {"params": params, "opt": optax.adam(0.1).init(params), "step": 3, "nothing": None}
+    if options:
+        ocp.Checkpointer(ocp.PyTreeCheckpointHandler(**options)).save(tmp_path / "3", tree | {"note": "not an array"})
+    else:
+        with ocp.CheckpointManager(tmp_path) as manager:
+            manager.save(3, args=ocp.args.StandardSave(tree))
+    state = {
+        jax.tree_util.keystr(path, simple=True, separator="/"): np.asarray(jnp.asarray(value))
+        for path, value in jax.tree.leaves_with_path(tree)
+    }
+    leaves = [leaf(MESH, name, x.shape, x.dtype.name, *("data", "model")[: x.ndim]) for name, x in state.items()]
+    assert_blocks_load(tmp_path / "3", checkpoint.Schema.of(MESH, leaves), state)

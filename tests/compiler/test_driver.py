@@ -1,0 +1,177 @@
+"""Plans are reproducible, replayable and cached, and the cap decides between them."""
+
+import dataclasses
+import re
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
+from jax.sharding import AbstractMesh, NamedSharding
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut.backends.cpu import determinism
+from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
+from meshcut.compiler.planning import Planner
+from meshcut.frontend import JobSpec, load_job
+from meshcut.frontend.trace import trace_job
+from meshcut.sharding import Mesh
+
+MESH = {"data": 4, "model": 2}
+FRESH = Options(cache=False)
+
+
+@pytest.fixture(autouse=True)
+def cache_folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    return tmp_path / "meshcut" / "bundles"
+
+
+def layers_job(rate=0.1, rules=P(None, "data", "model"), mesh=MESH):
+    def step(weights, x):
+        def loss(weights):
+            return jax.lax.scan(jax.checkpoint(lambda x, w: (jnp.tanh(x @ w), None)), x, weights)[0].mean()
+
+        value, grads = jax.value_and_grad(loss)(weights)
+        return weights - rate * grads, {"loss": value}
+
+    batch = np.zeros((16384, 512), np.float32)
+    return meshcut.Job(mesh, lambda _: jnp.ones((24, 512, 512)), lambda _: batch, step, {"": rules}, {"": P("data")})
+
+
+def test_the_same_job_gives_the_same_plan_and_a_replay_gives_the_same_program():
+    first, second = compile_job(layers_job(), FRESH), compile_job(layers_job(), FRESH)
+    replayed = compile_job(
+        layers_job(), Options(replay=first.plan_file, target=meshcut.Target.for_machines(2), cache=False)
+    )
+    assert first.plan_file == second.plan_file
+    assert first.bundle.figures == second.bundle.figures == replayed.bundle.figures
+
+
+@pytest.mark.parametrize(
+    ("changed", "message"),
+    [
+        ({"rate": 0.2}, "program changed"),
+        ({"rules": P(None, "model")}, "shardings changed"),
+        ({"mesh": {"data": 2, "model": 4}}, "mesh"),
+    ],
+)
+def test_a_plan_for_something_else_is_refused(changed, message):
+    with pytest.raises(PlanDoesNotApply, match=message):
+        compile_job(layers_job(**changed), Options(replay=compile_job(layers_job()).plan_file))
+
+
+def test_the_cache_is_used_and_a_damaged_entry_is_rebuilt(cache_folder, monkeypatch):
+    first = compile_job(layers_job())
+    (entry,) = cache_folder.iterdir()
+    with monkeypatch.context() as patch:
+        patch.setattr("meshcut.compiler.driver.Builder", None)
+        cached = compile_job(layers_job())
+        assert (cached.bundle, cached.text()) == (first.bundle, first.text())
+    damaged = bytearray(entry.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    entry.write_bytes(damaged)
+    assert compile_job(layers_job()).bundle.figures == first.bundle.figures
+    assert entry.read_bytes() != damaged
+    assert compile_job(layers_job(rate=0.2)).bundle.plan_hash != first.bundle.plan_hash
+
+
+def test_the_cache_does_not_give_one_processor_the_code_of_another(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    compile_job(layers_job())
+    other = determinism.processor_flags() ^ {"gfni"}
+    monkeypatch.setattr(determinism, "processor_flags", lambda: other)
+    compile_job(layers_job())
+    assert len(list(tmp_path.glob("meshcut/bundles/*"))) == 2
+
+
+def test_the_cache_does_not_confuse_programs_whose_jaxprs_read_the_same():
+    def code_of(function):
+        return meshcut.jit(function, MESH).plan(np.ones(8, np.float32)).compiled.bundle.functions["call"].code
+
+    def noise(x):
+        return x + jax.random.uniform(jax.random.key(0), (8,))
+
+    usual = code_of(noise)
+    with jax.threefry_partitionable(False):
+        assert code_of(noise) != usual
+
+    def own_primitive(meaning):
+        primitive = Primitive("edited")
+        primitive.def_abstract_eval(lambda x: x)
+        mlir.register_lowering(primitive, mlir.lower_fun(meaning, multiple_results=False))
+        return lambda x: primitive.bind(x)
+
+    assert code_of(own_primitive(jnp.sin)) != code_of(own_primitive(jnp.exp))
+
+
+def test_a_tighter_cap_costs_traffic_until_nothing_fits():
+    free = compile_job(layers_job(), FRESH)
+    cap_bytes = int(0.93 * free.peak_bytes)
+    tight = compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes))
+    assert tight.peak_bytes <= cap_bytes and tight.sent_bytes > free.sent_bytes
+    with pytest.raises(meshcut.DoesNotFit) as refusal:
+        compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3))
+    largest = str(refusal.value).splitlines()[2]
+    assert re.search(r"f32\[24, 16384.*saved for the backward pass +test_pipeline.py:\d+", largest)
+    assert "32 devices" in str(refusal.value)
+
+
+def test_a_roomy_cap_is_spent_on_not_recomputing():
+    free, roomy = (compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap)) for cap in (None, 10**9))
+    assert free.peak_bytes < roomy.peak_bytes <= 10**9
+    assert roomy.bundle.predicted_step_s < 0.85 * free.bundle.predicted_step_s
+    assert roomy.bundle.program_hash == free.bundle.program_hash
+
+
+@pytest.mark.parametrize(
+    "constrain",
+    [
+        meshcut.constrain,
+        jax.lax.with_sharding_constraint,
+        lambda x, spec: jax.lax.with_sharding_constraint(
+            x, NamedSharding(AbstractMesh((4, 2), ("data", "model")), spec)
+        ),
+    ],
+    ids=["meshcut", "jax", "jax with a mesh"],
+)
+def test_constraints_are_honoured_even_where_they_cost(constrain):
+    def function(x):
+        return jnp.cos(constrain(jnp.sin(x), P(None, ("model", "data"))))
+
+    plan = meshcut.jit(function, MESH, P("data"), P("data")).plan(jax.ShapeDtypeStruct((1001, 1003), np.float32))
+    assert "f32[1001, 1003/(model,data)]" in plan.text() and plan.sent_bytes > 0
+
+
+def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
+    (tmp_path / "wide.py").write_text(
+        "import jax.numpy as jnp, numpy as np, meshcut\n"
+        "from jax.sharding import PartitionSpec as P\n"
+        "def build(mesh, rules='yes'):\n"
+        "    def step(w, x): return w + x.T @ jnp.tanh(x @ w), {}\n"
+        "    tables = [{'': P(None, 'columns')}, {'': P('rows')}] if rules == 'yes' else []\n"
+        "    init, batch = lambda _: jnp.ones((4096, 65536)), lambda _: np.ones((8, 4096), 'f4')\n"
+        "    return meshcut.Job(mesh, init, batch, step, *tables)\n"
+    )
+    spec = JobSpec(str(tmp_path / "wide.py"))
+    assert choose_mesh(spec, 24) == {"rows": 1, "columns": 24}
+    unannotated = JobSpec(spec.path, {"rules": "no"})
+    assert choose_mesh(unannotated, 24) == {"devices": 24}
+    assert compile_job(load_job(unannotated, {"devices": 24}), FRESH).sent_bytes < 10**6
+
+
+def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
+    """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
+    cap_bytes = compile_job(layers_job(), FRESH).peak_bytes
+    wasteful = Planner(trace_job(layers_job()), Mesh.of(MESH), meshcut.Target()).within(10**9)
+    within = Planner.within
+    monkeypatch.setattr(Planner, "within", lambda self, budget: within(self, None) if budget is None else wasteful)
+    assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
+
+
+def test_a_job_with_no_batch_may_keep_its_rule_for_one():
+    job = meshcut.Job(MESH, lambda _: jnp.ones(8), lambda _: None, lambda x, _: (x + 1, {}), {}, {"": P("data")})
+    assert len(trace_job(job)["step"].inputs) == 1

@@ -1,0 +1,40 @@
+import jax
+import jax.numpy as jnp
+import pytest
+from jax import lax
+
+from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.trip_counts import MOST_EXPECTED_TRIPS
+from meshcut.rules import expand
+
+
+def imported(function):
+    return import_jaxpr(jax.make_jaxpr(function)(jnp.ones(3)), expand)
+
+
+def loop(test, first=0, advance=lambda i: i + 1):
+    return lambda x: lax.while_loop(lambda s: test(*s), lambda s: (advance(s[0]), s[1] / 2), (first, x))
+
+
+def solver(most):
+    return lambda x: jax.scipy.sparse.linalg.cg(lambda v: 2 * v, x, maxiter=most)[0]
+
+
+LOOPS = {
+    "up": (loop(lambda i, x: i < 300), 300),
+    "inclusive, in threes": (loop(lambda i, x: i <= 10, 1, lambda i: i + 3), 4),
+    "down": (loop(lambda i, x: i > 0, jnp.int32(12), lambda i: i - 1), 12),
+    "bounds passed through a jit": (lambda x: jax.jit(lambda n: lax.fori_loop(2, n, lambda i, y: y / 2, x))(20), 18),
+    "may end early": (solver(5), 5),
+    "limit that is never met": (solver(10**6), MOST_EXPECTED_TRIPS),
+    "no counter": (loop(lambda i, x: x.sum() > 0.1), None),
+    "doubling": (loop(lambda i, x: i < 64, 1, lambda i: 2 * i), None),
+    "either of two": (loop(lambda i, x: (i < 3) | (x.sum() > 0.1)), None),
+}
+
+
+@pytest.mark.parametrize("name", LOOPS)
+def test_trips_of_a_while_loop(name):
+    function, trips = LOOPS[name]
+    (found,) = (op for op in imported(function).ops if op.name == "while")
+    assert found.params.get("length") == trips
