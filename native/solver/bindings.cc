@@ -1,13 +1,12 @@
-// meshcut._solver: planner/cost.py and planner/solver.py are its only users.
+// Defines the Python module meshcut._solver. src/meshcut/_solver.pyi gives its types.
 #include <nanobind/nanobind.h>
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
-#include <nanobind/stl/pair.h>
 #include <nanobind/stl/vector.h>
 
 #include <stdexcept>
 
-#include "search.h"
+#include "solver.h"
 
 namespace nb = nanobind;
 using namespace nb::literals;
@@ -15,83 +14,88 @@ using namespace meshcut::solver;
 
 namespace {
 
-using Shape = std::vector<std::int64_t>;
-using PlainSharding = std::pair<Slots, int>;
-using PlainLink = std::pair<double, double>;
-using PlainSolution = std::vector<Slots>;
-using Unlocked = nb::call_guard<nb::gil_scoped_release>;
+using EncodedChoice = std::vector<Slots>;  // A choice as Python holds it: nested lists.
+using WithoutGil = nb::call_guard<nb::gil_scoped_release>;
 
-Sharding decode(const PlainSharding& sharding) { return {Assignment(sharding.first), sharding.second}; }
+Choice decode(const EncodedChoice& encoded) { return {encoded.begin(), encoded.end()}; }
 
-Solution decode(const PlainSolution& plain) { return {plain.begin(), plain.end()}; }
+EncodedChoice encode(const Solver& solver, const Choice& choice) {
+  EncodedChoice encoded;
+  for (std::size_t node = 0; node < choice.size(); ++node)
+    encoded.push_back(choice[node].slots(solver.model().nodes[node].slots.size()));
+  return encoded;
+}
 
-PlainSolution encode(const Search& search, const Solution& solution) {
-  PlainSolution plain;
-  for (std::size_t site = 0; site < solution.size(); ++site)
-    plain.push_back(solution[site].slots(search.model().sites[site].slots.size()));
-  return plain;
+void make_network(Network* self, std::vector<int> sizes, const std::vector<int>& inside_sub_axes, Link inside,
+                  Link between) {
+  if (sizes.size() > kMaxSubAxes) throw std::invalid_argument("the mesh has too many prime factors");
+  SubAxisSet inside_set = 0;
+  for (int sub_axis : inside_sub_axes) inside_set |= bit(sub_axis);
+  new (self) Network{std::move(sizes), inside_set, inside, between};
+}
+
+void make_sharding(Sharding* self, const Slots& slots, int reduce_op) {
+  new (self) Sharding{Assignment(slots), reduce_op};
+}
+
+void make_solver(Solver* self, Network network, Slots axes, std::vector<Node> nodes, std::vector<Edge> edges) {
+  new (self) Solver({std::move(network), std::move(axes), std::move(nodes), std::move(edges)});
+}
+
+EncodedChoice solve(const Solver& solver, const Prices& prices, const std::vector<EncodedChoice>& encoded,
+                    Effort effort) {
+  std::vector<Choice> starts;
+  for (const EncodedChoice& start : encoded) starts.push_back(decode(start));
+  return encode(solver, solver.solve(prices, starts, effort));
+}
+
+EncodedChoice solve_avoiding(const Solver& solver, const Prices& prices, const EncodedChoice& choice, int edge) {
+  return encode(solver, solver.solve_avoiding(prices, decode(choice), edge));
+}
+
+Measurement measure(const Solver& solver, const Prices& prices, const EncodedChoice& choice) {
+  return solver.measure(prices, decode(choice));
 }
 
 void bind_costs(nb::module_& module) {
-  nb::class_<Hardware>(module, "Hardware")
-      .def("__init__", [](Hardware* self, std::vector<int> sizes, std::vector<bool> is_inside, PlainLink inside,
-                          PlainLink between) {
-        if (sizes.size() > kMaxParts) throw std::invalid_argument("the mesh has too many prime factors");
-        PartSet inside_parts = 0;
-        for (int part = 0; part < std::ssize(sizes); ++part) inside_parts |= is_inside[part] ? bit(part) : 0;
-        new (self) Hardware{sizes, inside_parts, {inside.first, inside.second}, {between.first, between.second}};
-      });
-  module.def("transfer_seconds",
-             [](const Hardware& hardware, Shape shape, int item_bytes, PlainSharding from, PlainSharding to) {
-               return transfer_seconds(hardware, {shape, item_bytes}, decode(from), decode(to));
-             });
-  module.def("reshard_seconds",
-             [](const Hardware& hardware, Shape shape, int item_bytes, PlainSharding from, PlainSharding to) {
-               return reshard_seconds(hardware, {shape, item_bytes}, decode(from), decode(to));
-             });
+  nb::class_<Link>(module, "Link").def(nb::init<double, double>(), "bytes_per_s"_a, "latency_s"_a);
+  nb::class_<Network>(module, "Network")
+      .def("__init__", make_network, "sub_axis_sizes"_a, "inside_sub_axes"_a, "inside"_a, "between"_a);
+  nb::class_<ArrayType>(module, "ArrayType").def(nb::init<std::vector<std::int64_t>, int>(), "shape"_a, "item_bytes"_a);
+  nb::class_<Sharding>(module, "Sharding").def("__init__", make_sharding, "slots"_a, "reduce_op"_a);
+  module.def("transfer_seconds", transfer_seconds, "network"_a, "type"_a, "source"_a, "destination"_a);
+  module.def("reshard_seconds", reshard_seconds, "network"_a, "type"_a, "source"_a, "destination"_a);
 }
 
 void bind_model(nb::module_& module) {
   nb::class_<Slot>(module, "Slot")
       .def(nb::init<std::int64_t, std::optional<std::vector<int>>, std::map<std::int64_t, double>>(), "size"_a,
-           "pinned"_a.none(), "moved"_a);
-  nb::class_<ArrayType>(module, "ArrayType").def(nb::init<Shape, int>());
-  nb::class_<Port>(module, "Port").def(nb::init<ArrayType, Slots, std::vector<int>, int, bool>());
-  nb::class_<Site>(module, "Site").def(nb::init<std::vector<Slot>, Slots, std::vector<Port>, double, double>());
-  nb::class_<Edge>(module, "Edge").def(nb::init<int, int, int, int, double>());
-  nb::class_<Model>(module, "Model").def(nb::init<Hardware, Slots, std::vector<Site>, std::vector<Edge>>());
-  nb::class_<Prices>(module, "Prices").def(nb::init<std::vector<std::vector<double>>, std::vector<double>>());
+           "required"_a.none(), "comm_fraction"_a);
+  nb::class_<Port>(module, "Port")
+      .def(nb::init<ArrayType, Slots, std::vector<int>, int, bool>(), "type"_a, "dims"_a, "partial"_a, "reduce_op"_a,
+           "is_operand"_a);
+  nb::class_<Node>(module, "Node")
+      .def(nb::init<std::vector<Slot>, Slots, std::vector<Port>, double, double>(), "slots"_a, "compound_dims"_a,
+           "ports"_a, "trips"_a, "work_s"_a);
+  nb::class_<Edge>(module, "Edge")
+      .def(nb::init<int, int, int, int, double>(), "producer"_a, "producer_port"_a, "consumer"_a, "consumer_port"_a,
+           "trips"_a);
+  nb::class_<Prices>(module, "Prices")
+      .def(nb::init<std::vector<std::vector<double>>, std::vector<double>>(), "ports"_a, "copies"_a);
 }
 
-void bind_search(nb::module_& module) {
-  nb::class_<Search>(module, "Search")
-      .def(nb::init<Model>())
-      .def(
-          "solve",
-          [](const Search& search, const Prices& prices, const std::vector<PlainSolution>& plain, int fresh_starts,
-             int sweeps, bool keep_arithmetic) {
-            std::vector<Solution> starts;
-            for (const PlainSolution& start : plain) starts.push_back(decode(start));
-            return encode(search, search.solve(prices, starts, {fresh_starts, sweeps, keep_arithmetic}));
-          },
-          Unlocked())
-      .def(
-          "avoiding",
-          [](const Search& search, const Prices& prices, const PlainSolution& solution, int edge) {
-            return encode(search, search.avoiding(prices, decode(solution), edge));
-          },
-          Unlocked())
-      .def(
-          "measure",
-          [](const Search& search, const Prices& prices, const PlainSolution& solution) {
-            return search.measure(prices, decode(solution));
-          },
-          Unlocked());
+void bind_solver(nb::module_& module) {
+  nb::class_<Effort>(module, "Effort").def(nb::init<int, int, bool>(), "fresh_starts"_a, "sweeps"_a, "keep_heavy"_a);
   nb::class_<Measurement>(module, "Measurement")
-      .def_ro("site_seconds", &Measurement::site_seconds)
+      .def_ro("node_seconds", &Measurement::node_seconds)
       .def_ro("edge_seconds", &Measurement::edge_seconds)
       .def_ro("port_bytes", &Measurement::port_bytes)
       .def_ro("copy_bytes", &Measurement::copy_bytes);
+  nb::class_<Solver>(module, "Solver")
+      .def("__init__", make_solver, "network"_a, "axes"_a, "nodes"_a, "edges"_a)
+      .def("solve", solve, "prices"_a, "starts"_a, "effort"_a, WithoutGil())
+      .def("solve_avoiding", solve_avoiding, "prices"_a, "choice"_a, "edge"_a, WithoutGil())
+      .def("measure", measure, "prices"_a, "choice"_a, WithoutGil());
 }
 
 }  // namespace
@@ -100,5 +104,5 @@ NB_MODULE(_solver, module) {
   nb::set_leak_warnings(false);  // Python caches some of these objects until it exits.
   bind_costs(module);
   bind_model(module);
-  bind_search(module);
+  bind_solver(module);
 }

@@ -1,4 +1,5 @@
-// Predicted seconds for moving an array between shardings: bytes over each kind of link, plus latency.
+// The cost model of communication. It predicts the seconds that resharding an array takes, from the bytes that cross
+// each kind of link and the number of rounds of messages.
 #pragma once
 
 #include <cstdint>
@@ -13,13 +14,14 @@ struct Link {
   double latency_s;
 };
 
-struct Hardware {
-  std::vector<int> part_sizes;
-  PartSet inside_parts;  // devices that differ only along these share a machine
+// The mesh, and the links between its devices.
+struct Network {
+  std::vector<int> sub_axis_sizes;
+  SubAxisSet inside_sub_axes;  // Devices that differ only along these share a machine.
   Link inside;
   Link between;
 
-  std::int64_t ways(PartSet parts) const;
+  std::int64_t num_shards(SubAxisSet sub_axes) const;
 };
 
 struct ArrayType {
@@ -30,20 +32,20 @@ struct ArrayType {
   auto operator<=>(const ArrayType&) const = default;
 };
 
-// Slots below the rank are dimensions. The slot after them holds the partial parts.
+// A sharding has one slot for each dimension, and then one for the sub-axes over which the array is partial.
 struct Sharding {
   Assignment slots;
-  int combiner = 0;
+  int reduce_op = 0;
 
   bool operator==(const Sharding&) const = default;
 };
 
-double block_bytes(const Hardware& hardware, const ArrayType& type, const Sharding& sharding);
+double block_bytes(const Network& network, const ArrayType& type, const Sharding& sharding);
 
-// One direct transfer. The devices of a machine cross the slow link once between them.
-double transfer_seconds(const Hardware& hardware, const ArrayType& type, const Sharding& from, const Sharding& to);
+// Returns the time of one direct transfer. Data that several devices of a machine need crosses the slow link only once.
+double transfer_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to);
 
-// What the best route would take, estimated without finding it.
-double reshard_seconds(const Hardware& hardware, const ArrayType& type, const Sharding& from, const Sharding& to);
+// Estimates the time of the best sequence of transfers (planner/reshard.py), without searching for it.
+double reshard_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to);
 
 }  // namespace meshcut::solver

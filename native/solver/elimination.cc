@@ -166,11 +166,11 @@ class Eliminator {
 
 }  // namespace
 
-std::vector<int> elimination_order(int variables, const std::vector<std::pair<int, int>>& links) {
+std::vector<int> elimination_order(int variables, const std::vector<std::pair<int, int>>& edges) {
   // Beyond this many neighbours the tables are made in pieces anyway, so their links are not worth tracking.
   constexpr std::size_t kMostTracked = 24;
   std::vector<std::set<int>> neighbours(variables);
-  for (auto [one, other] : links) {
+  for (auto [one, other] : edges) {
     if (one == other) continue;
     neighbours[one].insert(other);
     neighbours[other].insert(one);

@@ -17,8 +17,8 @@ struct Table {
   std::pmr::vector<double> costs;  // row-major: the last variable changes fastest
 };
 
-// Few neighbours first, which keeps the tables small.
-std::vector<int> elimination_order(int variables, const std::vector<std::pair<int, int>>& links);
+// Orders the variables by the minimum-degree heuristic, which keeps the tables small.
+std::vector<int> elimination_order(int variables, const std::vector<std::pair<int, int>>& edges);
 
 // Returns a choice for each variable. It is the exact minimum unless a table would have had more than
 // `table_limit` entries. Such a table is made in pieces that agree on the eliminated variable ("mini-buckets").

@@ -1,4 +1,5 @@
-// The planning problem as the search sees it. planner/problem.py explains sites and edges.
+// The planning problem as the solver sees it. These types mirror those of planner/problem.py and rules/factors.py,
+// which explain nodes, ports, edges and slots.
 #pragma once
 
 #include <map>
@@ -9,59 +10,65 @@
 
 namespace meshcut::solver {
 
-// A factor of a rule, or a group of operands whose sum may be left for later (which has size 0 here).
+// A slot is something that a strategy can give sub-axes to: a factor of the rule, or a group of operands whose partial
+// sums may pass through the operation.
 struct Slot {
-  std::int64_t size;
-  std::optional<std::vector<int>> pinned;
-  std::map<std::int64_t, double> moved;  // by ways: the share of its operands that the operation sends; may be infinite
+  std::int64_t size;                         // The factor's size, or 0 for a group of operands.
+  std::optional<std::vector<int>> required;  // The sub-axes that a constraint puts here, if there is one.
+  // For each number of shards, the fraction of its operands that the operation itself sends. Infinity forbids the
+  // split.
+  std::map<std::int64_t, double> comm_fraction;
 };
 
+// A port is one operand or result of a node.
 struct Port {
   ArrayType type;
-  Slots dims;  // the slots behind each dimension
-  std::vector<int> partial;
-  int combiner;
+  Slots dims;                // The slots whose sub-axes split each dimension.
+  std::vector<int> partial;  // The slots whose sub-axes leave the array partial.
+  int reduce_op;
   bool is_operand;
 };
 
-struct Site {
+struct Node {
   std::vector<Slot> slots;
-  Slots products;  // dimensions whose slots must fill up in order
+  Slots compound_dims;  // Dimensions made of several factors, which must be split from major to minor.
   std::vector<Port> ports;
   double trips;
-  double arithmetic_s;  // on one device, over all trips
+  double work_s;  // The time that the node's arithmetic would take unsplit, over all its trips.
 };
 
+// An edge is one use of a value. It costs a reshard if its two ports have different shardings.
 struct Edge {
   int producer, producer_port, consumer, consumer_port;
   double trips;
 };
 
 struct Model {
-  Hardware hardware;
-  Slots axes;  // the parts of each mesh axis
-  std::vector<Site> sites;
+  Network network;
+  Slots axes;  // The sub-axes of each mesh axis.
+  std::vector<Node> nodes;
   std::vector<Edge> edges;
 };
 
-// Seconds charged for each byte of a block: for reading or writing it, and for the memory that it takes.
+// Prices are the seconds charged for each byte of a block: for reading or writing it, and for the memory that it takes.
 struct Prices {
-  std::vector<std::vector<double>> ports;  // by site and port
-  std::vector<double> copies;              // by edge; for the consumer's block, if it differs from the producer's
+  std::vector<std::vector<double>> ports;  // Indexed by node and port.
+  std::vector<double> copies;  // Indexed by edge. It applies to the consumer's block, if that is a resharded copy.
 };
 
-using Solution = std::vector<Assignment>;  // a strategy for each site
+using Choice = std::vector<Assignment>;  // One strategy for each node.
 
+// Returns the sharding that `strategy` gives the array at `port`.
 inline Sharding sharding_of(const Port& port, const Assignment& strategy) {
   Sharding sharding;
   for (int dim = 0; dim < port.type.rank(); ++dim)
     for (int slot : port.dims[dim])
-      for (auto entry : strategy.in(slot)) sharding.slots.append(dim, entry.part);
-  PartSet partial = 0;
-  for (int slot : port.partial) partial |= strategy.parts_in(slot);
-  for (int part = 0; partial >> part; ++part)
-    if (partial & bit(part)) sharding.slots.append(port.type.rank(), part);
-  sharding.combiner = partial ? port.combiner : 0;
+      for (auto entry : strategy.in(slot)) sharding.slots.append(dim, entry.sub_axis);
+  SubAxisSet partial = 0;
+  for (int slot : port.partial) partial |= strategy.sub_axes_in(slot);
+  for (int sub_axis = 0; partial >> sub_axis; ++sub_axis)
+    if (partial & bit(sub_axis)) sharding.slots.append(port.type.rank(), sub_axis);
+  sharding.reduce_op = partial ? port.reduce_op : 0;
   return sharding;
 }
 

@@ -5,109 +5,109 @@
 namespace meshcut::solver {
 namespace {
 
-PartSet pinned_parts(const Site& site) {
-  PartSet parts = 0;
-  for (const Slot& slot : site.slots)
-    if (slot.pinned)
-      for (int part : *slot.pinned) parts |= bit(part);
-  return parts;
+SubAxisSet required_sub_axes(const Node& node) {
+  SubAxisSet sub_axes = 0;
+  for (const Slot& slot : node.slots)
+    if (slot.required)
+      for (int sub_axis : *slot.required) sub_axes |= bit(sub_axis);
+  return sub_axes;
 }
 
-// Deals the parts of a dimension that is a product of factors out again, filling each factor before the next.
-Assignment refilled(const Hardware& hardware, const Site& site, const Assignment& strategy,
-                    const std::vector<int>& dim) {
-  std::vector<int> parts;
+// Redistributes the sub-axes of a compound dimension, so that each factor is fully split before the next one is.
+Assignment refilled(const Network& network, const Node& node, const Assignment& strategy, const std::vector<int>& dim) {
+  std::vector<int> sub_axes;
   Assignment result = strategy;
   for (int slot : dim) {
-    for (auto entry : strategy.in(slot)) parts.push_back(entry.part);
-    result = result.without(strategy.parts_in(slot));
+    for (auto entry : strategy.in(slot)) sub_axes.push_back(entry.sub_axis);
+    result = result.without(strategy.sub_axes_in(slot));
   }
   auto slot = dim.begin();
-  for (int part : parts) {
-    while (slot + 1 != dim.end() && hardware.ways(result.parts_in(*slot)) >= site.slots[*slot].size) ++slot;
-    result.append(*slot, part);
+  for (int sub_axis : sub_axes) {
+    while (slot + 1 != dim.end() && network.num_shards(result.sub_axes_in(*slot)) >= node.slots[*slot].size) ++slot;
+    result.append(*slot, sub_axis);
   }
   return result;
 }
 
-bool fills_in_order(const Hardware& hardware, const Site& site, const Assignment& strategy,
-                    const std::vector<int>& dim) {
+bool fills_in_order(const Network& network, const Node& node, const Assignment& strategy, const std::vector<int>& dim) {
   bool all_full = true;
   for (int slot : dim) {
-    if (!all_full && strategy.parts_in(slot)) return false;
-    all_full &= hardware.ways(strategy.parts_in(slot)) >= site.slots[slot].size;
+    if (!all_full && strategy.sub_axes_in(slot)) return false;
+    all_full &= network.num_shards(strategy.sub_axes_in(slot)) >= node.slots[slot].size;
   }
   return true;
 }
 
 }  // namespace
 
-Assignment pinned_strategy(const Site& site) {
+Assignment required_strategy(const Node& node) {
   Slots slots;
-  for (const Slot& slot : site.slots) slots.push_back(slot.pinned.value_or(std::vector<int>{}));
+  for (const Slot& slot : node.slots) slots.push_back(slot.required.value_or(std::vector<int>{}));
   return Assignment(slots);
 }
 
-std::optional<Assignment> made_valid(const Hardware& hardware, const Site& site, Assignment strategy) {
-  for (const auto& dim : site.products) strategy = refilled(hardware, site, strategy, dim);
-  for (const auto& dim : site.products)
-    if (!fills_in_order(hardware, site, strategy, dim)) return std::nullopt;
-  for (int index = 0; index < std::ssize(site.slots); ++index) {
-    const auto& moved = site.slots[index].moved;
-    const PartSet parts = strategy.parts_in(index);
-    if (parts && !moved.empty() && std::isinf(moved.at(hardware.ways(parts)))) return std::nullopt;
+std::optional<Assignment> made_valid(const Network& network, const Node& node, Assignment strategy) {
+  for (const auto& dim : node.compound_dims) strategy = refilled(network, node, strategy, dim);
+  for (const auto& dim : node.compound_dims)
+    if (!fills_in_order(network, node, strategy, dim)) return std::nullopt;
+  for (int index = 0; index < std::ssize(node.slots); ++index) {
+    const auto& moved = node.slots[index].comm_fraction;
+    const SubAxisSet sub_axes = strategy.sub_axes_in(index);
+    if (sub_axes && !moved.empty() && std::isinf(moved.at(network.num_shards(sub_axes)))) return std::nullopt;
   }
   return strategy;
 }
 
-Offers reassign(const Hardware& hardware, const Site& site, const Assignment& current, const std::vector<int>& parts,
-                Place place) {
-  PartSet moving = 0;
-  for (int part : parts) moving |= bit(part);
-  moving &= ~pinned_parts(site);
+Candidates reassign(const Network& network, const Node& node, const Assignment& current,
+                    const std::vector<int>& sub_axes, Place place) {
+  SubAxisSet moving = 0;
+  for (int sub_axis : sub_axes) moving |= bit(sub_axis);
+  moving &= ~required_sub_axes(node);
   const Assignment rest = current.without(moving);
-  Offers offers;
-  offers.reserve(site.slots.size() + 1);
-  offers.push_back(rest);
-  for (int slot = 0; slot < std::ssize(site.slots); ++slot) {
-    const std::int64_t size = site.slots[slot].size;
+  Candidates candidates;
+  candidates.reserve(node.slots.size() + 1);
+  candidates.push_back(rest);
+  for (int slot = 0; slot < std::ssize(node.slots); ++slot) {
+    const std::int64_t size = node.slots[slot].size;
     const bool is_sum = size == 0;
-    if (site.slots[slot].pinned || (!is_sum && hardware.ways(rest.parts_in(slot)) >= size)) continue;
-    Assignment offer = rest;
+    if (node.slots[slot].required || (!is_sum && network.num_shards(rest.sub_axes_in(slot)) >= size)) continue;
+    Assignment candidate = rest;
     std::size_t placed = 0;
-    for (int part : parts) {
-      if (!(moving & bit(part))) continue;
-      const auto held = offer.in(slot);
-      const std::size_t earlier = std::ranges::count_if(held, [&](auto entry) { return entry.part < part; });
+    for (int sub_axis : sub_axes) {
+      if (!(moving & bit(sub_axis))) continue;
+      const auto held = candidate.in(slot);
+      const std::size_t earlier = std::ranges::count_if(held, [&](auto entry) { return entry.sub_axis < sub_axis; });
       const std::size_t at_an_end = place == Place::kMajor ? placed++ : held.size();
-      offer.insert(slot, place == Place::kMeshOrder || is_sum ? earlier : at_an_end, part);
+      candidate.insert(slot, place == Place::kMeshOrder || is_sum ? earlier : at_an_end, sub_axis);
     }
-    offers.push_back(offer);
+    candidates.push_back(candidate);
   }
-  return offers;
+  return candidates;
 }
 
-Offers swap_parts(const Site& site, const Assignment& current, int one, int other) {
-  if (pinned_parts(site) & (bit(one) | bit(other))) return {};
+Candidates swap_sub_axes(const Node& node, const Assignment& current, int one, int other) {
+  if (required_sub_axes(node) & (bit(one) | bit(other))) return {};
   Assignment swapped;
-  for (auto [slot, part] : current.entries()) swapped.append(slot, part == one ? other : part == other ? one : part);
-  return {swapped, sort_parts(site, swapped).front()};
+  for (auto [slot, sub_axis] : current.entries())
+    swapped.append(slot, sub_axis == one ? other : sub_axis == other ? one : sub_axis);
+  return {swapped, sort_sub_axes(node, swapped).front()};
 }
 
-Offers sort_parts(const Site& site, const Assignment& current) {
-  Slots slots = current.slots(site.slots.size());
+Candidates sort_sub_axes(const Node& node, const Assignment& current) {
+  Slots slots = current.slots(node.slots.size());
   for (std::size_t slot = 0; slot < slots.size(); ++slot)
-    if (!site.slots[slot].pinned) std::ranges::sort(slots[slot]);
+    if (!node.slots[slot].required) std::ranges::sort(slots[slot]);
   return {Assignment(slots)};
 }
 
-Assignment adopt(const Site& site, const Assignment& current, const Port& port, const Sharding& sharding) {
-  const PartSet pinned = pinned_parts(site);
-  Assignment result = current.without((sharding_of(port, current).slots.parts() | sharding.slots.parts()) & ~pinned);
-  for (auto [dim, part] : sharding.slots.entries()) {
+Assignment adopt(const Node& node, const Assignment& current, const Port& port, const Sharding& sharding) {
+  const SubAxisSet required = required_sub_axes(node);
+  Assignment result =
+      current.without((sharding_of(port, current).slots.sub_axes() | sharding.slots.sub_axes()) & ~required);
+  for (auto [dim, sub_axis] : sharding.slots.entries()) {
     const auto& slots = dim < port.type.rank() ? port.dims[dim] : port.partial;
-    if (!slots.empty() && !site.slots[slots.front()].pinned && !(pinned & bit(part)))
-      result.append(slots.front(), part);
+    if (!slots.empty() && !node.slots[slots.front()].required && !(required & bit(sub_axis)))
+      result.append(slots.front(), sub_axis);
   }
   return result;
 }

@@ -1,4 +1,4 @@
-// A move offers each site a few strategies besides its current one. The search then picks among all offers at once.
+// A move offers each node a few candidate strategies besides its current one. The functions here list those candidates.
 #pragma once
 
 #include <optional>
@@ -8,26 +8,27 @@
 
 namespace meshcut::solver {
 
-using Offers = std::vector<Assignment>;
+using Candidates = std::vector<Assignment>;
 
-enum class Place { kMinor, kMajor, kMeshOrder };  // where a part goes among those that a slot has already
+enum class Place { kMinor, kMajor, kMeshOrder };  // Where a sub-axis goes among those that a slot has already.
 
-Assignment pinned_strategy(const Site& site);
+// Returns the strategy that has only the sub-axes which constraints require.
+Assignment required_strategy(const Node& node);
 
-// The strategy, or its nearest valid form, or nothing if it has none.
-std::optional<Assignment> made_valid(const Hardware& hardware, const Site& site, Assignment strategy);
+// Returns the strategy, or its nearest valid form, or nothing if it has none.
+std::optional<Assignment> made_valid(const Network& network, const Node& node, Assignment strategy);
 
-// Gives these parts to any one slot, or to none.
-Offers reassign(const Hardware& hardware, const Site& site, const Assignment& current, const std::vector<int>& parts,
-                Place place);
+// Returns the strategies that give these sub-axes to any one slot, or to none.
+Candidates reassign(const Network& network, const Node& node, const Assignment& current,
+                    const std::vector<int>& sub_axes, Place place);
 
-// Lets two parts trade places.
-Offers swap_parts(const Site& site, const Assignment& current, int one, int other);
+// Returns the strategies in which two sub-axes have swapped places.
+Candidates swap_sub_axes(const Node& node, const Assignment& current, int one, int other);
 
-// Puts each slot's parts in the mesh's order.
-Offers sort_parts(const Site& site, const Assignment& current);
+// Returns the strategy with each slot's sub-axes in the mesh's order.
+Candidates sort_sub_axes(const Node& node, const Assignment& current);
 
-// Changes as little as possible so that `port` has this sharding.
-Assignment adopt(const Site& site, const Assignment& current, const Port& port, const Sharding& sharding);
+// Returns the nearest strategy in which `port` has this sharding.
+Assignment adopt(const Node& node, const Assignment& current, const Port& port, const Sharding& sharding);
 
 }  // namespace meshcut::solver

@@ -15,7 +15,7 @@ show_logs_if_asked()
 _HOMES = {
     "meshcut.errors": ["BadInput", "DoesNotFit", "MeshcutError"],
     "meshcut.sharding": ["ReduceOp"],
-    "meshcut.target": ["Link", "Target"],
+    "meshcut.target": ["Link", "Target", "Work", "WorkKind"],
     "meshcut.ir": ["constrain"],
     "meshcut.rules": ["Factor", "Rule", "decomposition", "rule"],
     "meshcut.frontend": ["Job"],

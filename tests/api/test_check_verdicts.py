@@ -60,7 +60,7 @@ def scale_gradients(monkeypatch, tmp_path):
     def plant(factor):
         def rule(op):
             wrong = dataclasses.replace(good(op), lower=lambda local, *blocks: local.apply(*blocks) * factor)
-            return wrong if op.source.backward else good(op)
+            return wrong if op.source.is_backward else good(op)
 
         monkeypatch.setitem(RULES, "dot_general", rule)
 

@@ -14,8 +14,8 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.cpu import determinism
-from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
-from meshcut.compiler.planning import Planner
+from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job, search
+from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
 from meshcut.sharding import Mesh
@@ -116,7 +116,7 @@ def test_a_tighter_cap_costs_traffic_until_nothing_fits():
     with pytest.raises(meshcut.DoesNotFit) as refusal:
         compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3))
     largest = str(refusal.value).splitlines()[2]
-    assert re.search(r"f32\[24, 16384.*saved for the backward pass +test_pipeline.py:\d+", largest)
+    assert re.search(r"f32\[24, 16384.*saved for the backward pass +test_driver.py:\d+", largest)
     assert "32 devices" in str(refusal.value)
 
 
@@ -166,9 +166,9 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
 def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
     cap_bytes = compile_job(layers_job(), FRESH).peak_bytes
-    wasteful = Planner(trace_job(layers_job()), Mesh.of(MESH), meshcut.Target()).within(10**9)
-    within = Planner.within
-    monkeypatch.setattr(Planner, "within", lambda self, budget: within(self, None) if budget is None else wasteful)
+    best = search.best_candidate
+    wasteful = best(Variant.as_written(trace_job(layers_job())["step"], Mesh.of(MESH), meshcut.Target()), 10**9)
+    monkeypatch.setattr(search, "best_candidate", lambda root, budget: best(root, None) if budget is None else wasteful)
     assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
 
 

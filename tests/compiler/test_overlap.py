@@ -10,10 +10,10 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.planner.memory_budget import MemoryBudgetSearch
-from meshcut.planner.solver import Search
+from meshcut.planner.solver import Solver
 from meshcut.runtime import LocalPool
 from meshcut.spmd import AsyncDone, AsyncStart, Compute, Control, Program, Stream, overlap, partition
-from meshcut.spmd.bucketing import schedule
+from meshcut.spmd.bucketing import bucket_reshards
 from meshcut.spmd.overlap import streams
 from meshcut.spmd.traffic import traffic
 from meshcut.spmd.verifier import InvalidProgram, verify
@@ -23,7 +23,7 @@ from tests.support.partitioned import assert_all_close, outline, problem_of, run
 
 MESH = {"data": 3, "model": 2}
 # Arithmetic is so slow that even these tiny programs are worth overlapping.
-LINKS = Target(2, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)
+TARGET = Target(2, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)
 LAYERS, WIDTH, BATCH = 5, 12, 60
 
 
@@ -82,14 +82,14 @@ def programs(case: str, seed: int | None) -> tuple[Program, Program]:
     function, arguments, shardings = CASES[case]
     problem = problem_of(function, arguments, MESH, shardings, shardings and [P(), *shardings[:-1]])
     if seed is None:
-        search = Search(problem, LINKS)
+        search = Solver(problem, TARGET)
         strategies = search.strategies(MemoryBudgetSearch(search).fastest.choice)
     else:
         strategies = problem.random_strategies(random.Random(seed))
-    plain, overlapped = (partition(problem.plan(strategies, LINKS)) for _ in range(2))
-    overlap.overlap(overlapped, LINKS)
-    schedule(overlapped)
-    verify(overlapped, whole_routes=False)
+    plain, overlapped = (partition(problem.sharded(strategies, TARGET)) for _ in range(2))
+    overlap.overlap(overlapped, TARGET)
+    bucket_reshards(overlapped)
+    verify(overlapped, whole_paths=False)
     return plain, overlapped
 
 
@@ -111,7 +111,7 @@ def test_stacks_of_weights_stream_in_and_their_gradients_stream_out(case):
     forward, backward = loops(overlapped)
     arriving, leaving = (each for each in overlapped.main.instructions if isinstance(each, Stream))
     assert set(arriving.results) <= set(forward.operands) and backward.outflow is leaving
-    assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
+    assert traffic(overlapped, TARGET).sent_bytes == traffic(plain, TARGET).sent_bytes
 
 
 def test_a_loops_own_reshards_come_ahead_and_go_behind():
@@ -119,7 +119,7 @@ def test_a_loops_own_reshards_come_ahead_and_go_behind():
     forward, backward = loops(overlapped)
     assert any(isinstance(each, AsyncStart) for each in forward.bodies[0].instructions)
     assert any(isinstance(each, AsyncStart) for each in backward.bodies[2].instructions)
-    assert traffic(overlapped, LINKS).sent_bytes == traffic(plain, LINKS).sent_bytes
+    assert traffic(overlapped, TARGET).sent_bytes == traffic(plain, TARGET).sent_bytes
 
 
 @pytest.mark.processes
@@ -130,9 +130,9 @@ def test_real_workers_get_the_answer_and_send_exactly_what_was_planned(case, mon
     with LocalPool() as workers:
         for seed in (None, 0, 1):
             program = programs(case, seed)[1]
-            got = run_on_workers(program, arguments, LINKS, workers)
+            got = run_on_workers(program, arguments, TARGET, workers)
             assert_all_close(got, run_on_one_device(function, arguments), 1e-4, outline(program))
-            assert workers.sent_bytes == traffic(program, LINKS).sent_bytes
+            assert workers.sent_bytes == traffic(program, TARGET).sent_bytes
 
 
 def reverse_slabs(stream: Stream, program: Program) -> None:
@@ -144,27 +144,29 @@ def drop_a_slab(stream: Stream, program: Program) -> None:
 
 
 def return_unsent(stream: Stream, program: Program) -> None:
-    program.main.results.append(stream.operands[0] if stream.leaves else stream.results[0])
+    program.main.results.append(stream.operands[0] if stream.is_outgoing else stream.results[0])
 
 
 def disown(stream: Stream, program: Program) -> None:
-    stream.leaves = not stream.leaves
+    stream.is_outgoing = not stream.is_outgoing
 
 
 @pytest.mark.parametrize("leaves", [False, True])
 @pytest.mark.parametrize("spoil", [reverse_slabs, drop_a_slab, return_unsent, disown])
 def test_the_verifier_rejects_a_stream_that_does_not_suit_its_loop(spoil, leaves):
     program = programs("scan", None)[1]
-    spoil(next(each for each in program.main.walk() if isinstance(each, Stream) and each.leaves == leaves), program)
+    spoil(
+        next(each for each in program.main.walk() if isinstance(each, Stream) and each.is_outgoing == leaves), program
+    )
     with pytest.raises(InvalidProgram, match=r"stream|before it is defined"):
-        verify(program, whole_routes=False)
+        verify(program, whole_paths=False)
 
 
 def test_products_run_while_an_unrolled_programs_transfers_travel():
     flying, products_in_flight = 0, []
     for instruction in programs("unrolled", None)[1].main.instructions:
         flying += isinstance(instruction, AsyncStart) - isinstance(instruction, AsyncDone)
-        if isinstance(instruction, Compute) and instruction.rule.flops:
+        if isinstance(instruction, Compute) and instruction.rule.is_heavy:
             products_in_flight.append(flying > 0)
     assert np.mean(products_in_flight) > 0.5
 
@@ -175,4 +177,4 @@ def test_the_verifier_rejects_a_result_that_is_used_before_it_has_arrived():
     user = next(each for each in program.main.instructions if finish.results[0] in each.operands)
     user.operands[user.operands.index(finish.results[0])] = finish.operands[0]
     with pytest.raises(InvalidProgram, match="before it is defined"):
-        verify(program, whole_routes=False)
+        verify(program, whole_paths=False)

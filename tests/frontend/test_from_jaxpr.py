@@ -37,4 +37,4 @@ LOOPS = {
 def test_trips_of_a_while_loop(name):
     function, trips = LOOPS[name]
     (found,) = (op for op in imported(function).ops if op.name == "while")
-    assert found.params.get("length") == trips
+    assert found.counted_trips == trips

@@ -11,7 +11,6 @@ import numpy as np
 from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
 from meshcut.ir.keys import to_stored
-from meshcut.passes import keep_activations
 from meshcut.planner import Problem
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Program, overlap
@@ -27,26 +26,26 @@ class NoReference(Exception):
 
 def forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Any valid strategies must give the right answer, however bad they are."""
-    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
+    program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
 
 
 def planned(case: Case) -> tuple[list[np.ndarray], Program]:
     """The real search, with no cap, or with a tight or an impossible one."""
-    program = partitioned.planned_program(_problem(case), _links(case), [None, 0.7, 0][case.seed % 3], _overlaps(case))
+    program = partitioned.planned_program(_problem(case), _target(case), [None, 0.7, 0][case.seed % 3], _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
 
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
-    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
+    program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
     return native.run_on_workers(
-        program, case.arguments(), _links(case), native.shared_workers("native"), functools.partial(_disturb, case)
+        program, case.arguments(), _target(case), native.shared_workers("native"), functools.partial(_disturb, case)
     ), program
 
 
 def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray], Program]:
     """Exactly what a user gets. Poisoning keeps operations apart, which can hide what XLA does when it merges them."""
-    options = Options(target=_links(case), engine=engine, cache=False)
+    options = Options(target=_target(case), engine=engine, cache=False)
     compiled = compile_function(case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, options)
     native.shared_workers(engine).load(compiled.bundle)
     return native.shared_workers(engine).call([to_stored(argument) for argument in case.arguments()]), compiled.program
@@ -57,7 +56,7 @@ def compiled_jax(case: Case) -> tuple[list[np.ndarray], Program]:
 
 
 def forced_unpoisoned(case: Case) -> tuple[list[np.ndarray], Program]:
-    program = partitioned.forced_program(_problem(case), case.seed, _links(case), _overlaps(case))
+    program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), None), program
 
 
@@ -70,11 +69,8 @@ def check(case: Case, way: str) -> None:
             wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
         except Exception as error:
             raise NoReference from error
-        # Among arrays as small as these, nothing would be worth keeping from a checkpoint, or have room to overlap.
-        with (
-            mock.patch.object(keep_activations, "LEAST_FLOPS_PER_BYTE", 0),
-            mock.patch.object(overlap, "MEMORY_SHARE", 2),
-        ):
+        # Among arrays as small as these, there would be no room to overlap.
+        with mock.patch.object(overlap, "MEMORY_FRACTION", 2):
             got, program = WAYS[way](case)
         case.assert_right(got, wanted, partitioned.outline(program))
 
@@ -94,9 +90,9 @@ def _disturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Ar
 
 
 def _problem(case: Case) -> Problem:
-    kept_bytes = random.Random(f"keep {case.seed}").choice([0, 1 << 30])
+    keeps_activations = random.Random(f"keep {case.seed}").choice([False, True])
     return partitioned.problem_of(
-        case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, kept_bytes
+        case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, keeps_activations
     )
 
 
@@ -104,7 +100,7 @@ def _overlaps(case: Case) -> bool:
     return random.Random(f"overlap {case.seed}").random() < 0.5
 
 
-def _links(case: Case) -> Target:
+def _target(case: Case) -> Target:
     """With realistic figures, such small arrays would be replicated, and take the route with fewest messages."""
     rng = random.Random(case.seed)
     latency_s, flops_per_s = rng.choice([0, 0, 5e-6]), rng.choice([1e4, 1e7, 1e11])

@@ -24,7 +24,8 @@ from meshcut.checkpoint.shards import shard_file
 from meshcut.cli.options import read_links
 from meshcut.compiler import Options, cache, compile_function
 from meshcut.compiler.plan_file import PlanFile
-from meshcut.compiler.planning import Planner, replayed
+from meshcut.compiler.search import best_candidate
+from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
@@ -164,7 +165,7 @@ def traced():
 def test_a_plan_file_gives_a_verified_program_or_bad_input(compiled, traced, choices):
     with contextlib.suppress(BadInput):
         plan = PlanFile.decode(garbled_json(choices, compiled.plan_file))
-        assert replayed(traced, Mesh.of(MESH), plan)["call"].program  # Making it runs the verifier.
+        assert plan.replay(traced, Mesh.of(MESH))["call"].program  # Making it runs the verifier.
 
 
 @settings(fuzz, max_examples=60)
@@ -175,7 +176,7 @@ def test_a_links_file_gives_a_plan_or_bad_input(tmp_path_factory, traced, choice
     with contextlib.suppress(BadInput):
         target, mesh = read_links(path), Mesh.of(MESH)
         assert sorted(target.placement(mesh)) == list(range(mesh.size))
-        assert Planner(traced, mesh, target).within(None)[0]["call"].program
+        assert best_candidate(Variant.as_written(traced["call"], mesh, target), None).lower().program
 
 
 @fuzz

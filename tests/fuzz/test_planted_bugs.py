@@ -9,7 +9,7 @@ from jax import lax
 from meshcut.backends import emit
 from meshcut.backends.blocks import ReplicasDiffer
 from meshcut.backends.xla import collectives, exchange
-from meshcut.planner import route
+from meshcut.planner import reshard_path
 from meshcut.rules import ShardInfo
 from meshcut.rules.ops.elementwise import additive, elementwise
 from meshcut.rules.registry import RULES
@@ -25,7 +25,9 @@ MOST_CASES = 60
 
 def drop_all_reduces_from_routes(patch):
     patch.setattr(
-        partitioner, "route", lambda *args: [step for step in route(*args) if step.kind is not Kind.ALL_REDUCE]
+        partitioner,
+        "reshard_path",
+        lambda *args: [step for step in reshard_path(*args) if step.kind is not Kind.ALL_REDUCE],
     )
 
 

@@ -8,54 +8,54 @@ import highspy
 import numpy as np
 
 from meshcut.planner.problem import Node
-from meshcut.planner.solver import Search, Solution
+from meshcut.planner.solver import Solution, Solver
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
 
 
-def all_strategies(site: Node, mesh: Mesh) -> Iterator[Strategy]:
-    """Every way to give parts to slots, in every order. It does not share the search's idea of what is worth trying."""
-    pinned = site.pinned
-    free = [sub_axis for sub_axis in mesh.sub_axes if not any(sub_axis in (sub_axes or ()) for sub_axes in pinned)]
-    open_slots = [slot for slot, sub_axes in enumerate(pinned) if sub_axes is None]
+def all_strategies(node: Node, mesh: Mesh) -> Iterator[Strategy]:
+    """Every way to give sub-axes to slots, in every order. The solver's own moves play no part."""
+    required = node.required
+    free = [sub_axis for sub_axis in mesh.sub_axes if not any(sub_axis in (sub_axes or ()) for sub_axes in required)]
+    open_slots = [slot for slot, sub_axes in enumerate(required) if sub_axes is None]
     for slots in itertools.product([None, *open_slots], repeat=len(free)):
         orders = []
-        for slot, sub_axes in enumerate(pinned):
+        for slot, sub_axes in enumerate(required):
             given = tuple(sub_axis for sub_axis, chosen in zip(free, slots, strict=True) if chosen == slot)
-            is_sum = slot >= len(site.rule.factors)
+            is_sum = slot >= len(node.rule.factors)
             orders.append([sub_axes] if sub_axes is not None else [given] if is_sum else itertools.permutations(given))
-        yield from (strategy for strategy in itertools.product(*orders) if is_valid(site.rule, strategy))
+        yield from (strategy for strategy in itertools.product(*orders) if is_valid(node.rule, strategy))
 
 
-def optimum(search: Search, budget_bytes: float | None = None) -> Solution:
-    options = [list(all_strategies(site, search.problem.mesh)) for site in search.sites]
+def optimum(search: Solver, budget_bytes: float | None = None) -> Solution:
+    options = [list(all_strategies(node, search.problem.mesh)) for node in search.nodes]
     base = search.encode([each[0] for each in options])
     scale = 1e3 / search.evaluate(search.seeds()[0]).seconds
-    port_starts = np.cumsum([0, *(len(site.values) for site in search.sites)])
+    port_starts = np.cumsum([0, *(len(node.values) for node in search.nodes)])
     solver = highspy.Highs()
     solver.silent()
     held = defaultdict(list)  # for each buffer, the (bytes, variable) that may fill it
 
     def measure(changes: dict[int, Strategy]):
         choice = list(base)
-        for site, strategy in changes.items():
-            choice[site] = search.encode([strategy])[0]
+        for node, strategy in changes.items():
+            choice[node] = search.encode([strategy])[0]
         return search.measure(choice)
 
     picks = [[] for _ in options]
-    for site, strategies in enumerate(options):
+    for node, strategies in enumerate(options):
         for strategy in strategies:
-            measured = measure({site: strategy})
-            picks[site].append(solver.addBinary(obj=scale * measured.site_seconds[site]))
-            for port in range(port_starts[site], port_starts[site + 1]):
-                held[port].append((measured.port_bytes[port], picks[site][-1]))
-        solver.addConstr(solver.qsum(picks[site]) == 1)
+            measured = measure({node: strategy})
+            picks[node].append(solver.addBinary(obj=scale * measured.node_seconds[node]))
+            for port in range(port_starts[node], port_starts[node + 1]):
+                held[port].append((measured.port_bytes[port], picks[node][-1]))
+        solver.addConstr(solver.qsum(picks[node]) == 1)
 
-    def by_sharding(site: int, port: int) -> list[list[int]]:
+    def by_sharding(node: int, port: int) -> list[list[int]]:
         groups = defaultdict(list)
-        for index, strategy in enumerate(options[site]):
-            groups[search.sites[site].rule.ports[port].sharding(strategy)].append(index)
+        for index, strategy in enumerate(options[node]):
+            groups[search.nodes[node].rule.ports[port].sharding(strategy)].append(index)
         return list(groups.values())
 
     for number, edge in enumerate(search.edges):
@@ -73,12 +73,12 @@ def optimum(search: Search, budget_bytes: float | None = None) -> Solution:
             )
             pairs[i, j] = solver.addVariable(obj=scale * measured.edge_seconds[number])
             held[port_starts[-1] + number].append((measured.copy_bytes[number], pairs[i, j]))
-        for site, groups, rows in ((edge.producer, sources, pairs), (edge.consumer, destinations, pairs.T)):
+        for node, groups, rows in ((edge.producer, sources, pairs), (edge.consumer, destinations, pairs.T)):
             for group, row in zip(groups, rows, strict=True):
-                solver.addConstr(solver.qsum(row) == solver.qsum([picks[site][index] for index in group]))
+                solver.addConstr(solver.qsum(row) == solver.qsum([picks[node][index] for index in group]))
 
-    for tick in range(search.lifetimes.ticks if budget_bytes else 0):
-        live = search.buffers[(search.first_ticks <= tick) & (tick <= search.last_ticks)]
+    for point in range(search.liveness.points if budget_bytes else 0):
+        live = search.buffers[(search.first_points <= point) & (point <= search.last_points)]
         solver.addConstr(
             solver.qsum([size / budget_bytes * used for buffer in live for size, used in held[buffer]]) <= 1
         )

@@ -7,7 +7,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 from meshcut.planner import repeats
-from meshcut.planner.solver import Search
+from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
 from meshcut.spmd import Compute, Reshard
 from meshcut.spmd.traffic import sendings, traffic
@@ -46,8 +46,8 @@ def test_spare_memory_keeps_products_and_changes_no_result(gradient, repeated):
     rng = np.random.default_rng(0)
     arguments = [rng.normal(size=shape).astype(np.float32) / 16 for shape in ((10, 128), (3, 128, 128))]
     recomputing, keeping = (
-        planned_program(problem_of(gradient, arguments, {"x": 3}, [P("x"), None], kept_bytes=room))
-        for room in (0, 1 << 30)
+        planned_program(problem_of(gradient, arguments, {"x": 3}, [P("x"), None], keeps_activations=keeps))
+        for keeps in (False, True)
     )
     assert products_in(keeping) == products_in(recomputing) - repeated
     assert_all_close(run_poisoned(keeping, arguments), run_on_one_device(gradient, arguments), None, "")
@@ -59,7 +59,7 @@ def test_products_of_different_scans_over_different_data_are_not_confused():
 
     rng = np.random.default_rng(1)
     arguments = [rng.normal(size=shape).astype(np.float32) / 16 for shape in ((4, 128), (3, 128, 128))]
-    program = planned_program(problem_of(gradient, arguments, {"x": 2}, kept_bytes=1 << 30))
+    program = planned_program(problem_of(gradient, arguments, {"x": 2}, keeps_activations=True))
     assert_all_close(run_poisoned(program, arguments), run_on_one_device(gradient, arguments), None, "")
 
 
@@ -88,7 +88,7 @@ def test_unrolled_layers_are_solved_once(monkeypatch):
 
     def distinct_sites(layers):
         weights = [array(256, 256)] * layers
-        return len(Search(problem_of(unrolled_gradient, [array(1024, 256), weights], {"x": 4}), Target()).sites)
+        return len(Solver(problem_of(unrolled_gradient, [array(1024, 256), weights], {"x": 4}), Target()).nodes)
 
     assert distinct_sites(24) == distinct_sites(48)
 

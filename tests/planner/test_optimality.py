@@ -6,7 +6,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 from meshcut.planner.memory_budget import MemoryBudgetSearch
-from meshcut.planner.solver import Search
+from meshcut.planner.solver import Solver
 from meshcut.target import Target
 from tests.planner.exact import optimum
 from tests.support.partitioned import problem_of
@@ -58,7 +58,7 @@ CASES = {
 
 def search_for(name, mesh, target=Target()):
     function, arguments, shardings, out_shardings = CASES[name]
-    return Search(problem_of(function, arguments, mesh, shardings, out_shardings), target)
+    return Solver(problem_of(function, arguments, mesh, shardings, out_shardings), target)
 
 
 def gap(search, budget_bytes=None):
@@ -84,7 +84,7 @@ def test_within_two_percent_with_three_parts_on_two_kinds_of_link(name):
 @pytest.mark.parametrize("tightness", [0.3, 0.7])
 def test_within_two_percent_under_a_cap(name, tightness):
     search = search_for(name, {"x": 2, "y": 2})
-    fitter = MemoryBudgetSearch(search)
-    most, least = fitter.fastest.peak_bytes, fitter.within(0).peak_bytes
+    budgeted = MemoryBudgetSearch(search)
+    most, least = budgeted.fastest.peak_bytes, budgeted.within(0).peak_bytes
     assert least < most, "this cap would not bind"
     assert gap(search, most - tightness * (most - least)) <= 0.02

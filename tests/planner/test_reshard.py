@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from meshcut.planner import route
+from meshcut.planner import reshard_path
 from meshcut.sharding import Kind, Mesh, Sharding
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.target import Target
@@ -16,7 +16,7 @@ SHAPE = (1 << 16, 1 << 14)
 
 
 def steps(source, destination, target=Target(), shape=SHAPE):
-    return route(shape, 4, source, destination, MESH, target)
+    return reshard_path(shape, 4, source, destination, MESH, target)
 
 
 @pytest.mark.parametrize(
@@ -44,7 +44,7 @@ def shardings(axes, partial):
 
 
 @pytest.mark.parametrize("shape", [SHAPE, (70001, 9973)])
-@pytest.mark.parametrize("links", [Target(), Target.for_machines(8)], ids=["alike", "machines"])
+@pytest.mark.parametrize("target", [Target(), Target.for_machines(8)], ids=["alike", "machines"])
 def test_no_route_at_512_devices_holds_or_sends_much_more_than_its_ends(shape, target):
     for source, destination in itertools.product(shardings([X, Y], partial=True), shardings([X, Y], partial=False)):
         larger = max(math.prod(end.block_shape(shape)) for end in (source, destination))

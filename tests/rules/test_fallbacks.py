@@ -44,9 +44,9 @@ def test_quantised_arrays_move_and_are_never_partial(dtype):
         return [array.astype(np.float32) for array in (*combined, x[ROWS], x.argmax(0), jnp.roll(x, 2, 1))]
 
     assert_matches_one_device(function, X, rtol=0, **QUICK)
-    for site in problem_of(function, [X], {"x": 2}).sites:
-        if site.op and site.op.name == "argmax":
-            assert site.op.operands[0].dtype != dtype  # Devices compare their best values.
-        elif site.op and site.op.name != "gather":
-            ports = zip(site.rule.ports, site.values, strict=True)
+    for node in problem_of(function, [X], {"x": 2}).nodes:
+        if node.op and node.op.name == "argmax":
+            assert node.op.operands[0].dtype != dtype  # Devices compare their best values.
+        elif node.op and node.op.name != "gather":
+            ports = zip(node.rule.ports, node.values, strict=True)
             assert not any(port.partial and value.dtype == dtype for port, value in ports)

@@ -22,10 +22,12 @@ def numbers(*shape, dtype=np.float32):
 def acting_strategy(rule, sub_axes):
     """The largest factor that must communicate, or that a result lacks, gets all parts that its majors leave."""
     strategy = [()] * (len(rule.factors) + len(rule.linear))
-    acting = [slot for slot, factor in enumerate(rule.factors) if factor.moved or slot in rule.ports[-1].partial]
+    acting = [
+        slot for slot, factor in enumerate(rule.factors) if factor.comm_fraction or slot in rule.ports[-1].partial
+    ]
     if acting:
         chosen = max(acting, key=lambda slot: rule.factors[slot].size)
-        majors = [slot for dim in rule.products if chosen in dim for slot in dim[: dim.index(chosen)]]
+        majors = [slot for dim in rule.compound_dims if chosen in dim for slot in dim[: dim.index(chosen)]]
         for sub_axis in sub_axes:
             slot = next(
                 (slot for slot in majors if sharding.num_shards(strategy[slot]) < rule.factors[slot].size), chosen
@@ -36,9 +38,9 @@ def acting_strategy(rule, sub_axes):
 
 def split_where_it_acts(function, arguments, num_shards):
     problem = partitioned.problem_of(function, arguments, {"x": num_shards})
-    strategies = [acting_strategy(site.rule, problem.mesh.sub_axes) for site in problem.sites]
+    strategies = [acting_strategy(node.rule, problem.mesh.sub_axes) for node in problem.nodes]
     assert any(map(any, strategies))
-    program = partition(problem.plan(strategies, sharding.Target()))
+    program = partition(problem.sharded(strategies, sharding.Target()))
     verify(program)
     return VirtualMesh(program, poison_padding, partitioned.QUICK_COMPILE)
 
@@ -83,7 +85,7 @@ CASES = {
 }
 
 
-@pytest.mark.parametrize("ways", [5, 12])
+@pytest.mark.parametrize("num_shards", [5, 12])
 @pytest.mark.parametrize("name", CASES)
 def test_matches_one_device_exactly(name, num_shards):
     function, *arguments = CASES[name]
@@ -102,7 +104,7 @@ def test_a_cropping_convolution_equals_cropping_and_then_convolving():
         np.testing.assert_array_equal(got, wanted)
 
 
-@pytest.mark.parametrize("ways", [5, 12])
+@pytest.mark.parametrize("num_shards", [5, 12])
 @pytest.mark.parametrize("length", [1, 3, 8, 9, 30])
 def test_dynamic_slices_keep_every_bit_at_every_start(length, num_shards):
     def swap(x, update, start):

@@ -40,7 +40,7 @@ def routed_program(function, arguments, mesh=MESH):
         routed = rows[-1] if isinstance(rows, AnyOf) else None
         return tuple(problem.mesh.sub_axes if slot is routed else () for slot in (*rule.factors, *rule.linear))
 
-    return partition(problem.plan([strategy(site.rule) for site in problem.sites], Target()))
+    return partition(problem.sharded([strategy(node.rule) for node in problem.nodes], Target()))
 
 
 @pytest.fixture

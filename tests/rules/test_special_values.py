@@ -190,7 +190,7 @@ ON_WORKERS = {
 def test_kernels_and_transport_keep_special_values(name):
     function, arguments = ON_WORKERS[name]
     shardings = [P("a") if x.shape[0] == arguments[0].shape[0] else None for x in arguments]
-    problem = partitioned.problem_of(function, arguments, {"a": 2}, shardings, kept_bytes=1 << 30)
+    problem = partitioned.problem_of(function, arguments, {"a": 2}, shardings, keeps_activations=True)
     program = partitioned.propagated_program(problem)
     got = native.run_on_workers(program, arguments, Target(), native.shared_workers("native"))
     partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, name)

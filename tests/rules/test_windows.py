@@ -65,7 +65,7 @@ def lowered(function, *shapes, dim):
         for port, value in zip(rule.ports, op.operands, strict=False)
     ]
     names = [equation.primitive.name for equation in jax.make_jaxpr(run)(np.int32(0), *blocks).eqns]
-    moved = rule.factors[slot].moved
+    moved = rule.factors[slot].comm_fraction
     return names, transfers, moved(WAYS) if moved else 0
 
 

@@ -16,7 +16,7 @@ SHAPE = (4096, 1024)
 ELEMENTS = math.prod(SHAPE)
 
 
-@pytest.mark.parametrize("links", [Target(), Target(devices_per_machine=32)])
+@pytest.mark.parametrize("target", [Target(), Target(devices_per_machine=32)])
 @pytest.mark.parametrize(
     ("source", "destination", "expected"),
     [

@@ -20,18 +20,16 @@ from meshcut.backends.xla.virtual import KEEPS_NANS, Disturb, VirtualMesh, poiso
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.ir import Spec
 from meshcut.ir.keys import to_stored
-from meshcut.passes.keep_activations import keep_activations
-from meshcut.passes.simplify import simplify
-from meshcut.planner import Boundary, Constraint, Problem, add_reshard_points
+from meshcut.passes import AddReshardPoints, KeepActivations, Simplify, run_passes
+from meshcut.passes.keep_activations import find_recomputations
+from meshcut.planner import Boundary, Constraint, Problem
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.propagation import propagate
-from meshcut.planner.solver import Search
+from meshcut.planner.solver import Solver
 from meshcut.rules import Strategy, expand
 from meshcut.sharding import Mesh
-from meshcut.spmd import Program, partition
-from meshcut.spmd.bucketing import schedule
-from meshcut.spmd.overlap import overlap
-from meshcut.spmd.verifier import verify
+from meshcut.spmd import Program
+from meshcut.spmd.lowering import lower
 from meshcut.target import Target
 from tests.support.reference import call_on_one_device
 
@@ -56,21 +54,23 @@ def problem_of(
     mesh: Mapping[str, int],
     shardings: Shardings = None,
     out_shardings: Shardings = None,
-    kept_bytes: int = 0,
+    keeps_activations: bool = False,
 ) -> Problem:
     graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand), Mesh.of(mesh)
-    simplify(graph)
-    keep_activations(graph, kept_bytes)
-    add_reshard_points(graph)
+    graph = run_passes(graph, [Simplify()])
+    kept = tuple(range(len(find_recomputations(graph)))) if keeps_activations else ()
+    graph = run_passes(graph, [KeepActivations(kept), AddReshardPoints()])
 
-    def pins(values: Sequence[Any], specs: Shardings) -> list[Constraint]:
+    def constraints(values: Sequence[Any], specs: Shardings) -> list[Constraint]:
         parsed = [
             Spec.open(value.rank) if spec is None else Spec.parse(spec, value.rank, "a test's array")
             for value, spec in zip(values, specs or [None] * len(values), strict=True)
         ]
         return [Constraint(spec.resolve(grid, "a test's array")) for spec in parsed]
 
-    return Problem(graph, Boundary(pins(graph.params, shardings), pins(graph.results, out_shardings)), grid)
+    return Problem(
+        graph, Boundary(constraints(graph.params, shardings), constraints(graph.results, out_shardings)), grid
+    )
 
 
 def forced_program(problem: Problem, seed: int, target: Target = Target(), overlaps: bool = False) -> Program:
@@ -79,21 +79,23 @@ def forced_program(problem: Problem, seed: int, target: Target = Target(), overl
 
 def propagated_program(problem: Problem) -> Program:
     """Follows the annotations wherever the rules allow, however little it pays to split such small arrays."""
-    annotated = [index for index, site in enumerate(problem.sites) if any(site.pinned)]
-    return _program(problem, propagate(problem.sites, problem.edges, [annotated]), Target(), overlaps=False)
+    annotated = [index for index, node in enumerate(problem.nodes) if any(node.required)]
+    return _program(problem, propagate(problem.nodes, problem.edges, [annotated]), Target(), overlaps=False)
 
 
 def deferring_program(problem: Problem) -> Program:
     """Splits only the first operation, and carries its partial sum through every later one that claims to be linear."""
-    strategies = [tuple(parts or () for parts in site.pinned) for site in problem.sites]
-    (first, *later) = (index for index, site in enumerate(problem.sites) if site.op)
-    strategies[first] = propagate(problem.sites, problem.edges, [range(len(strategies))])[first]
+    strategies = [tuple(sub_axes or () for sub_axes in node.required) for node in problem.nodes]
+    (first, *later) = (index for index, node in enumerate(problem.nodes) if node.op)
+    strategies[first] = propagate(problem.nodes, problem.edges, [range(len(strategies))])[first]
     for index in later:
-        site = problem.sites[index]
+        node = problem.nodes[index]
         for edge in (edge for edge in problem.edges if edge.consumer == index):
-            made = problem.sites[edge.producer].rule.ports[edge.producer_port].sharding(strategies[edge.producer])
-            if made.partial and (slots := site.rule.ports[edge.consumer_port].partial):
-                strategies[index] = tuple(made.partial if slot == slots[0] else () for slot in range(len(site.pinned)))
+            made = problem.nodes[edge.producer].rule.ports[edge.producer_port].sharding(strategies[edge.producer])
+            if made.partial and (slots := node.rule.ports[edge.consumer_port].partial):
+                strategies[index] = tuple(
+                    made.partial if slot == slots[0] else () for slot in range(len(node.required))
+                )
     return _program(problem, strategies, Target(), overlaps=False)
 
 
@@ -101,19 +103,13 @@ def planned_program(
     problem: Problem, target: Target = Target(), memory_share: float | None = None, overlaps: bool = False
 ) -> Program:
     """With a cap of `memory_share` times what the fastest plan needs, or as near to that as the planner can get."""
-    fitter = MemoryBudgetSearch(Search(problem, target))
-    solution = fitter.within(memory_share and memory_share * fitter.fastest.peak_bytes)
-    return _program(problem, fitter.search.strategies(solution.choice), target, overlaps)
+    search = MemoryBudgetSearch(Solver(problem, target))
+    solution = search.within(memory_share and memory_share * search.fastest.peak_bytes)
+    return _program(problem, search.solver.strategies(solution.choice), target, overlaps)
 
 
 def _program(problem: Problem, strategies: Sequence[Strategy], target: Target, overlaps: bool) -> Program:
-    program = partition(problem.plan(strategies, target))
-    verify(program)
-    if overlaps:
-        overlap(program, target)
-    schedule(program)
-    verify(program, whole_routes=not overlaps)
-    return program
+    return lower(problem.sharded(strategies, target), overlaps)[0]
 
 
 def run_poisoned(

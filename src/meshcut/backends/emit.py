@@ -20,14 +20,19 @@ from meshcut.spmd import (
     AsyncDone,
     AsyncStart,
     Body,
+    Branch,
     Compute,
     Constant,
     Control,
     Instruction,
     MakePartial,
+    OptimizationBarrier,
+    PipelinedScan,
     Program,
     Reshard,
+    ScanLoop,
     Stream,
+    WhileLoop,
 )
 
 Block = jax.Array
@@ -75,7 +80,7 @@ def emit(program: Program, backend: Backend, observe: Observer | None = None) ->
 
 def _may_diverge(program: Program) -> bool:
     """Whether values decide which collectives are issued."""
-    choices = (each for each in program.main.walk() if isinstance(each, Control) and each.op.name in ("while", "cond"))
+    choices = (each for each in program.main.walk() if isinstance(each, WhileLoop | Branch))
     inside = (each for choice in choices for body in choice.bodies for each in body.walk())
     transfers = (transfer for each in inside if isinstance(each, Compute | Reshard) for transfer, _ in each.transfers)
     return any(transfer.kind is not Kind.SLICE for transfer in transfers)
@@ -93,7 +98,7 @@ class _Emitter:
         self.observe = observe
         self.device = device
         self.token = token
-        self.latest_product: list[Block] = []
+        self.latest_heavy_result: list[Block] = []
         """Collectives wait for it. Otherwise XLA may issue every gather first, and hold all their results."""
 
     def run(self, body: Body, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
@@ -109,7 +114,7 @@ class _Emitter:
             return
         if isinstance(instruction, AsyncStart):
             moves = _stored_moves([transfer for transfer, _ in instruction.transfers], operands)
-            self.token, pending = self.backend.begin(self.token, moves, self.latest_product, when)
+            self.token, pending = self.backend.begin(self.token, moves, self.latest_heavy_result, when)
             blocks.update(dict.fromkeys(instruction.results, _Flying(pending)))
             return
         for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
@@ -118,7 +123,7 @@ class _Emitter:
     def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
         if not (streams := self.backend.streams):
             return self.move([transfer for transfer, _ in stream.transfers], blocks)
-        if stream.leaves:
+        if stream.is_outgoing:
             return blocks  # Its scan has opened it.
         self.token, opened = streams.open_stream(self.token, stream, blocks)
         return [Flowing(opened, position) for position in range(len(blocks))]
@@ -143,13 +148,13 @@ class _Emitter:
                 )
                 return [jnp.where(is_first, blocks[0], jnp.zeros_like(blocks[0]))]
             case Control():
-                self.latest_product = []
-                return getattr(self, f"control_{instruction.op.name}")(instruction, blocks)
+                self.latest_heavy_result = []
+                return self.control(instruction, blocks)
 
     def finish(self, finish: AsyncDone, blocks: list[Any]) -> list[Block]:
         match blocks[0]:
             case _Flying(pending):
-                self.token, moved = self.backend.finish(self.token, pending, self.latest_product)
+                self.token, moved = self.backend.finish(self.token, pending, self.latest_heavy_result)
                 return [_received(block, array.type) for block, array in zip(moved, finish.results, strict=True)]
             case Flowing(opened) if self.backend.streams:
                 self.token, blocks = self.backend.streams.close_stream(self.token, opened)
@@ -170,8 +175,8 @@ class _Emitter:
                 f'The rule for "{op.name}" at {op.source} made blocks {", ".join(map(str, made))} in place of '
                 f"{', '.join(map(str, expected))}. Correct the rule's factors or its `lower`."
             )
-        if instruction.rule.flops:
-            self.latest_product = [to_stored(results[0])]
+        if instruction.rule.is_heavy:
+            self.latest_heavy_result = [to_stored(results[0])]
         return results
 
     def repeat(self, count: jax.Array, body: Callable[[jax.Array, Any], Any], state: Any) -> Any:
@@ -189,8 +194,8 @@ class _Emitter:
         if all(transfer.kind is Kind.SLICE for transfer in transfers):
             moved = [self.slice(*move) for move in moves]
         else:
-            self.token, moved = self.backend.transfer(self.token, moves, self.latest_product, when)
-            self.latest_product = []
+            self.token, moved = self.backend.transfer(self.token, moves, self.latest_heavy_result, when)
+            self.latest_heavy_result = []
         return [_received(block, type) for block, type in zip(moved, types, strict=True)]
 
     def slice(self, transfer: Transfer, block: Block) -> Block:
@@ -205,32 +210,40 @@ class _Emitter:
         # XLA would merge this slice with one that follows, and lose that one's clamping of its index.
         return lax.optimization_barrier(block)
 
-    def control_barrier(self, _: Control, blocks: list[Block]) -> list[Block]:
-        return lax.optimization_barrier(blocks)
+    def control(self, control: Control, blocks: list[Block]) -> list[Block]:
+        match control:
+            case OptimizationBarrier():
+                return lax.optimization_barrier(blocks)
+            case ScanLoop():
+                return self.scan(control, blocks)
+            case PipelinedScan():
+                return self.pipelined_scan(control, blocks)
+            case WhileLoop():
+                return self.while_loop(control, blocks)
+        return self.branch(control, blocks)
 
-    def control_scan(self, loop: Control, blocks: list[Block]) -> list[Block]:
+    def scan(self, loop: ScanLoop, blocks: list[Block]) -> list[Block]:
         if (streams := self.backend.streams) and (loop.outflow or any(isinstance(each, Flowing) for each in blocks)):
             trip = partial(self.nested, loop.bodies[0])
             self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, trip)
             return results
-        params = loop.op.params
-        consts, carries = params["num_consts"], params["num_carry"]
+        consts, initial, inputs = loop.op.split_operands(blocks)
 
-        def step(state: Any, stacked: list[Block]) -> tuple[Any, list[Block]]:
-            token, results = self.nested(loop.bodies[0], state[0], [*blocks[:consts], *state[1], *stacked])
-            return (token, results[:carries]), results[carries:]
+        def step(state: Any, rows: list[Block]) -> tuple[Any, list[Block]]:
+            token, results = self.nested(loop.bodies[0], state[0], [*consts, *state[1], *rows])
+            carries, output_rows = loop.op.split_results(results)
+            return (token, carries), output_rows
 
-        start, stacked = (self.token, blocks[consts : consts + carries]), blocks[consts + carries :]
-        (self.token, carried), stacks = lax.scan(step, start, stacked, params["length"], params["reverse"])
+        (self.token, carried), stacks = lax.scan(step, (self.token, initial), inputs, loop.op.length, loop.op.reverse)
         return [*carried, *stacks]
 
-    def control_pipeline(self, loop: Control, blocks: list[Block]) -> list[Block]:
+    def pipelined_scan(self, loop: PipelinedScan, blocks: list[Block]) -> list[Block]:
         new_emitter = partial(_Emitter, self.backend, self.observe, self.device)
         self.token, results = emit_pipeline(loop, blocks, self.token, new_emitter)
         return results
 
-    def control_while(self, loop: Control, blocks: list[Block]) -> list[Block]:
-        consts = blocks[: loop.op.params["num_consts"]]
+    def while_loop(self, loop: WhileLoop, blocks: list[Block]) -> list[Block]:
+        consts, initial, _ = loop.op.split_operands(blocks)
         test, body = loop.bodies
 
         # The test may communicate, so it runs in the body, where the token can pass through it.
@@ -241,10 +254,10 @@ class _Emitter:
         def step(state: Any) -> Any:
             return tested(*self.nested(body, state[1], [*consts, *state[2]]))
 
-        _, self.token, results = lax.while_loop(lambda state: state[0], step, tested(self.token, blocks[len(consts) :]))
+        _, self.token, results = lax.while_loop(lambda state: state[0], step, tested(self.token, initial))
         return results
 
-    def control_cond(self, branch: Control, blocks: list[Block]) -> list[Block]:
+    def branch(self, branch: Control, blocks: list[Block]) -> list[Block]:
         def runner(body: Body) -> Callable[..., Any]:
             return lambda token, operands: self.nested(body, token, operands)
 

@@ -1,8 +1,8 @@
 """Runs a pipeline (spmd/overlap/loop_pipelining.py) as one scan, in which its three bodies are one trip apart.
 
-    before     ahead(0)
-    trip i     ahead(i + 1) and behind(i - 1) travel while main(i) computes
-    after      behind(last)
+    before     prefetch(0)
+    trip i     prefetch(i + 1) and drain(i - 1) travel while main(i) computes
+    after      drain(last)
 
 No transfer is in flight between trips, because XLA may copy what a loop carries.
 """
@@ -14,7 +14,7 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.spmd import Array, AsyncDone, Body, Compute, Control, Instruction
+from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan
 
 Block = jax.Array
 
@@ -50,16 +50,15 @@ class _Run:
 
 
 def emit_pipeline(
-    loop: Control, blocks: list[Block], token: Any, new_emitter: Callable[[Any], Emitter]
+    loop: PipelinedScan, blocks: list[Block], token: Any, new_emitter: Callable[[Any], Emitter]
 ) -> tuple[Any, list[Block]]:
-    ahead, main, behind = loop.bodies
-    params, length = loop.op.params, loop.op.params["length"]
-    num_consts, num_carry, num_kept = params["num_consts"], params["num_carry"], len(main.results) - len(behind.params)
-    consts, carries = blocks[:num_consts], blocks[num_consts : num_consts + num_carry]
-    stacks = blocks[num_consts + num_carry :]
+    prefetch, main, drain = loop.bodies
+    length, reverse = loop.op.length, loop.op.reverse
+    consts, carries, stacks = loop.op.split_operands(blocks)
+    num_kept = len(main.results) - len(drain.params)
 
     def layer(trip: Any) -> Block:
-        return jnp.clip(length - 1 - trip if params["reverse"] else trip, 0, length - 1)
+        return jnp.clip(length - 1 - trip if reverse else trip, 0, length - 1)
 
     def inputs(trip: Any) -> list[Block]:
         return [*consts, *(lax.dynamic_index_in_dim(stack, layer(trip), keepdims=False) for stack in stacks)]
@@ -68,34 +67,35 @@ def emit_pipeline(
         return [lax.dynamic_update_index_in_dim(*pair, layer(trip), 0) for pair in zip(outputs, rows, strict=True)]
 
     def one_trip(state: Any, stacked: Any) -> tuple[Any, list[Block]]:
-        (token, carried, fed, passed, outputs), (trip, rows) = state, stacked
+        (token, carried, prefetched, to_drain, outputs), (trip, rows) = state, stacked
         emitter = new_emitter(token)
-        coming = _Run(emitter, ahead, inputs(trip + 1), when=trip + 1 < length)
-        going = _Run(emitter, behind, passed, when=trip > 0)
-        results = _interleave(_Run(emitter, main, [*consts, *carried, *rows, *fed]), [coming, going])
+        coming = _Run(emitter, prefetch, inputs(trip + 1), when=trip + 1 < length)
+        going = _Run(emitter, drain, to_drain, when=trip > 0)
+        results = _interleave(_Run(emitter, main, [*consts, *carried, *rows, *prefetched]), [coming, going])
         # The first trip has nothing to write. What it puts in the first layer is replaced by the second.
-        fed, outputs = coming.results(), written(outputs, going.results(), trip - 1)
-        return (emitter.token, results[:num_carry], fed, results[num_kept:], outputs), results[num_carry:num_kept]
+        prefetched, outputs = coming.results(), written(outputs, going.results(), trip - 1)
+        carried, kept_rows = loop.op.split_results(results[:num_kept])
+        return (emitter.token, carried, prefetched, results[num_kept:], outputs), kept_rows
 
     emitter = new_emitter(token)
-    first_fed = _Run(emitter, ahead, inputs(0)).results()
-    start = (emitter.token, carries, first_fed, _zeros(behind.params), _zeros(loop.results[num_kept:]))
+    first_prefetched = _Run(emitter, prefetch, inputs(0)).results()
+    start = (emitter.token, carries, first_prefetched, _zeros(drain.params), _zeros(loop.results[num_kept:]))
     trips = jnp.arange(length, dtype=jnp.int32)
-    stacked = (trips[::-1] if params["reverse"] else trips, stacks)
-    (token, carried, _, passed, outputs), kept = lax.scan(one_trip, start, stacked, length, params["reverse"])
+    stacked = (trips[::-1] if reverse else trips, stacks)
+    (token, carried, _, to_drain, outputs), kept = lax.scan(one_trip, start, stacked, length, reverse)
     emitter = new_emitter(token)
-    outputs = written(outputs, _Run(emitter, behind, passed).results(), length - 1)
+    outputs = written(outputs, _Run(emitter, drain, to_drain).results(), length - 1)
     return emitter.token, [*carried, *kept, *outputs]
 
 
 def _interleave(main: _Run, sides: list[_Run]) -> list[Block]:
-    work = [each.rule.flops if isinstance(each, Compute) else 0 for each in main.body.instructions]
-    total, done = max(sum(work), 1), 0.0
-    for position, flops in enumerate(work):
+    work = [each.work_s if isinstance(each, Compute) else 0 for each in main.body.instructions]
+    total, done = sum(work) or 1.0, 0.0
+    for position, work_s in enumerate(work):
         for side in sides:
             side.keep_pace(done / total)
         main.advance(position + 1)
-        done += flops
+        done += work_s
     return main.results()
 
 

@@ -7,7 +7,7 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.spmd import Control, Stream
+from meshcut.spmd import ScanLoop, Stream
 
 Block = jax.Array
 Trip = Callable[[Any, list[Block]], tuple[Any, list[Block]]]
@@ -35,12 +35,11 @@ class Flowing(NamedTuple):
 
 
 def emit_streaming_scan(
-    loop: Control, blocks: list[Any], token: Any, streams: Streams, trip: Trip
+    loop: ScanLoop, blocks: list[Any], token: Any, streams: Streams, trip: Trip
 ) -> tuple[Any, list[Any]]:
-    params, leaving = loop.op.params, loop.outflow.operands if loop.outflow else []
-    num_consts, num_carry = params["num_consts"], params["num_carry"]
-    consts, carries = blocks[:num_consts], blocks[num_consts : num_consts + num_carry]
-    stacks = blocks[num_consts + num_carry :]
+    leaving = loop.outflow.operands if loop.outflow else []
+    consts, carries, stacks = loop.op.split_operands(blocks)
+    _, output_arrays = loop.op.split_results(loop.results)
     inflow = next((stack.opened for stack in stacks if isinstance(stack, Flowing)), None)
     token, outflow = streams.open_stream(token, loop.outflow, []) if loop.outflow else (token, None)
 
@@ -49,15 +48,16 @@ def emit_streaming_scan(
         token, taken = streams.take(token, inflow, row) if inflow else (token, [])
         rows = [taken[stack.position] if each is None else each for stack, each in zip(stacks, rows, strict=True)]
         token, results = trip(token, [*consts, *carried, *rows])
-        made = dict(zip(loop.results[num_carry:], results[num_carry:], strict=True))
+        carried, output_rows = loop.op.split_results(results)
+        made = dict(zip(output_arrays, output_rows, strict=True))
         if outflow:
             token = streams.give(token, outflow, row, [made[array] for array in leaving])
-        return (token, results[:num_carry]), [None if array in leaving else each for array, each in made.items()]
+        return (token, carried), [None if array in leaving else each for array, each in made.items()]
 
     held = [None if isinstance(stack, Flowing) else stack for stack in stacks]
-    stacked = (jnp.arange(params["length"], dtype=jnp.int32), held)
-    (token, carried), kept = lax.scan(one_trip, (token, carries), stacked, params["length"], params["reverse"])
-    outputs = zip(loop.results[num_carry:], kept, strict=True)
+    stacked = (jnp.arange(loop.op.length, dtype=jnp.int32), held)
+    (token, carried), kept = lax.scan(one_trip, (token, carries), stacked, loop.op.length, loop.op.reverse)
+    outputs = zip(output_arrays, kept, strict=True)
     return token, [
         *carried,
         *(Flowing(outflow, leaving.index(array)) if each is None else each for array, each in outputs),

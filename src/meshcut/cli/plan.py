@@ -21,10 +21,12 @@ def plan(
     why: Annotated[list[str] | None, typer.Option(metavar="LEAF|FILE:LINE", help="Explain a sharding.")] = None,
     against: Annotated[str | None, typer.Option(metavar="MESH", help="Compare with the plan on this mesh.")] = None,
     program: Annotated[bool, typer.Option("--program", help="Print the per-device program.")] = False,
+    dump: Annotated[Path | None, typer.Option(metavar="DIR", help="Write the graph after each pass here.")] = None,
     as_json: flags.JsonOption = False,
 ) -> None:
     """Compile a job without running it, and say whether it fits and what it sends."""
     from meshcut.compiler import compile_job
+    from meshcut.compiler.dump import dump_stages
     from meshcut.report.plan import Plan
 
     for path in filter(None, (save, html, stablehlo)):
@@ -45,5 +47,7 @@ def plan(
         html.write_text(found.html())
     if stablehlo:
         stablehlo.write_text(found.stablehlo())
+    if dump:
+        dump_stages(found.compiled, dump)
     if as_json:
         print(json.dumps(found.compiled.bundle.figures | {"warnings": found.warnings}))

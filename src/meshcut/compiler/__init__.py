@@ -1,8 +1,8 @@
-"""From a job to a bundle that workers can run. pipeline.py has the whole of it on one page."""
+"""The compiler turns a job into a bundle of executables that workers can run, or refuses it. Start with driver.py."""
 
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.driver import compile_function, compile_job
-from meshcut.compiler.meshes import choose_mesh
+from meshcut.compiler.mesh_search import choose_mesh
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply
 

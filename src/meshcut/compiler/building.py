@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
 from meshcut.backends.interface import engine_named
-from meshcut.compiler.lowered import PlannedFunction
-from meshcut.compiler.planning import follower, main_name
+from meshcut.compiler.auxiliary import plan_auxiliary
+from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.trace import Function
 from meshcut.spmd.traffic import traffic
 
@@ -33,13 +33,17 @@ class Builder:
     _builds: list[tuple[str, PlannedFunction, Future[Executable]]] = field(default_factory=list)
     """A second attempt at the step usually leaves `init` as it was."""
 
-    def build(self, planned: Mapping[str, PlannedFunction]) -> Built:
-        """Functions that are not planned yet follow the main one."""
+    def build(self, candidate: Candidate) -> Built:
+        """Builds a candidate for the main function, and the auxiliary functions to match."""
+        return self.build_planned({main_name(self.traced): candidate.lower()})
+
+    def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
+        """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         engine, main = engine_named(self.engine), planned[main_name(planned)]
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
-            lowered = functions[name] = planned.get(name) or follower(name, self.traced[name], main, self.cap_bytes)
-            building[name] = self._start(name, lowered)
+            functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
+            building[name] = self._start(name, functions[name])
         # The figures are worked out while XLA compiles.
         mesh, target, sent = main.problem.mesh, main.target, traffic(main.program, main.target)
         deciding = [each for name, each in functions.items() if name != "evaluate"]

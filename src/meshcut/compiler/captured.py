@@ -5,9 +5,9 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.compiler.lowered import PlannedFunction
+from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Region, Source, Value
-from meshcut.planner.advice import LARGE_BYTES
+from meshcut.planner.explain.advice import LARGE_BYTES
 from meshcut.units import describe_bytes
 
 _REMEDIES = {

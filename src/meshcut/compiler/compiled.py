@@ -1,4 +1,4 @@
-"""The compiler's result: the bundle for workers, and the plan behind it for people."""
+"""Defines the compiler's result."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -6,32 +6,35 @@ from functools import cached_property, partial
 
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Bundle
-from meshcut.compiler.lowered import PlannedFunction
-from meshcut.compiler.planning import main_name
-from meshcut.planner.explanation import Explanation
+from meshcut.compiler.planned_function import PlannedFunction, main_name
+from meshcut.planner.explain.explanation import Explanation
 from meshcut.spmd import Program
 from meshcut.spmd.printer import print_program
 
 
 @dataclass(frozen=True)
 class Compiled:
+    """A compiled job or function: the bundle that workers run, and the plan behind it for people to inspect."""
+
     bundle: Bundle
     plan_file: bytes
+    """The encoded PlanFile, from which the same bundle can be built again."""
     cap_bytes: int | None
-    _lowered: Callable[[], Mapping[str, PlannedFunction]]
-    """A bundle from the cache needs no program until somebody asks to see it."""
+    _planned: Callable[[], Mapping[str, PlannedFunction]]
+    """Returns the planned functions. A cached bundle needs them only if somebody asks to see them."""
 
     @cached_property
     def functions(self) -> Mapping[str, PlannedFunction]:
-        return self._lowered()
+        return self._planned()
 
     @property
     def main(self) -> PlannedFunction:
-        """The step, or the plain function."""
+        """The planned step, or the planned plain function."""
         return self.functions[main_name(self.functions)]
 
     @property
     def program(self) -> Program:
+        """The main function's per-device program."""
         return self.main.program
 
     @cached_property
@@ -51,6 +54,7 @@ class Compiled:
         return self.bundle.collectives
 
     def stablehlo(self, platform: str) -> str:
+        """Returns the main function as a StableHLO module with standard collectives."""
         from meshcut.backends.xla.build import lower
 
         built = self.bundle.functions[main_name(self.bundle.functions)]
@@ -59,5 +63,5 @@ class Compiled:
         )
 
     def text(self) -> str:
-        """The per-device program."""
+        """Returns the main function's per-device program as text."""
         return print_program(self.program, self.bundle.target)

@@ -1,4 +1,4 @@
-"""Everything besides the job that decides what is compiled."""
+"""Defines the compiler's options."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -8,15 +8,18 @@ from meshcut.target import Target
 
 @dataclass(frozen=True)
 class Options:
+    """Everything besides the job and the mesh that decides what is compiled."""
+
     memory: int | Literal["job"] | None = "job"
-    """The cap on each device, in bytes. None is no cap."""
+    """The cap on each device's memory, in bytes. "job" takes the job's own, and None means no cap."""
     target: Target = Target()
     engine: str = "native"
     numerics: dict[str, str] | None = None
-    """None takes the best that this machine can do."""
+    """The instruction set and kernels to compile for. None takes the best that this machine has."""
     replay: bytes | None = None
-    """An earlier `Compiled.plan_file`. It brings its own links, and nothing is searched for."""
+    """An earlier `Compiled.plan_file` to use in place of a search. It brings its own target."""
     cache: bool = True
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
+        """Returns the memory cap that applies, given the job's own."""
         return jobs_own if self.memory == "job" else self.memory

@@ -1,22 +1,32 @@
-"""A plan as JSON: the strategy of every site. With the same program, it gives the same bits again."""
+"""Stores a plan as JSON, and replays it. With the same program, a replayed plan gives the same bits as before.
+
+A plan is the compiler's choices and nothing else: the rewrites of each function, and the strategy of each node. A file
+may be damaged or edited, so every choice is checked as it is replayed. Any valid choice computes the right answer.
+"""
 
 from collections.abc import Mapping
+from functools import reduce
 
 import msgspec
 
-from meshcut.compiler.lowered import PlannedFunction
+from meshcut.compiler.auxiliary import auxiliary_variant
+from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
+from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
+from meshcut.frontend.trace import Function
+from meshcut.passes import PassDoesNotApply, Rewrite
 from meshcut.planner import Problem
+from meshcut.planner.cost import numbered
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
-VERSION = 1
+VERSION = 2
 
 
 class PlanDoesNotApply(BadInput):
-    """The plan is intact, but was made for another program, mesh or set of annotations."""
+    """The plan is intact, but was made for another program, mesh, set of annotations or version of Meshcut."""
 
     def __init__(self, reason: str):
         super().__init__(
@@ -25,70 +35,112 @@ class PlanDoesNotApply(BadInput):
 
 
 class FunctionPlan(msgspec.Struct, frozen=True):
+    """The stored choices for one function."""
+
     fingerprint: str
-    kept_bytes: int
-    predicted_s: float
+    """The hash of the traced graph that the choices are for."""
+    rewrites: tuple[Rewrite, ...]
     strategies: list[list[list[int]]]
-    """Each distinct one, as the numbers of the mesh's parts in each slot."""
-    sites: list[int]
-    overlaps: bool = False
+    """Each distinct strategy: for each of its slots, positions in `mesh.sub_axes`."""
+    nodes: list[int]
+    """For each node of the planning problem, a position in `strategies`."""
+    overlaps: bool
+    predicted_s: float
 
     @staticmethod
-    def of(lowered: PlannedFunction) -> "FunctionPlan":
-        sub_axes = lowered.problem.mesh.sub_axes
-        numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(lowered.strategies))}
-        distinct = [[[sub_axes.index(sub_axis) for sub_axis in slot] for slot in strategy] for strategy in numbers]
-        sites = [numbers[strategy] for strategy in lowered.strategies]
+    def of(candidate: Candidate) -> "FunctionPlan":
+        """Records a candidate's choices."""
+        numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(candidate.strategies))}
         return FunctionPlan(
-            lowered.function.fingerprint, lowered.kept_bytes, lowered.predicted_s, distinct, sites, lowered.overlaps
+            candidate.function.fingerprint,
+            candidate.rewrites,
+            [[numbered(slot, candidate.problem.mesh) for slot in strategy] for strategy in numbers],
+            [numbers[strategy] for strategy in candidate.strategies],
+            candidate.overlaps,
+            candidate.predicted_s,
         )
 
-    def strategies_for(self, problem: Problem) -> list[Strategy]:
-        """Checked against the problem, because any valid choice is correct and an invalid one would not be."""
+    def replay(self, as_written: Variant) -> Candidate:
+        """Makes the recorded choices again, with no search."""
+        try:
+            variant = reduce(Variant.then, self.rewrites, as_written)
+        except PassDoesNotApply as error:
+            raise PlanDoesNotApply(str(error)) from None
+        strategies = self._strategies_for(variant.problem)
+        return Candidate(
+            variant.function,
+            self.rewrites,
+            variant.problem,
+            strategies,
+            variant.target,
+            self.overlaps,
+            self.predicted_s,
+        )
+
+    def _strategies_for(self, problem: Problem) -> list[Strategy]:
         sub_axes = problem.mesh.sub_axes
         try:
-            distinct = [
-                tuple(tuple(sub_axes[sub_axis] for sub_axis in slot) for slot in each) for each in self.strategies
-            ]
-            chosen = list(zip(problem.sites, (distinct[number] for number in self.sites), strict=True))
+            distinct = [tuple(tuple(sub_axes[number] for number in slot) for slot in each) for each in self.strategies]
+            chosen = list(zip(problem.nodes, (distinct[number] for number in self.nodes), strict=True))
         except (IndexError, ValueError):
             raise PlanDoesNotApply("The stored plan does not cover this program's operations.") from None
-        for site, strategy in chosen:
-            if not is_valid(site.rule, strategy):
-                raise PlanDoesNotApply(f"The stored plan is not valid for the operation at {site.source}.")
-            if site.pin and any(pinned not in (None, slot) for pinned, slot in zip(site.pinned, strategy, strict=True)):
-                raise PlanDoesNotApply(f"The shardings changed: the stored plan does not honour {site.pin.origin}.")
+        for node, strategy in chosen:
+            if not is_valid(node.rule, strategy):
+                raise PlanDoesNotApply(f"The stored plan is not valid for the operation at {node.source}.")
+            is_honoured = all(wanted in (None, slot) for wanted, slot in zip(node.required, strategy, strict=True))
+            if node.constraint and not is_honoured:
+                origin = node.constraint.origin
+                raise PlanDoesNotApply(f"The shardings changed: the stored plan does not honour {origin}.")
         return [strategy for _, strategy in chosen]
 
 
-class PlanFile(msgspec.Struct, frozen=True):
+class _Versioned(msgspec.Struct, frozen=True):
+    """The one field that every format of plan file has."""
+
     version: int
+
+
+class PlanFile(_Versioned, frozen=True):
+    """The stored choices for all the functions of a job."""
+
     mesh: Mesh
     target: Target
     functions: dict[str, FunctionPlan]
 
     @staticmethod
-    def of(functions: Mapping[str, PlannedFunction]) -> "PlanFile":
-        any_one = next(iter(functions.values()))
-        plans = {name: FunctionPlan.of(lowered) for name, lowered in functions.items()}
-        return PlanFile(VERSION, any_one.problem.mesh, any_one.target, plans)
+    def of(functions: Mapping[str, Candidate]) -> "PlanFile":
+        """Records the choices for each function."""
+        main = functions[main_name(functions)]
+        plans = {name: FunctionPlan.of(candidate) for name, candidate in functions.items()}
+        return PlanFile(VERSION, main.problem.mesh, main.target, plans)
 
     @staticmethod
     def decode(text: bytes) -> "PlanFile":
+        """Parses what `encode` wrote."""
         try:
-            plan = msgspec.json.decode(text, type=PlanFile)
+            if (version := msgspec.json.decode(text, type=_Versioned).version) != VERSION:
+                raise PlanDoesNotApply(f"The stored plan has format {version}, and this Meshcut reads {VERSION}.")
+            return msgspec.json.decode(text, type=PlanFile)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise BadInput(f"This is not a plan file: {error}. Make one with `meshcut plan --save FILE`.") from None
-        if plan.version != VERSION:
-            raise PlanDoesNotApply(f"The stored plan has format {plan.version}, and this Meshcut reads {VERSION}.")
-        return plan
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
-    def require(self, fingerprints: Mapping[str, str], mesh: Mesh) -> None:
+    def replay(self, functions: Mapping[str, Function], mesh: Mesh) -> dict[str, PlannedFunction]:
+        """Lowers the functions as the plan says.
+
+        `evaluate` is left out. It does not change the state, so a user may add or edit it in the middle of a run.
+        """
         if self.mesh != mesh:
             raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {mesh}.")
-        for name, fingerprint in fingerprints.items():
-            if name not in self.functions or self.functions[name].fingerprint != fingerprint:
+        for name, function in functions.items():
+            stored = self.functions.get(name)
+            if name != "evaluate" and (stored is None or stored.fingerprint != function.fingerprint):
                 raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`.")
+        name = main_name(functions)
+        planned = {name: self.functions[name].replay(Variant.as_written(functions[name], mesh, self.target)).lower()}
+        if "init" in functions:
+            init = auxiliary_variant("init", functions["init"], planned[name])
+            planned["init"] = self.functions["init"].replay(init).lower()
+        return planned

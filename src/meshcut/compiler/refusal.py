@@ -1,4 +1,4 @@
-"""The message for a program that does not fit: what takes the room, and what would make it fit."""
+"""Writes the message for a program that does not fit: what takes the room, and what would make it fit."""
 
 from collections.abc import Iterator
 
@@ -6,42 +6,43 @@ from meshcut.backends.executable import Bundle
 from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import DoesNotFit
-from meshcut.planner.advice import alternatives, suspects
-from meshcut.planner.explanation import Explanation, LiveBuffer
+from meshcut.planner.explain.advice import alternatives, suspect_annotations
+from meshcut.planner.explain.explanation import BufferKind, Explanation, LiveBuffer
 from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_at_least, describe_bytes
 
 ARRAYS_LISTED = 5
 CAP_MARGIN = 1.05
-"""Under another cap the search takes another path, and may not find quite the same plan."""
+"""The suggested cap is this much above the need, since under another cap the search may not find the same plan."""
 
 
 def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
-    lowered, bundle = built
-    name = max(lowered, key=lambda name: bundle.functions[name].peak_bytes)
-    explanation = Explanation(lowered[name].problem, bundle.target, lowered[name].strategies, cap_bytes)
-    held = explanation.held_at()
+    """Returns the error for the smallest build that was found."""
+    functions, bundle = built
+    name = max(functions, key=lambda name: bundle.functions[name].peak_bytes)
+    explanation = Explanation(functions[name].problem, bundle.target, functions[name].strategies, cap_bytes)
+    live = explanation.live_at()
     subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
     lines = [
         f"{subject} does not fit: the smallest plan found needs {describe_at_least(bundle.peak_bytes)} a device, "
         f"and the cap is {describe_bytes(cap_bytes)}.",
         "Largest at the peak:",
-        *(f"  {describe_bytes(each.bytes):>9}  {each}" for each in held[:ARRAYS_LISTED]),
+        *(f"  {describe_bytes(each.bytes):>9}  {each}" for each in live[:ARRAYS_LISTED]),
     ]
-    if held and (copies := explanation.replicated_over(held[0].sharding)):
+    if live and (copies := explanation.replicated_over(live[0].sharding)):
         lines.append(f'The first is copied {num_shards(copies)} times over "{describe_sub_axes(copies)}".')
-    lines += captured_warnings(lowered)
-    lines += _suggestions(explanation, held, bundle, cap_bytes)
+    lines += captured_warnings(functions)
+    lines += _suggestions(explanation, live, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
 
-def _suggestions(explanation: Explanation, held: list[LiveBuffer], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
+def _suggestions(explanation: Explanation, live: list[LiveBuffer], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built.
     scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
-    for other in alternatives(explanation, suspects(explanation), cap_bytes / scale):
+    for other in alternatives(explanation, suspect_annotations(explanation), cap_bytes / scale):
         if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
-    saved = [each for each in held if each.kind == "saved for the backward pass"]
+    saved = [each for each in live if each.kind is BufferKind.SAVED]
     if (saved_bytes := sum(each.bytes for each in saved)) > explanation.estimated_peak_bytes / 3:
         yield (
             f"{describe_bytes(saved_bytes)} is saved for the backward pass. jax.checkpoint around the code at "

@@ -10,9 +10,9 @@ from collections.abc import Sequence
 from jax.extend.core import ClosedJaxpr
 
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.ir import Op, Region, Source, Value
+from meshcut.ir import Barrier, Op, Region, Source, Value
 from meshcut.ir.printer import describe_constant, describe_params
-from meshcut.passes.simplify import remove_dead
+from meshcut.passes.dead_code import remove_dead_code
 
 
 class ValueNumbering:
@@ -20,7 +20,7 @@ class ValueNumbering:
 
     def __init__(self, jaxpr: ClosedJaxpr):
         graph = import_jaxpr(jaxpr, expander=lambda op: None)
-        remove_dead(graph)
+        remove_dead_code(graph)
         self._sources: dict[str, Source] = {}
         self._results = self._number_region(graph)
 
@@ -46,7 +46,7 @@ class ValueNumbering:
 
     def _number_results(self, op: Op, operands: list[str]) -> list[str]:
         is_cast = op.name == "convert_element_type"
-        if op.name == "barrier" or (is_cast and op.operands[0].type == op.results[0].type):
+        if isinstance(op, Barrier) or (is_cast and op.operands[0].type == op.results[0].type):
             return operands
         regions = [self._number_region(region) for region in op.regions]
         number = _hash(op.name, "" if is_cast else describe_params(op), operands, regions)

@@ -15,6 +15,7 @@ from meshcut.frontend.placement import ignored_request, is_constraint
 from meshcut.frontend.sources import source_of
 from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
+from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
 from meshcut.ir.jax_internals import to_plain_jaxpr
 
@@ -162,23 +163,21 @@ class _Importer:
 
     def constrain(self, value: Value, sharding: Any, source: Source) -> Value:
         spec = Spec.parse(sharding, value.rank, f"the constraint at {source}")
-        return self.emit("constrain", [value], [Value(value.type)], {"spec": spec}, source)[0]
+        return self.emit(Constrain([value], [Value(value.type)], source=source, spec=spec))[0]
 
-    def emit(
-        self, name: str, operands: list[Value], results: list[Value], params: dict, source: Source, *regions: Region
-    ) -> list[Value]:
-        self.ops.append(Op(name, operands, results, params, source, regions=regions))
-        return results
+    def emit(self, op: Op) -> list[Value]:
+        self.ops.append(op)
+        return op.results
 
     def add_optimization_barrier(self, op: Op) -> list[Value]:
-        return self.emit("barrier", op.operands, op.results, {}, op.source)
+        return self.emit(Barrier(op.operands, op.results, source=op.source))
 
     def add_remat2(self, op: Op) -> list[Value]:
         operands = op.operands
         if op.params["differentiated"] and op.params["prevent_cse"]:
             # Without the barrier, the recomputation would be merged with the forward pass that it repeats.
             held = list(dict.fromkeys(operand for operand in operands if operand.constant is None))
-            passed = self.emit("barrier", held, [Value(value.type) for value in held], {}, op.source)
+            passed = self.emit(Barrier.over(held, op.source))
             self.known.pass_on(held, passed)
             operands = [dict(zip(held, passed, strict=True)).get(operand, operand) for operand in operands]
         return self.inline(op.params["jaxpr"], operands, op.source)
@@ -186,7 +185,7 @@ class _Importer:
     def add_scan(self, op: Op) -> list[Value]:
         params = {key: op.params[key] for key in ("length", "reverse", "num_consts", "num_carry")}
         body = self.region(op.params["jaxpr"], op.source, op.operands[: params["num_consts"]])
-        return self.emit("scan", op.operands, op.results, params, op.source, body)
+        return self.emit(Scan(op.operands, op.results, source=op.source, regions=(body,), **params))
 
     def add_while(self, op: Op) -> list[Value]:
         if op.params["cond_jaxpr"].out_avals[0].shape:
@@ -197,10 +196,10 @@ class _Importer:
         test.params[for_test:for_test] = [Value(param.type) for param in body.params[:for_body]]
         body.params[:0] = [Value(param.type) for param in test.params[:for_test]]
         params = {"num_consts": for_test + for_body, "num_carry": len(op.results)}
-        self.emit("while", op.operands, op.results, params, op.source, test, body)
-        if (trips := counted_trips(self.ops[-1])) is not None:
-            params["length"] = max(trips, 1)
-        return op.results
+        loop = While(op.operands, op.results, source=op.source, regions=(test, body), **params)
+        if (trips := counted_trips(loop)) is not None:
+            loop.counted_trips = max(trips, 1)
+        return self.emit(loop)
 
     def add_cond(self, op: Op) -> list[Value]:
         index, branches = op.operands[0], op.params["branches"]
@@ -210,7 +209,7 @@ class _Importer:
         if platforms := op.params.get("branches_platforms"):
             return self.inline(branches[self.platform_branch(platforms, op)], op.operands[1:], op.source)
         regions = (self.region(branch, op.source, op.operands[1:]) for branch in branches)
-        return self.emit("cond", op.operands, op.results, {}, op.source, *regions)
+        return self.emit(Cond(op.operands, op.results, source=op.source, regions=tuple(regions)))
 
     def add_platform_index(self, op: Op) -> list[Value]:
         return [_constant(self.platform_branch(op.params["platforms"], op), op.results[0].type)]

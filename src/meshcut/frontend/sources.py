@@ -6,7 +6,7 @@ from functools import cache
 from types import CodeType
 from typing import Any
 
-from meshcut.ir.graph import Source
+from meshcut.ir.graph import Phase, Source
 
 _LIBRARY_FOLDERS = (
     *(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib")),
@@ -22,12 +22,13 @@ def is_user_file(path: str) -> bool:
 def source_of(equation: Any, caller: Source) -> Source:
     """Equations inside library functions take the line of their `caller`."""
     info = equation.source_info
-    backward = caller.backward or any(getattr(scope, "name", "") == "transpose" for scope in info.name_stack.stack)
+    backward = caller.is_backward or any(getattr(scope, "name", "") == "transpose" for scope in info.name_stack.stack)
+    phase = Phase.BACKWARD if backward else Phase.FORWARD
     codes, offsets = info.traceback.raw_frames() if info.traceback else ((), ())
     for code, offset in zip(codes, offsets, strict=True):
         if is_user_file(code.co_filename):
-            return Source(code.co_filename, _line(code, offset), backward)
-    return Source(caller.file, caller.line, backward)
+            return Source(code.co_filename, _line(code, offset), phase)
+    return Source(caller.file, caller.line, phase)
 
 
 @cache

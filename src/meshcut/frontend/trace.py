@@ -19,9 +19,8 @@ from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.user_code import user_code
 from meshcut.ir import ArrayType, Region, Spec
 from meshcut.ir.printer import fingerprint
-from meshcut.passes.keep_activations import keep_activations
-from meshcut.passes.simplify import simplify
-from meshcut.planner import Boundary, Constraint, Problem, add_reshard_points
+from meshcut.passes import Simplify, run_passes
+from meshcut.planner import Boundary, Constraint
 from meshcut.rules import expand
 from meshcut.sharding import Mesh
 
@@ -36,7 +35,7 @@ class Annotated(NamedTuple):
     spec: Spec
     origin: str = ""
 
-    def pin(self, mesh: Mesh) -> Constraint:
+    def constraint(self, mesh: Mesh) -> Constraint:
         return Constraint(self.spec.resolve(mesh, f'"{self.name}"'), self.origin)
 
 
@@ -53,15 +52,10 @@ class Function:
 
     def boundary(self, mesh: Mesh) -> Boundary:
         return Boundary(
-            [each.pin(mesh) for each in self.inputs], [each.pin(mesh) for each in self.outputs], self.carried
+            [each.constraint(mesh) for each in self.inputs],
+            [each.constraint(mesh) for each in self.outputs],
+            self.carried,
         )
-
-    def problem(self, mesh: Mesh, kept_bytes: int = 0, boundary: Boundary | None = None) -> Problem:
-        """Over a copy of the graph, which keeps up to `kept_bytes` of products in place of recomputing them."""
-        graph = self.graph.copy()
-        keep_activations(graph, kept_bytes)
-        add_reshard_points(graph)
-        return Problem(graph, boundary or self.boundary(mesh), mesh)
 
 
 def trace_job(job: Job) -> dict[str, Function]:
@@ -117,7 +111,7 @@ def _function(
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     for param, annotated in zip(graph.params, inputs, strict=True):
         param.name = annotated.name
-    simplify(graph)
+    graph = run_passes(graph, [Simplify()])
     return Function(graph, fingerprint(graph), inputs, outputs, result_shapes, carried, messages)
 
 

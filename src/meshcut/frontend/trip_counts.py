@@ -2,16 +2,17 @@
 
 import numpy as np
 
-from meshcut.ir.graph import Op, Value
+from meshcut.ir.control_flow import While
+from meshcut.ir.graph import Value
 
 MOST_EXPECTED_TRIPS = 100
 """For a loop that may also end early. Solvers often set a limit that they never come near."""
 
 
-def counted_trips(loop: Op) -> int | None:
+def counted_trips(loop: While) -> int | None:
     """Exact if only the counter ends the loop. It weighs the body in the plan, and never changes what is computed."""
     view = _Loop(loop)
-    conditions = view.conditions(loop.regions[0].results[0])
+    conditions = view.conditions(loop.test.results[0])
     limits = [trips for condition in conditions if (trips := view.trips_until(condition)) is not None]
     if len(limits) < len(conditions):
         return min(*limits, MOST_EXPECTED_TRIPS) if limits else None
@@ -19,8 +20,8 @@ def counted_trips(loop: Op) -> int | None:
 
 
 class _Loop:
-    def __init__(self, loop: Op):
-        self.loop, self.body = loop, loop.regions[1]
+    def __init__(self, loop: While):
+        self.loop, self.body = loop, loop.body
         self.makers = {result: op for region in loop.regions for op in region.ops for result in op.results}
         self.positions = {param: index for region in loop.regions for index, param in enumerate(region.params)}
 
@@ -51,7 +52,7 @@ class _Loop:
         return None if first is None or increment is None else (first, increment)
 
     def increment(self, position: int) -> int | None:
-        carry, param = position - self.loop.params["num_consts"], self.body.params[position]
+        carry, param = position - self.loop.num_consts, self.body.params[position]
         if carry < 0 or (following := self.uncast(self.body.results[carry])) is param:
             return 0
         update = self.makers.get(following)

@@ -1,6 +1,27 @@
-"""The single-device program as a graph of operations, and its import from JAX."""
+"""The intermediate representation: a single-device program as a graph of operations on whole arrays.
+
+Start with graph.py, and then control_flow.py.
+"""
 
 from meshcut.ir.annotate import Spec, constrain
-from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
+from meshcut.ir.control_flow import Barrier, Cond, Constrain, Identity, Loop, ReshardPoint, Scan, While
+from meshcut.ir.graph import ArrayType, Op, Phase, Region, Source, Value
 
-__all__ = ["ArrayType", "Op", "Region", "Source", "Spec", "Value", "constrain"]
+__all__ = [
+    "ArrayType",
+    "Barrier",
+    "Cond",
+    "Constrain",
+    "Identity",
+    "Loop",
+    "Op",
+    "Phase",
+    "Region",
+    "ReshardPoint",
+    "Scan",
+    "Source",
+    "Spec",
+    "Value",
+    "While",
+    "constrain",
+]

@@ -1,4 +1,4 @@
-"""Annotations: what the user says about an array's sharding."""
+"""Sharding annotations as the user writes them: parsed `PartitionSpec`s, and the `constrain` primitive."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -14,13 +14,14 @@ from meshcut.sharding import Mesh, SubAxes
 
 @dataclass(frozen=True)
 class Spec:
-    """For each dimension, the mesh axes that split it, or None where the compiler may choose."""
+    """A `PartitionSpec` that has been checked, and padded to the rank of its array."""
 
     dims: tuple[tuple[str, ...] | None, ...]
+    """For each dimension, the mesh axes that split it, or None where the compiler may choose."""
 
     @staticmethod
     def parse(spec: Any, rank: int, place: str) -> "Spec":
-        """`place` names the leaf or line for error messages."""
+        """Reads a `PartitionSpec` or `NamedSharding`. Error messages name the leaf or line as `place`."""
         spec = spec.spec if isinstance(spec, NamedSharding) else spec
         if not isinstance(spec, PartitionSpec):
             raise BadInput(f"The sharding of {place} is {spec!r}. Write it as a jax.sharding.PartitionSpec.")
@@ -38,17 +39,21 @@ class Spec:
 
     @staticmethod
     def open(rank: int) -> "Spec":
+        """Returns the spec that leaves every dimension to the compiler."""
         return Spec((None,) * rank)
 
     @staticmethod
     def replicated(rank: int) -> "Spec":
+        """Returns the spec that splits no dimension."""
         return Spec(((),) * rank)
 
     @property
     def axes(self) -> list[str]:
+        """The mesh axes that the spec names."""
         return [name for dim in self.dims for name in dim or ()]
 
     def resolve(self, mesh: Mesh, place: str) -> tuple[SubAxes | None, ...]:
+        """Replaces each axis name by that axis's sub-axes in `mesh`."""
         if unknown := next((name for name in self.axes if name not in mesh.sizes), None):
             raise BadInput(
                 f'The sharding {self} of {place} names axis "{unknown}", but the mesh is {mesh}.\n'
@@ -77,7 +82,7 @@ def _parse_entry(entry: Any) -> tuple[str, ...] | None:
 
 
 def constrain(x: Any, sharding: PartitionSpec) -> Any:
-    """Asks for `x` (an array or a pytree), and its gradient, to have this sharding. On one device it does nothing."""
+    """Requires `x` (an array or a pytree) and its gradient to have this sharding. On one device it does nothing."""
     return jax.tree.map(lambda leaf: constrain_p.bind(leaf, sharding=sharding), x)
 
 

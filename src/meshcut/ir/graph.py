@@ -1,22 +1,25 @@
-"""Values, operations and regions.
+"""Defines the graph that the compiler works on: values, operations and regions.
 
-Operations keep JAX's primitive names and parameters, apart from these, which the importer puts in one form:
+A graph is a jaxpr in a form that is easy to rewrite. It is in SSA form, describes one device, and says nothing about
+shardings except where the user wrote a constraint. `tanh(x @ w)` prints as
 
-    scan        (consts, carries, stacked) -> (carries, stacked); one region
-    while       (consts, carries) -> carries; the regions are the test and the body, and both take every operand.
-                It has a `length` if its trips can be counted
-    cond        (index, operands) -> results; a region for each branch
-    barrier     passes its operands through, where `jax.checkpoint` starts to recompute
-    constrain   passes its operand through, in the sharding that the user asked for
-    share       passes its operand through; the planner adds these where a reshard may serve several users
+    (%0 : f32[8, 64] "x", %1 : f32[64, 32] "w") {
+      %2 : f32[8, 32] = dot_general[...](%0, %1)  model.py:7
+      %3 : f32[8, 32] = tanh(%2)  model.py:7
+      return %3
+    }
+
+A plain `Op` applies a JAX primitive, and keeps that primitive's name and parameters. Loops, branches and the few
+operations that Meshcut adds are subclasses of `Op`, in control_flow.py.
 """
 
+import enum
 import math
 import os
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import jax
 import numpy as np
@@ -27,6 +30,8 @@ _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex"
 
 
 class ArrayType(NamedTuple):
+    """The shape and dtype of an array."""
+
     shape: tuple[int, ...]
     dtype: Any
     """A NumPy dtype, or the dtype of a typed PRNG key."""
@@ -45,6 +50,7 @@ class ArrayType(NamedTuple):
 
     @property
     def is_key(self) -> bool:
+        """Whether the elements are typed PRNG keys."""
         return not isinstance(self.dtype, np.dtype) and jax.dtypes.issubdtype(self.dtype, jax.dtypes.prng_key)
 
     @property
@@ -54,18 +60,25 @@ class ArrayType(NamedTuple):
 
     @property
     def is_quantised(self) -> bool:
+        """Whether the dtype is packed or an 8-bit float. Such types are too coarse to hold partial sums."""
         return self.is_packed or (self.dtype.itemsize == 1 and jax.dtypes.issubdtype(self.dtype, np.floating))
 
     @property
     def is_summable(self) -> bool:
-        """Whether devices may each hold a term of it."""
+        """Whether the array may be held as a partial sum, with one term on each of several devices."""
         return not self.is_key and jax.dtypes.issubdtype(self.dtype, np.number) and not self.is_quantised
 
     @property
     def dtype_name(self) -> str:
+        """The short name that JAX prints, such as "bf16"."""
         return _short_name(self.dtype)
 
+    def stacked(self, rows: int) -> "ArrayType":
+        """Returns the type of `rows` such arrays, stacked along a new leading dimension."""
+        return ArrayType((rows, *self.shape), self.dtype)
+
     def describe(self, sharding: Sharding) -> str:
+        """Writes the type with a sharding, such as "bf16[1024/data, 4096] partial(model)"."""
         return self.dtype_name + sharding.describe(self.shape)
 
     def __str__(self) -> str:
@@ -78,13 +91,25 @@ def _short_name(dtype: Any) -> str:
     return next((name.replace(long, short) for long, short in _SHORT_NAMES.items() if name.startswith(long)), name)
 
 
+class Phase(enum.Enum):
+    """The part of a training step that an operation belongs to."""
+
+    FORWARD = "forward"
+    """The user wrote the operation. The optimizer's update counts as forward too."""
+    BACKWARD = "backward"
+    """Differentiation made the operation, or it is a forward one that the backward pass recomputes."""
+
+
 class Source(NamedTuple):
-    """The line of the user's code that made an operation."""
+    """Where an operation came from: a line of the user's code, and whether differentiation derived it from there."""
 
     file: str = ""
     line: int = 0
-    backward: bool = False
-    """Whether differentiation made it."""
+    phase: Phase = Phase.FORWARD
+
+    @property
+    def is_backward(self) -> bool:
+        return self.phase is Phase.BACKWARD
 
     def __str__(self) -> str:
         return f"{os.path.basename(self.file)}:{self.line}" if self.file else "(no source line)"
@@ -92,11 +117,13 @@ class Source(NamedTuple):
 
 @dataclass(eq=False, slots=True)
 class Value:
+    """One array in the graph. It is a parameter of a region, a result of an operation, or a constant."""
+
     type: ArrayType
     name: str = ""
-    """The leaf's path, for the program's arguments."""
+    """The path of the pytree leaf, if the value is one of the program's arguments."""
     constant: Any = None
-    """Set for an array that is part of the program. No operation makes it, and every device has all of it."""
+    """The array itself, if it is part of the program. No operation defines a constant, and every device holds it."""
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -111,49 +138,76 @@ class Value:
         return len(self.type.shape)
 
 
+Renaming = dict[Value, Value]
+"""Maps values to those that replace them. A value that is absent stands for itself."""
+
+
 @dataclass(eq=False, slots=True)
 class Op:
+    """An operation, which defines its results from its operands."""
+
     name: str
     operands: list[Value]
     results: list[Value]
     params: dict[str, Any] = field(default_factory=dict)
+    """The JAX primitive's parameters."""
     source: Source = Source()
     primitive: Any = None
+    """The JAX primitive. It is None for the subclasses in control_flow.py."""
     regions: tuple["Region", ...] = ()
+    """The code nested inside a loop or a branch."""
+
+    @property
+    def phase(self) -> Phase:
+        return self.source.phase
+
+    @property
+    def attributes(self) -> dict[str, Any]:
+        """Everything besides the name, operands and regions that decides what the operation computes."""
+        return self.params
+
+    def clone(self, renaming: Renaming) -> Self:
+        """Returns a copy that reads the renamed operands and defines new values, which it adds to `renaming`."""
+        return replace(
+            self,
+            operands=renamed(self.operands, renaming),
+            regions=tuple(region.copy() for region in self.regions),
+            results=_redefined(self.results, renaming),
+            params=dict(self.params),
+        )
 
 
 @dataclass(eq=False, slots=True)
 class Region:
-    """Straight-line code. It uses only its own parameters, its own results and constants."""
+    """A list of operations with parameters and results: a whole function, a loop's body, or a branch.
+
+    A region captures nothing. It uses only its own parameters, its own operations' results, and constants.
+    """
 
     params: list[Value]
     ops: list[Op]
     results: list[Value]
 
     def walk(self) -> Iterator[Op]:
+        """Yields every operation in program order, each before those nested inside it."""
         for op in self.ops:
             yield op
             for region in op.regions:
                 yield from region.walk()
 
     def copy(self) -> "Region":
-        """With operations of its own. The values are the same ones."""
-        ops = [
-            Op(
-                op.name,
-                [*op.operands],
-                [*op.results],
-                {**op.params},
-                op.source,
-                op.primitive,
-                tuple(map(Region.copy, op.regions)),
-            )
-            for op in self.ops
-        ]
-        return Region([*self.params], ops, [*self.results])
+        """Returns a copy that shares only constants with the original, so either may be changed freely."""
+        renaming: Renaming = {}
+        params = _redefined(self.params, renaming)
+        ops = [op.clone(renaming) for op in self.ops]
+        return Region(params, ops, renamed(self.results, renaming))
+
+    def producers(self) -> dict[Value, Op]:
+        """Maps each value that one of the region's own operations defines to that operation."""
+        return {result: op for op in self.ops for result in op.results}
 
     def users(self) -> dict[Value, list[Op | None]]:
-        """One entry for each use. None stands for the region's results."""
+        """Maps each value to its users, with one entry for each use. None stands for a use as the region's result."""
         users: dict[Value, list[Op | None]] = {}
         for op in self.ops:
             for operand in op.operands:
@@ -162,7 +216,19 @@ class Region:
             users.setdefault(result, []).append(None)
         return users
 
-    def substitute(self, replacements: dict[Value, Value]) -> None:
+    def substitute(self, renaming: Renaming) -> None:
+        """Replaces every use of the given values in this region."""
         for op in self.ops:
-            op.operands = [replacements.get(operand, operand) for operand in op.operands]
-        self.results = [replacements.get(result, result) for result in self.results]
+            op.operands = renamed(op.operands, renaming)
+        self.results = renamed(self.results, renaming)
+
+
+def renamed(values: Iterable[Value], renaming: Renaming) -> list[Value]:
+    """Returns the values that replace `values`."""
+    return [renaming.get(value, value) for value in values]
+
+
+def _redefined(values: list[Value], renaming: Renaming) -> list[Value]:
+    fresh = [Value(value.type, value.name) for value in values]
+    renaming.update(zip(values, fresh, strict=True))
+    return fresh

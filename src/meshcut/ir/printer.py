@@ -1,4 +1,4 @@
-"""A region as text, and a hash of it that does not depend on file names or the process."""
+"""Prints a graph as text, and hashes it in a way that does not depend on file names or on the process."""
 
 import hashlib
 import re
@@ -14,16 +14,19 @@ _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 
 
 def print_region(region: Region, sources: bool = True) -> str:
+    """Returns the graph as text, with one line for each operation. graph.py has an example."""
     return "\n".join(_Printer(sources).lines(region, ""))
 
 
 def fingerprint(region: Region) -> str:
+    """Returns a hash of everything that decides what the graph computes."""
     # This setting changes the bits that `random_bits` makes, and appears nowhere in a jaxpr.
     legacy = "" if jax.config.values["jax_threefry_partitionable"] else "legacy threefry\n"
     return hashlib.sha256((legacy + print_region(region, sources=False)).encode()).hexdigest()[:16]
 
 
 def describe_constant(value: Value) -> str:
+    """Writes a scalar constant in full, and a larger one as its type and a hash."""
     array = np.asarray(jax.random.key_data(value.constant) if value.type.is_key else value.constant)
     if array.ndim == 0:
         return f"{array.item()!r}:{value.type.dtype_name}"
@@ -31,7 +34,8 @@ def describe_constant(value: Value) -> str:
 
 
 def describe_params(op: Op) -> str:
-    shown = {key: value for key, value in sorted(op.params.items()) if value is not None and "sharding" not in key}
+    """Writes an operation's attributes in brackets. Shardings that JAX inferred are left out."""
+    shown = {key: value for key, value in sorted(op.attributes.items()) if value is not None and "sharding" not in key}
     text = ", ".join(f"{key}={_describe_param(value)}" for key, value in shown.items())
     return f"[{text}]" if text else ""
 
@@ -66,10 +70,10 @@ class _Printer:
         yield f"{indent}}}"
 
 
-def likeness(op: Op) -> Hashable:
-    """Equal for operations that differ only in which values they take."""
+def signature(op: Op) -> Hashable:
+    """Returns a key that is equal for operations which differ only in the values that they take."""
     constants = [value.constant is not None and (value.rank or describe_constant(value)) for value in op.operands]
-    key = (op.name, *op.params.items(), *(value.type for value in (*op.operands, *op.results)), *constants)
+    key = (op.name, *op.attributes.items(), *(value.type for value in (*op.operands, *op.results)), *constants)
     try:
         hash(key)
     except TypeError:

@@ -1,1 +1,28 @@
-"""Passes rewrite a single-device graph into an equivalent one, before the planner chooses its shardings."""
+"""Passes rewrite a single-device graph into one that computes the same, before the planner chooses shardings.
+
+    traced graph --Simplify--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
+
+`Simplify` and `AddReshardPoints` always run. A *rewrite* is a pass that trades one cost for another, such as memory
+for arithmetic. The compiler chooses among them (compiler/search.py), and stores its choices with the plan.
+
+CONTRIBUTING.md shows how to add a pass.
+"""
+
+from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_passes
+from meshcut.passes.keep_activations import KeepActivations
+from meshcut.passes.reshard_points import AddReshardPoints
+from meshcut.passes.simplify import Simplify
+
+Rewrite = KeepActivations
+"""The passes that a plan file may name."""
+
+__all__ = [
+    "AddReshardPoints",
+    "KeepActivations",
+    "Pass",
+    "PassDoesNotApply",
+    "Rewrite",
+    "Simplify",
+    "graph_after_each",
+    "run_passes",
+]

@@ -1,88 +1,97 @@
-"""Spends spare memory on keeping products that `jax.checkpoint` would compute again.
+"""Keeps the results of costly forward operations that the backward pass would otherwise recompute.
 
-A checkpoint says that memory matters more than arithmetic. Under a cap we know how much it matters: whatever room
-the plan leaves is free. Recomputations are found by value numbering that sees through barriers, and through the
-arrays that one scan stacks and another unstacks.
+`jax.checkpoint` saves memory by recomputing everything inside it. Under a memory cap we know how much saving is
+needed, so the room that is left can be spent on undoing the costliest of that recomputation.
+
+Recomputations are found by value numbering, which sees through barriers, and through the arrays that one scan stacks
+and another unstacks. No operation is recognised by name.
 """
 
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from meshcut.ir import Op, Region, Value
-from meshcut.ir.printer import describe_constant, likeness
-from meshcut.passes.simplify import remove_dead
+from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
+from meshcut.ir.control_flow import Input, Output
+from meshcut.ir.printer import describe_constant, signature
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.dead_code import remove_dead_code
 from meshcut.rules import rule_for
-
-LEAST_FLOPS_PER_BYTE = 40
-"""Below this, writing a result out and reading it back takes longer than computing it."""
+from meshcut.target import Work
 
 
-@dataclass(frozen=True)
-class _Place:
+class KeepActivations(Pass, frozen=True):
+    """Replaces some recomputed operations by the results of the forward operations that they repeat."""
+
+    chosen: tuple[int, ...]
+    """Positions in the list that `find_recomputations` returns."""
+
+    def apply(self, graph: Region) -> None:
+        for each in self._chosen_in(graph):
+            _keep(each.original, each.repeat)
+        remove_dead_code(graph)
+
+    def describe(self, graph: Region) -> str:
+        places = dict.fromkeys(str(each.original.op.source) for each in self._chosen_in(graph))
+        return f"keep, and do not recompute, the costliest activations of {', '.join(places)}"
+
+    def _chosen_in(self, graph: Region) -> list["Recomputation"]:
+        found = find_recomputations(graph)
+        if len(set(self.chosen) & set(range(len(found)))) < len(self.chosen):
+            raise PassDoesNotApply("The program does not recompute the activations that the plan keeps.")
+        return [found[position] for position in self.chosen]
+
+
+class Place(NamedTuple):
+    """An operation and where it stands."""
+
     op: Op
     region: Region
-    loop: Op | None
-    """The scan whose body `region` is, if the original and the repeat are in different scans."""
+    scan: Scan | None
+    """The scan whose body is `region`, if the original and the repeat are in different scans."""
 
 
 @dataclass(frozen=True)
-class _Repeat:
-    original: _Place
-    repeat: _Place
-    flops_per_byte: float
+class Recomputation:
+    """A backward operation that computes the same value as a forward one."""
+
+    original: Place
+    repeat: Place
+    work: Work
+    """The work of computing the value once."""
     trips: int
-    """Of the loops around both places."""
+    """The trips of the loops that surround both places."""
 
     @property
-    def flops_saved(self) -> float:
-        return self.flops_per_byte * self.kept_bytes * self.trips
+    def copies(self) -> int:
+        """How many of the values would be kept at once: one for each trip of the forward scan."""
+        return self.original.scan.length if self.original.scan else 1
 
     @property
-    def kept_bytes(self) -> int:
-        loop = self.original.loop
-        return self.original.op.results[0].type.bytes * (loop.params["length"] if loop else 1)
+    def value_bytes(self) -> int:
+        return self.original.op.results[0].type.bytes
 
 
-class Offer(NamedTuple):
-    kept_bytes: int
-    flops_saved: float
+def find_recomputations(region: Region, trips: int = 1) -> list[Recomputation]:
+    """Lists the recomputed operations that do real work, in program order and outermost first."""
+    numbering = _ValueNumbering(trips)
+    found = list(numbering.visit(region, None))
+    for op in region.ops:
+        for inner in op.regions:
+            found += find_recomputations(inner, trips * (op.length if isinstance(op, Scan) else 1))
+    return found
 
 
-def offer(graph: Region, room_bytes: int) -> Offer:
-    """What `keep_activations` would do with this room. Both figures are for whole arrays."""
-    bargains = _best_bargains(graph, room_bytes)
-    return Offer(sum(each.kept_bytes for each in bargains), sum(each.flops_saved for each in bargains))
-
-
-def keep_activations(graph: Region, room_bytes: int) -> None:
-    if bargains := _best_bargains(graph, room_bytes):
-        for found in bargains:
-            _reuse(found.original, found.repeat)
-        remove_dead(graph)
-
-
-def _best_bargains(graph: Region, room_bytes: int) -> list[_Repeat]:
-    chosen = []
-    for found in sorted(_repeats(graph), key=lambda found: -found.flops_per_byte) if room_bytes > 0 else ():
-        if found.flops_per_byte >= LEAST_FLOPS_PER_BYTE and found.kept_bytes <= room_bytes:
-            room_bytes -= found.kept_bytes
-            chosen.append(found)
-    return chosen
-
-
-def _reuse(original: _Place, repeat: _Place) -> None:
+def _keep(original: Place, repeat: Place) -> None:
     value, again = original.op.results[0], repeat.op.results[0]
-    if original.loop and repeat.loop:
-        stacked = Value(value.type._replace(shape=(original.loop.params["length"], *value.shape)))
-        original.region.results.append(value)
-        original.loop.results.append(stacked)
-        repeat.loop.operands.append(stacked)
-        repeat.region.params.append(again)
+    if original.scan and repeat.scan:
+        stack = Value(value.type.stacked(original.scan.length))
+        original.scan.rewire(outputs=[*original.scan.outputs, Output(value, stack)])
+        repeat.scan.rewire(inputs=[*repeat.scan.inputs, Input(stack, again)])
     else:
-        # Through the barrier, or XLA would merge the cheap work after it with the forward pass, and keep that too.
+        # The value goes through the barrier, or XLA would merge the cheap work after it with the forward pass.
         between = repeat.region.ops[repeat.region.ops.index(original.op) : repeat.region.ops.index(repeat.op)]
-        barrier = next((op for op in reversed(between) if op.name == "barrier"), None)
+        barrier = next((op for op in reversed(between) if isinstance(op, Barrier)), None)
         if barrier is None:
             return
         barrier.operands.append(value)
@@ -90,24 +99,14 @@ def _reuse(original: _Place, repeat: _Place) -> None:
     repeat.op.results = [Value(again.type)]
 
 
-def _repeats(region: Region, trips: int = 1) -> Iterator[_Repeat]:
-    numbering = _Numbering(trips)
-    numbering.visit(region, None)
-    yield from numbering.repeats
-    for op in region.ops:
-        for inner in op.regions:
-            yield from _repeats(inner, trips * op.params.get("length", 1))
-
-
-class _Numbering:
-    """Equal numbers mean equal values. Inside scans they mean equal at the same position of the stack."""
+class _ValueNumbering:
+    """Gives equal numbers to equal values. Inside scans, that means equal in the trips that handle the same row."""
 
     def __init__(self, trips: int) -> None:
         self.trips = trips
         self.numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
-        self.firsts: dict[tuple[int, int | None], _Place] = {}
-        self.repeats: list[_Repeat] = []
+        self.firsts: dict[tuple[int, int | None], Place] = {}
 
     def number(self, key: Hashable) -> int:
         return self.numbers.setdefault(key, len(self.numbers))
@@ -117,39 +116,34 @@ class _Numbering:
             self.known[value] = self.number(value if value.constant is None else describe_constant(value))
         return self.known[value]
 
-    def visit(self, region: Region, loop: Op | None) -> None:
+    def visit(self, region: Region, scan: Scan | None) -> Iterator[Recomputation]:
         after_barrier = False
         for op in region.ops:
-            if op.name in ("barrier", "constrain"):
-                after_barrier |= op.name == "barrier"
+            if isinstance(op, Identity):
+                after_barrier |= isinstance(op, Barrier)
                 self.known.update(zip(op.results, map(self.of, op.operands), strict=True))
-            elif op.name == "scan" and not loop:
-                self.visit_scan(op)
+            elif isinstance(op, Scan) and not scan:
+                yield from self.visit_scan(op)
             elif not op.regions:
-                key = (likeness(op), *map(self.of, op.operands))
+                key = (signature(op), *map(self.of, op.operands))
                 self.known.update((result, self.number((key, index))) for index, result in enumerate(op.results))
-                self.note(_Place(op, region, loop), after_barrier)
+                place = Place(op, region, scan)
+                first = self.firsts.setdefault((self.of(op.results[0]), scan.length if scan else None), place)
+                if after_barrier and (work := _work_repeated(first, place)):
+                    yield Recomputation(first, place, work, self.trips)
 
-    def visit_scan(self, loop: Op) -> None:
-        consts, carries, body = loop.params["num_consts"], loop.params["num_carry"], loop.regions[0]
-        self.known.update(zip(body.params[:consts], map(self.of, loop.operands[:consts]), strict=True))
-        for param, stacked in list(zip(body.params, loop.operands, strict=True))[consts + carries :]:
-            self.known[param] = self.number(("element of", self.of(stacked)))
-        self.visit(body, loop)
-        for result, stacked in list(zip(body.results, loop.results, strict=True))[carries:]:
-            self.numbers["element of", self.of(stacked)] = self.of(result)
+    def visit_scan(self, scan: Scan) -> Iterator[Recomputation]:
+        self.known.update((param, self.of(operand)) for operand, param in scan.consts)
+        self.known.update((row, self.number(("row of", self.of(stack)))) for stack, row in scan.inputs)
+        yield from self.visit(scan.body, scan)
+        for row, stack in scan.outputs:
+            self.numbers["row of", self.of(stack)] = self.of(row)
 
-    def note(self, place: _Place, after_barrier: bool) -> None:
-        op = place.op
-        key = (self.of(op.results[0]), place.loop.params["length"] if place.loop else None)
-        first = self.firsts.setdefault(key, place)
-        if (
-            first is place
-            or len(op.results) > 1
-            or not after_barrier
-            or not op.source.backward
-            or first.op.source.backward
-        ):
-            return
-        if (first.loop is None or first.loop is not place.loop) and (rule := rule_for(op)) and rule.flops:
-            self.repeats.append(_Repeat(first, place, rule.flops / op.results[0].type.bytes, self.trips))
+
+def _work_repeated(first: Place, again: Place) -> Work | None:
+    """Returns the work that keeping the first result would save, if it can be kept."""
+    is_recomputed = again.op.source.is_backward and not first.op.source.is_backward
+    if not is_recomputed or len(again.op.results) > 1 or (first.scan and first.scan is again.scan):
+        return None
+    rule = rule_for(again.op)
+    return rule.work if rule and rule.is_heavy else None

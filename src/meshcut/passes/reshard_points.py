@@ -1,59 +1,83 @@
-"""Adds `share` operations, at which the planner may reshard a value once for several users.
+"""Adds reshard points, at which the planner may reshard a value once for several users.
 
-A value with distant users gets one `share` for its whole life and one for each cluster of nearby uses.
-Gathering at the first keeps the copy; gathering at the others gathers again. That choice, like every
-other, is then just a choice of sharding.
+Without them, each user would reshard the value for itself. A value gets one point for its whole life, and one more for
+each cluster of nearby uses. Take a weight that the forward pass uses twice, and the backward pass twice much later:
+
+    w --> point --+--> point --> two forward users
+                  +--> point --> two backward users
+
+Gathering `w` at the first point keeps the gathered copy until the backward pass. Gathering it at the other two frees
+it in between, as FSDP does. So keeping or gathering again is just a choice of sharding, like every other.
 """
 
 from collections import defaultdict
+from typing import NamedTuple
 
-from meshcut.ir import Op, Region, Value
+from meshcut.ir import Op, Region, ReshardPoint, Value
+from meshcut.passes.base import Pass
 
 NEARBY_OPS = 48
-
-_Use = tuple[int, list[Value], int]
-"""When the use happens, and the list and position that hold it."""
+"""Uses that are at most this many operations apart belong to one cluster."""
 
 
-def add_reshard_points(region: Region) -> None:
+class AddReshardPoints(Pass, frozen=True):
+    """Adds reshard points to every region. It is always the last pass."""
+
+    def apply(self, graph: Region) -> None:
+        _add_reshard_points(graph)
+
+
+class _Use(NamedTuple):
+    """One use of a value, as `values[position]`, by the operation at index `time` or by the region's results."""
+
+    time: int
+    values: list[Value]
+    position: int
+
+
+def _add_reshard_points(region: Region) -> None:
+    defined_at = {result: time for time, op in enumerate(region.ops) for result in op.results}
+    before: dict[int, list[Op]] = defaultdict(list)
+
+    def add_point(value: Value, time: int, served: list[_Use]) -> Value:
+        shared = Value(value.type, value.name)
+        source = region.ops[min(defined_at.get(value, served[0].time), len(region.ops) - 1)].source
+        before[time].append(ReshardPoint([value], [shared], source=source))
+        for use in served:
+            use.values[use.position] = shared
+        return shared
+
+    for value, uses in _uses(region).items() if region.ops else ():
+        # A result gets its point at once, so that a large partial sum can shrink early. A parameter gets it late.
+        start = defined_at[value] + 1 if value in defined_at else uses[0].time
+        clusters = _clusters(uses)
+        is_distant = uses[0].time - start > NEARBY_OPS
+        if len(uses) > 1 or is_distant:
+            value = add_point(value, start, uses)
+        for cluster in clusters if value.rank and (len(clusters) > 1 or is_distant) else ():
+            if len(cluster) > 1:
+                add_point(value, cluster[0].time, cluster)
+
+    for op in region.ops:
+        for inner in op.regions:
+            _add_reshard_points(inner)
+    last = len(region.ops)
+    region.ops = [*(added for time, op in enumerate(region.ops) for added in (*before[time], op)), *before[last]]
+
+
+def _uses(region: Region) -> dict[Value, list[_Use]]:
     uses: dict[Value, list[_Use]] = defaultdict(list)
     for time, values in enumerate([*(op.operands for op in region.ops), region.results]):
         for position, value in enumerate(values):
             if value.constant is None:
-                uses[value].append((time, values, position))
-    made = {result: time for time, op in enumerate(region.ops) for result in op.results}
-    before: dict[int, list[Op]] = defaultdict(list)
-
-    def share(value: Value, time: int, served: list[_Use]) -> Value:
-        shared = Value(value.type, value.name)
-        source = region.ops[min(made.get(value, served[0][0]), len(region.ops) - 1)].source
-        before[time].append(Op("share", [value], [shared], source=source))
-        for _, values, position in served:
-            values[position] = shared
-        return shared
-
-    for value, served in uses.items() if region.ops else ():
-        # A result is shared at once, so that a large partial sum can shrink early; a parameter, as late as possible.
-        start = made[value] + 1 if value in made else served[0][0]
-        clusters = _clusters(served)
-        is_distant = served[0][0] - start > NEARBY_OPS
-        if len(served) > 1 or is_distant:
-            value = share(value, start, served)
-        for cluster in clusters if value.rank and (len(clusters) > 1 or is_distant) else ():
-            if len(cluster) > 1:
-                share(value, cluster[0][0], cluster)
-
-    for op in region.ops:
-        for inner in op.regions:
-            add_reshard_points(inner)
-    last = len(region.ops)
-    region.ops = [*(added for time, op in enumerate(region.ops) for added in (*before[time], op)), *before[last]]
+                uses[value].append(_Use(time, values, position))
+    return uses
 
 
 def _clusters(uses: list[_Use]) -> list[list[_Use]]:
     clusters = [[uses[0]]]
     for use in uses[1:]:
-        if use[0] - clusters[-1][-1][0] > NEARBY_OPS:
+        if use.time - clusters[-1][-1].time > NEARBY_OPS:
             clusters.append([])
         clusters[-1].append(use)
     return clusters

@@ -1,8 +1,16 @@
-"""Chooses a sharding for every value: propagation seeds, and predicted time under the memory cap decides."""
+"""The planner chooses a sharding for every value of a graph, by predicted time under a memory budget.
 
-from meshcut.passes.reshard_points import add_reshard_points
-from meshcut.planner.plan import WHILE_TRIPS, Plan
+    problem.py        states the choice as nodes that each need a strategy, joined by edges that cost a reshard
+    propagation.py    spreads the user's annotations through the nodes, which gives the search its starting points
+    solver.py         improves on them by local search, in C++ (native/solver/)
+    memory_budget.py  puts a price on memory, and solves again until the solution fits
+    reshard.py        finds the collectives that take an array from one sharding to another
+
+docs/planner.md describes the whole with examples.
+"""
+
 from meshcut.planner.problem import Boundary, Constraint, Problem
-from meshcut.planner.reshard import route
+from meshcut.planner.reshard import reshard_path
+from meshcut.planner.sharded_graph import ShardedGraph
 
-__all__ = ["WHILE_TRIPS", "Boundary", "Constraint", "Plan", "Problem", "add_reshard_points", "route"]
+__all__ = ["Boundary", "Constraint", "Problem", "ShardedGraph", "reshard_path"]

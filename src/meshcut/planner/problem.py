@@ -1,146 +1,168 @@
-"""The planning problem: sites that each need a strategy, joined by edges that cost a reshard.
+"""States the planning problem: nodes that each need a strategy, joined by edges that cost a reshard.
 
-Most sites are operations. The rest tie together values that must have one sharding: a loop's carry going in,
-going round and coming out; the results of a branch; a state leaf before and after the step.
+Most nodes are the graph's primitive operations. A node has one *port* for each operand and result, and its strategy
+fixes the sharding at every port. Each use of a value is an edge, from the port that defines the value to the port that
+uses it. If the two shardings differ, the edge costs a reshard.
+
+    [argument x] --> [dot_general] --> [tanh] --> [result]
+    [argument w] ------^
+
+The other nodes compute nothing, and only force several values to have the same sharding. Examples are a loop's carry
+as it enters, goes round and leaves, the results of all the branches of a `cond`, and a state leaf before and after the
+step. Such a node may also hold one of the user's annotations, as a `Constraint`.
 """
 
 import random
 from collections.abc import Hashable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from meshcut.ir import Op, Region, Source, Value
-from meshcut.ir.printer import likeness
-from meshcut.planner.plan import WHILE_TRIPS, Plan
+from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Value, While
+from meshcut.ir.printer import signature
+from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.planner.strategies import random_strategy
 from meshcut.rules import Rule, Strategy, parallel, replicated, rule_for
-from meshcut.sharding import Mesh, SubAxes
+from meshcut.sharding import Mesh, Sharding, SubAxes
 from meshcut.target import Target
 
 
 class Constraint(NamedTuple):
-    """What is required of an argument's or result's sharding. A dimension that is None is left open."""
+    """A requirement on an array's sharding."""
 
     dims: tuple[SubAxes | None, ...]
+    """For each dimension, the sub-axes that must split it, or None where the planner may choose."""
     origin: str = ""
-    """The annotation behind it, as reports should name it."""
+    """The annotation behind the requirement, as reports should name it."""
 
 
 @dataclass(frozen=True)
 class Boundary:
+    """The constraints on a function's arguments and results."""
+
     inputs: Sequence[Constraint]
     outputs: Sequence[Constraint]
     carried: int = 0
-    """This many leading results replace the leading arguments, in the same shardings."""
+    """The number of state leaves. That many leading results replace the leading arguments, in the same shardings."""
 
 
 @dataclass(eq=False, slots=True)
 class Node:
+    """One choice of strategy."""
+
     rule: Rule
     values: list[Value]
-    """One for each port of the rule: those that the site uses, then those that it defines."""
+    """The value at each port of the rule: first those that the node uses, and then those that it defines."""
     trips: int
+    """How many times the node runs in one call of the function."""
     source: Source
     op: Op | None = None
-    """The operation that it computes, unless it only passes values along."""
-    pin: Constraint | None = None
+    """The operation that the node computes. It is None if the node only gives its values the same sharding."""
+    constraint: Constraint | None = None
 
     @property
-    def uses(self) -> int:
+    def num_operands(self) -> int:
         return len(self.rule.operands)
 
     @property
-    def pinned(self) -> list[SubAxes | None]:
-        """For each slot of a strategy, the parts that it must have, or None."""
+    def required(self) -> list[SubAxes | None]:
+        """For each slot of a strategy, the sub-axes that the constraint puts there, or None if the slot is free."""
         slots = len(self.rule.factors) + len(self.rule.linear)
-        return list(self.pin.dims) if self.pin else [None] * slots
+        return list(self.constraint.dims) if self.constraint else [None] * slots
+
+    @property
+    def is_annotated(self) -> bool:
+        """Whether the constraint splits at least one dimension."""
+        return self.constraint is not None and any(self.constraint.dims)
+
+    def sharding(self, port: int, strategy: Strategy) -> Sharding:
+        """Returns the sharding that `strategy` gives the value at `port`."""
+        return self.rule.ports[port].sharding(strategy)
 
 
 class Edge(NamedTuple):
+    """One use of a value. Its ends are positions in `Problem.nodes`, and ports of those nodes."""
+
     producer: int
     producer_port: int
     consumer: int
     consumer_port: int
     trips: int
+    """How many times the value is defined in one call of the function, and so might be resharded."""
 
 
-@dataclass
 class Problem:
-    graph: Region
-    boundary: Boundary
-    mesh: Mesh
-    sites: list[Node] = field(init=False, default_factory=list)
-    edges: list[Edge] = field(init=False, default_factory=list)
-    unsplit: list[Op] = field(init=False, default_factory=list)
-    """Small operations with no rule, which run whole on every device."""
+    """The nodes and edges of one graph on one mesh."""
 
-    def __post_init__(self) -> None:
+    def __init__(self, graph: Region, boundary: Boundary, mesh: Mesh):
+        self.graph, self.boundary, self.mesh = graph, boundary, mesh
+        self.nodes: list[Node] = []
+        self.unsplit: list[Op] = []
+        """The small operations that have no rule, and so run whole on every device."""
         self._rules: dict[Hashable, Rule] = {}
         self._trips: dict[Value, int] = {}
-        self._outputs: list[tuple[int, int]] = []
-        self._add_region(self.graph, 1)
+        self._result_nodes: list[int] = []
+        self._add_region(graph, 1)
         self._add_boundary()
         self.producers = {
             value: (index, port)
-            for index, site in enumerate(self.sites)
-            for port, value in enumerate(site.values)
-            if port >= site.uses
+            for index, node in enumerate(self.nodes)
+            for port, value in enumerate(node.values)
+            if port >= node.num_operands
         }
+        """The node and the port that define each value."""
         self.edges = [
             Edge(*self.producers[value], index, port, self._trips[value])
-            for index, site in enumerate(self.sites)
-            for port, value in enumerate(site.values[: site.uses])
+            for index, node in enumerate(self.nodes)
+            for port, value in enumerate(node.values[: node.num_operands])
             if value.constant is None
         ]
 
-    def plan(self, strategies: Sequence[Strategy], target: Target) -> Plan:
-        chosen = list(zip(self.sites, strategies, strict=True))
-        return Plan(
-            self.graph,
-            self.mesh,
-            target,
-            {
-                value: self.sites[site].rule.ports[port].sharding(strategies[site])
-                for value, (site, port) in self.producers.items()
-            },
-            {site.op: (site.rule, strategy) for site, strategy in chosen if site.op},
-            [self.sites[site].rule.ports[port].sharding(strategies[site]) for site, port in self._outputs],
-        )
+    def sharded(self, strategies: Sequence[Strategy], target: Target) -> ShardedGraph:
+        """Returns the graph with the shardings that follow from one strategy for each node."""
+        shardings = {
+            value: self.nodes[index].sharding(port, strategies[index])
+            for value, (index, port) in self.producers.items()
+        }
+        chosen = {node.op: (node.rule, each) for node, each in zip(self.nodes, strategies, strict=True) if node.op}
+        results = [self.nodes[index].sharding(0, strategies[index]) for index in self._result_nodes]
+        return ShardedGraph(self.graph, self.mesh, target, shardings, chosen, results)
 
     def random_strategies(self, rng: random.Random) -> list[Strategy]:
-        """Any valid choice must give the right answer, however bad it is. The fuzzer relies on this."""
-        return [random_strategy(site.rule, site.pinned, self.mesh, rng) for site in self.sites]
+        """Draws a valid strategy for each node. The fuzzer checks that even the worst choice gives the right answer."""
+        return [random_strategy(node.rule, node.required, self.mesh, rng) for node in self.nodes]
 
     def _add_boundary(self) -> None:
-        graph, boundary = self.graph, self.boundary
-        for index, (param, pin) in enumerate(zip(graph.params, boundary.inputs, strict=True)):
-            if index < boundary.carried:
-                self._outputs.append((len(self.sites), 0))
-            self._tie([graph.results[index]] if index < boundary.carried else [], [param], Source(), pin=pin)
-        for result, pin in list(zip(graph.results, boundary.outputs, strict=True))[boundary.carried :]:
-            self._outputs.append((len(self.sites), 0))
-            self._tie([result], [], Source(), pin=pin)
+        graph, carried = self.graph, self.boundary.carried
+        for index, (param, constraint) in enumerate(zip(graph.params, self.boundary.inputs, strict=True)):
+            if index < carried:
+                self._result_nodes.append(len(self.nodes))
+            self._same_sharding([graph.results[index]] if index < carried else [], [param], Source(), constraint)
+        for result, constraint in list(zip(graph.results, self.boundary.outputs, strict=True))[carried:]:
+            self._result_nodes.append(len(self.nodes))
+            self._same_sharding([result], [], Source(), constraint)
 
     def _add_region(self, region: Region, trips: int) -> None:
         self._trips.update(dict.fromkeys(region.params, trips))
         for op in region.ops:
             self._trips.update(dict.fromkeys(op.results, trips))
-            if op.name in ("scan", "while"):
-                self._add_loop(op, trips)
-            elif op.name == "cond":
-                self._add_branches(op, trips)
-            elif op.name in ("share", "barrier"):
-                for operand, result in zip(op.operands, op.results, strict=True):
-                    self._tie([operand], [result], op.source, may_be_partial=True)
-            elif op.name == "constrain":
-                spec, place = op.params["spec"], f"the constraint at {op.source}"
-                self._tie(op.operands, op.results, op.source, pin=Constraint(spec.resolve(self.mesh, place), place))
-            else:
-                self.sites.append(Node(self._rule(op), [*op.operands, *op.results], trips, op.source, op))
+            match op:
+                case Loop():
+                    self._add_loop(op, trips)
+                case Cond():
+                    self._add_cond(op, trips)
+                case Constrain():
+                    origin = f"the constraint at {op.source}"
+                    constraint = Constraint(op.spec.resolve(self.mesh, origin), origin)
+                    self._same_sharding(op.operands, op.results, op.source, constraint)
+                case Identity():
+                    for operand, result in zip(op.operands, op.results, strict=True):
+                        self._same_sharding([operand], [result], op.source, may_be_partial=True)
+                case _:
+                    self.nodes.append(Node(self._rule(op), [*op.operands, *op.results], trips, op.source, op))
 
     def _rule(self, op: Op) -> Rule:
-        """Like operations share one rule, which is how repeated layers are recognised."""
-        key = likeness(op)
+        """Operations with the same signature share one Rule object, which is how repeats.py recognises them."""
+        key = signature(op)
         if key not in self._rules:
             if (found := rule_for(op)) is None:
                 self.unsplit.append(op)
@@ -148,50 +170,55 @@ class Problem:
             self._rules[key] = found
         return self._rules[key]
 
-    def _add_loop(self, op: Op, trips: int) -> None:
-        consts, carries, body = op.params["num_consts"], op.params["num_carry"], op.regions[-1]
-        for index, operand in enumerate(op.operands):
-            used, defined = [operand], [region.params[index] for region in op.regions]
-            is_carry = consts <= index < consts + carries
-            if is_carry:
-                used.append(body.results[index - consts])
-                defined.append(op.results[index - consts])
-            self._tie(used, defined, op.source, may_be_partial=is_carry)
-        for region in op.regions:
-            self._add_region(region, trips * op.params.get("length", WHILE_TRIPS))
-        made_at = {result: each.source for each in body.ops for result in each.results}
-        for inner, stacked in zip(body.results[carries:], op.results[carries:], strict=True):
-            self._tie([inner], [stacked], made_at.get(inner, op.source), may_be_partial=True)
-        if op.name == "while":
-            self._tie(op.regions[0].results, [], op.source)
+    def _add_loop(self, loop: Loop, trips: int) -> None:
+        entering = [
+            (operand, [region.params[position] for region in loop.regions])
+            for position, operand in enumerate(loop.operands)
+        ]
+        consts, carries, inputs = loop.split_operands(entering)
+        leaving_carries, outputs = loop.split_results(list(zip(loop.body.results, loop.results, strict=True)))
+        for operand, params in consts:
+            self._same_sharding([operand], params, loop.source)
+        for (initial, params), (update, final) in zip(carries, leaving_carries, strict=True):
+            self._same_sharding([initial, update], [*params, final], loop.source, may_be_partial=True)
+        for stack, rows in inputs:
+            self._same_sharding([stack], rows, loop.source)
+        for region in loop.regions:
+            self._add_region(region, trips * loop.trips)
+        producers = loop.body.producers()
+        for row, stack in outputs:
+            self._same_sharding([row], [stack], producers.get(row, loop).source, may_be_partial=True)
+        if isinstance(loop, While):
+            self._same_sharding(loop.test.results, [], loop.source)
 
-    def _add_branches(self, op: Op, trips: int) -> None:
-        self._tie(op.operands[:1], [], op.source)
-        for index, operand in enumerate(op.operands[1:]):
-            self._tie([operand], [region.params[index] for region in op.regions], op.source, may_be_partial=True)
-        for region in op.regions:
-            self._add_region(region, trips)
-        for index, result in enumerate(op.results):
-            self._tie([region.results[index] for region in op.regions], [result], op.source, may_be_partial=True)
+    def _add_cond(self, cond: Cond, trips: int) -> None:
+        self._same_sharding(cond.operands[:1], [], cond.source)
+        for position, operand in enumerate(cond.operands[1:]):
+            params = [branch.params[position] for branch in cond.regions]
+            self._same_sharding([operand], params, cond.source, may_be_partial=True)
+        for branch in cond.regions:
+            self._add_region(branch, trips)
+        for position, result in enumerate(cond.results):
+            returned = [branch.results[position] for branch in cond.regions]
+            self._same_sharding(returned, [result], cond.source, may_be_partial=True)
 
-    def _tie(
+    def _same_sharding(
         self,
         used: list[Value],
         defined: list[Value],
         source: Source,
+        constraint: Constraint | None = None,
         may_be_partial: bool = False,
-        pin: Constraint | None = None,
     ) -> None:
-        """Gives values one sharding. Those that are stacked have it behind an unsplit leading dimension."""
+        """Adds a node that gives its values one sharding. A stack has it behind an unsplit leading dimension."""
         values = [*used, *defined]
         shape = min((value.shape for value in values), key=len)
-        stacked = tuple(value.rank - len(shape) for value in values)
-        linear = may_be_partial and values[0].type.is_summable
-        key = (shape, stacked, len(used), linear)
+        extra_dims = tuple(value.rank - len(shape) for value in values)
+        is_linear = may_be_partial and values[0].type.is_summable
+        key = (shape, extra_dims, len(used), is_linear)
         if key not in self._rules:
             dims = parallel(shape)
-            arrays = [[None] * extra + dims for extra in stacked]
-            self._rules[key] = Rule(
-                arrays[: len(used)], arrays[len(used) :], linear=[range(len(used))] if linear else []
-            )
-        self.sites.append(Node(self._rules[key], values, 1, source, pin=pin))
+            arrays = [[None] * extra + dims for extra in extra_dims]
+            linear = [range(len(used))] if is_linear else []
+            self._rules[key] = Rule(arrays[: len(used)], arrays[len(used) :], linear=linear)
+        self.nodes.append(Node(self._rules[key], values, 1, source, constraint=constraint))

@@ -1,6 +1,7 @@
-"""Spreads annotations through the graph, forward and backward, until nothing changes.
+"""Spreads the user's annotations through the graph, forward and backward, until nothing changes.
 
-Shardings only grow here, so propagation never repairs a mistake. Its results are starting points for the search.
+This is sharding propagation as in GSPMD and Shardy. A sharding only ever gains sub-axes here, so where two annotations
+meet, the first to arrive wins, and a bad outcome is never repaired. So the results only start the solver.
 """
 
 from collections import deque
@@ -9,13 +10,17 @@ from collections.abc import Iterable, Sequence
 from meshcut.planner.problem import Edge, Node
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
-from meshcut.sharding import num_shards
+from meshcut.sharding import SubAxes, num_shards
 
 
-def propagate(sites: Sequence[Node], edges: Sequence[Edge], waves: Iterable[Sequence[int]]) -> list[Strategy]:
-    """Each wave is some annotated sites. It reaches its fixed point before the next sets out."""
-    strategies = [tuple(sub_axes or () for sub_axes in site.pinned) for site in sites]
-    neighbours: list[list[tuple[int, int, int]]] = [[] for _ in sites]
+def propagate(nodes: Sequence[Node], edges: Sequence[Edge], waves: Iterable[Sequence[int]]) -> list[Strategy]:
+    """Returns a strategy for each node.
+
+    Each wave lists some annotated nodes, and reaches its fixed point before the next wave starts. Earlier waves
+    therefore win conflicts, like priorities in Shardy.
+    """
+    strategies = [tuple(sub_axes or () for sub_axes in node.required) for node in nodes]
+    neighbours: list[list[tuple[int, int, int]]] = [[] for _ in nodes]
     for edge in edges:
         neighbours[edge.producer].append((edge.producer_port, edge.consumer, edge.consumer_port))
         neighbours[edge.consumer].append((edge.consumer_port, edge.producer, edge.producer_port))
@@ -25,27 +30,26 @@ def propagate(sites: Sequence[Node], edges: Sequence[Edge], waves: Iterable[Sequ
         while waiting:
             index = waiting.popleft()
             for port, other, other_port in neighbours[index]:
-                dims = sites[index].rule.ports[port].sharding(strategies[index]).dims
-                grown = _grown(sites[other], strategies[other], other_port, dims)
-                if grown != strategies[other]:
-                    strategies[other] = grown
-                    # What merely passes values along goes first, so that arithmetic hears from all of its sides.
-                    (waiting.append if sites[other].rule.flops else waiting.appendleft)(other)
+                dims = nodes[index].sharding(port, strategies[index]).dims
+                extended = _extended(nodes[other], strategies[other], other_port, dims)
+                if extended != strategies[other]:
+                    strategies[other] = extended
+                    # Cheap nodes go first, so that a matmul has heard from all its neighbours before it passes on.
+                    (waiting.append if nodes[other].rule.is_heavy else waiting.appendleft)(other)
     return strategies
 
 
-def _grown(site: Node, strategy: Strategy, port: int, wanted_dims: Sequence[tuple]) -> Strategy:
-    """Extends each open dimension of a port whose parts so far are a prefix of those wanted."""
-    for slots, wanted in zip(site.rule.ports[port].dims, wanted_dims, strict=True):
-        held = tuple(sub_axis for slot in slots for sub_axis in strategy[slot])
-        if not slots or wanted[: len(held)] != held or site.pinned[slots[0]] is not None:
+def _extended(node: Node, strategy: Strategy, port: int, wanted_dims: Sequence[SubAxes]) -> Strategy:
+    """Splits each free dimension of a port further, wherever its sub-axes so far are a prefix of those wanted."""
+    factors = node.rule.factors
+    for slots, wanted in zip(node.rule.ports[port].dims, wanted_dims, strict=True):
+        present = tuple(sub_axis for slot in slots for sub_axis in strategy[slot])
+        if not slots or wanted[: len(present)] != present or node.required[slots[0]] is not None:
             continue
-        for sub_axis in wanted[len(held) :]:
-            slot = next(
-                (slot for slot in slots if num_shards(strategy[slot]) < site.rule.factors[slot].size), slots[-1]
-            )
+        for sub_axis in wanted[len(present) :]:
+            slot = next((slot for slot in slots if num_shards(strategy[slot]) < factors[slot].size), slots[-1])
             extended = (*strategy[:slot], (*strategy[slot], sub_axis), *strategy[slot + 1 :])
-            if not is_valid(site.rule, extended):
+            if not is_valid(node.rule, extended):
                 break
             strategy = extended
     return strategy

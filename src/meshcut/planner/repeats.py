@@ -1,6 +1,7 @@
-"""Finds sites that repeat, such as those of layers unrolled in Python, so that each is solved once.
+"""Finds nodes that repeat, such as those of layers unrolled in Python, so that the solver decides each kind once.
 
-Two sites are alike if they have the same rule and the graph looks the same for several edges around them.
+Two nodes count as the same if they have the same rule, and the graph looks the same for several edges around them.
+This is colour refinement, as in the Weisfeiler-Leman test.
 """
 
 from collections.abc import Hashable, Iterable
@@ -8,22 +9,23 @@ from collections.abc import Hashable, Iterable
 from meshcut.planner.problem import Node, Problem
 
 SOLVED_SEPARATELY_UP_TO = 3000
-"""Sites. Tying them removes choices, which a graph this small has no need to give up."""
+"""A problem with at most this many nodes is left alone. It is quick to solve, and merging removes choices."""
 
 RADIUS = 8
+"""How many edges away two nodes' surroundings must agree."""
 
 
 def representatives(problem: Problem) -> list[int]:
-    """For each site, the first that is like it."""
-    if len(problem.sites) <= SOLVED_SEPARATELY_UP_TO:
-        return list(range(len(problem.sites)))
-    neighbours: list[list[tuple[int, int, int]]] = [[] for _ in problem.sites]
+    """Returns, for each node, the first node of its kind."""
+    if len(problem.nodes) <= SOLVED_SEPARATELY_UP_TO:
+        return list(range(len(problem.nodes)))
+    neighbours: list[list[tuple[int, int, int]]] = [[] for _ in problem.nodes]
     for edge in problem.edges:
         # Scalars, such as a gradient's norm, touch every layer and say nothing about shardings.
-        if problem.sites[edge.producer].values[edge.producer_port].rank:
+        if problem.nodes[edge.producer].values[edge.producer_port].rank:
             neighbours[edge.producer].append((edge.producer_port, edge.consumer_port, edge.consumer))
             neighbours[edge.consumer].append((edge.consumer_port, edge.producer_port, edge.producer))
-    first = _first_with_same(map(_signature, problem.sites))
+    first = _first_with_same(map(_signature, problem.nodes))
     for _ in range(RADIUS):
         first = _first_with_same(
             (own, frozenset((port, other_port, first[other]) for port, other_port, other in around))
@@ -32,8 +34,9 @@ def representatives(problem: Problem) -> list[int]:
     return first
 
 
-def _signature(site: Node) -> Hashable:
-    return (site.rule, tuple(value.type for value in site.values), site.trips, site.pin and site.pin.dims)
+def _signature(node: Node) -> Hashable:
+    types = tuple(value.type for value in node.values)
+    return node.rule, types, node.trips, node.constraint and node.constraint.dims
 
 
 def _first_with_same(keys: Iterable[Hashable]) -> list[int]:

@@ -1,216 +1,259 @@
-"""States the problem for the search in native/solver/, and says what a solution costs in time and memory."""
+"""Hands a planning problem to the C++ solver in native/solver/, and evaluates solutions for time and memory.
+
+The solver minimises a sum of costs over nodes and edges. It knows the cost of arithmetic and of reshards by itself.
+Everything else reaches it as a price in seconds for each byte of each buffer: the time to read or write that byte, plus
+whatever memory_budget.py charges for holding it.
+
+Nodes that repeat (see repeats.py) are merged first, so `Solver.nodes` and `Solver.edges` may be far fewer than the
+problem's.
+"""
 
 import copy
 import math
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cache
+from itertools import pairwise
 
 import numpy as np
 
 from meshcut import _solver
-from meshcut.planner.cost import REDUCE_OPS, hardware
-from meshcut.planner.liveness import NEVER, lifetimes
+from meshcut.ir.liveness import NEVER, memory_profile
+from meshcut.planner.buffers import copy_ranges, liveness_of
+from meshcut.planner.cost import REDUCE_OPS, native_network, numbered
 from meshcut.planner.problem import Edge, Node, Problem
 from meshcut.planner.propagation import propagate
 from meshcut.planner.repeats import representatives
 from meshcut.rules import Factor, Strategy
-from meshcut.sharding import Mesh, ReduceOp
+from meshcut.sharding import Mesh, ReduceOp, SubAxes
 from meshcut.target import Target
 
-FUSED_SHARE = 0.25
-"""What touching an array costs when it never reaches memory, relative to one that does."""
+FUSED_FRACTION = 0.25
+"""The cost of touching an array that never reaches memory, as a fraction of the cost of one that does."""
 
-Choice = list[list[list[int]]]
-"""For each distinct site and each slot of its strategy, the numbers of the mesh's parts."""
+EncodedStrategy = list[list[int]]
+"""A strategy as the solver takes it: for each slot, positions in `mesh.sub_axes`."""
+
+Choice = list[EncodedStrategy]
+"""One strategy for each of `Solver.nodes`."""
 
 
 @dataclass(frozen=True)
 class Solution:
+    """A choice of strategies, with its predicted costs."""
+
     choice: Choice
     seconds: float
     reshard_seconds: float
+    """The part of `seconds` that is spent on edges."""
     memory: np.ndarray
-    """Estimated bytes at each tick."""
+    """The estimated bytes on one device at each program point."""
 
     @property
     def peak_bytes(self) -> float:
         return float(self.memory.max())
 
 
-class Search:
+class Solver:
+    """Finds and evaluates strategies for one problem on one target. It holds no state between calls."""
+
     def __init__(self, problem: Problem, target: Target):
         self.problem, self.target = problem, target
-        self.lifetimes = lifetimes(problem)
+        self.liveness = liveness_of(problem)
+        self.copy_ranges = copy_ranges(problem, self.liveness)
         self._merge_repeats()
-        self._place_buffers()
-        self._native = self._native_search()
-        self._time_only = self._prices(np.zeros(self.lifetimes.ticks))
+        self._number_buffers()
+        self._native = self._native_solver()
+        self._free_memory = self._prices(np.zeros(self.liveness.points))
 
-    def without(self, annotation: str) -> "Search":
+    def without(self, annotation: str) -> "Solver":
+        """Returns a solver for the same problem with the constraints that come from `annotation` removed."""
         freed = copy.copy(self)
-        freed.sites = [
-            replace(site, pin=None) if site.pin and site.pin.origin == annotation else site for site in self.sites
+        freed.nodes = [
+            replace(node, constraint=None) if node.constraint and node.constraint.origin == annotation else node
+            for node in self.nodes
         ]
-        freed._native = freed._native_search()
+        freed._native = freed._native_solver()
         return freed
 
-    def _native_search(self) -> _solver.Search:
-        mesh, target = self.problem.mesh, self.target
-        axes = [
-            [mesh.sub_axes.index(sub_axis) for sub_axis in mesh.sub_axes_of(name)]
-            for name, size in mesh.axes
-            if size > 1
-        ]
-        useful = _sums_that_can_arise(self.sites, self.edges)
-        sites = [
-            _native_site(site, int(count), sums, mesh, target)
-            for site, count, sums in zip(self.sites, self._counts, useful, strict=True)
-        ]
-        edges = [_solver.Edge(*edge) for edge in self.edges]
-        return _solver.Search(_solver.Model(hardware(mesh, target), axes, sites, edges))
-
     def seeds(self) -> list[Choice]:
-        """Propagation from the data first and the state after it, and from every annotation at once."""
-        pinned = [index for index, site in enumerate(self.sites) if site.pin and any(site.pin.dims)]
+        """Returns starting points from propagation: with the batch's annotations first, and with all at once."""
+        annotated = [index for index, node in enumerate(self.nodes) if node.is_annotated]
         state = set(self.problem.graph.params[: self.problem.boundary.carried])
-        data = [index for index in pinned if self.sites[index].values[-1] not in state]
-        orders = [[data, pinned], [pinned]] if state else [[pinned]]
-        return [self.encode(propagate(self.sites, self.edges, waves)) for waves in orders]
+        data = [index for index in annotated if self.nodes[index].values[-1] not in state]
+        orders = [[data, annotated], [annotated]] if state else [[annotated]]
+        return [self.encode(propagate(self.nodes, self.edges, waves)) for waves in orders]
 
-    def solve(self, starts: Sequence[Choice], rent: np.ndarray | None, fresh_starts: int, sweeps: int) -> Solution:
-        """`rent` charges so many seconds for each byte that is held at each tick."""
-        prices = self._time_only if rent is None else self._prices(rent)
-        if not any(site.pin and any(site.pin.dims) for site in self.sites):
-            fresh_starts *= 2  # With no annotation to seed the search, they are all that it has.
-        return self.evaluate(self._native.solve(prices, list(starts), fresh_starts, sweeps, False))
+    def solve(
+        self, starts: Sequence[Choice], memory_price: np.ndarray | None, fresh_starts: int, sweeps: int
+    ) -> Solution:
+        """Runs local searches from `starts` and from scratch, and returns the best combination of their results.
 
-    def rearranged(self, solution: Solution, rent: np.ndarray | None) -> Solution:
-        """The same split of the arithmetic, with the best choice of what to hold and what to fetch again."""
-        prices = self._time_only if rent is None else self._prices(rent)
-        return self.evaluate(self._native.solve(prices, [solution.choice], 0, 2, True))
+        `memory_price` gives the seconds that are charged for each byte held at each program point.
+        """
+        if not any(node.is_annotated for node in self.nodes):
+            fresh_starts *= 2  # Without annotations, propagation gives no useful start.
+        effort = _solver.Effort(fresh_starts=fresh_starts, sweeps=sweeps, keep_heavy=False)
+        return self.evaluate(self._native.solve(self._prices_at(memory_price), list(starts), effort))
 
-    def avoiding(self, solution: Solution, edge: int) -> Solution:
-        return self.evaluate(self._native.avoiding(self._time_only, solution.choice, edge))
+    def solve_light_nodes(self, solution: Solution, memory_price: np.ndarray | None) -> Solution:
+        """Keeps the strategies of heavy operations, and chooses again which copies to hold and which to fetch twice."""
+        effort = _solver.Effort(fresh_starts=0, sweeps=2, keep_heavy=True)
+        return self.evaluate(self._native.solve(self._prices_at(memory_price), [solution.choice], effort))
+
+    def solve_avoiding(self, solution: Solution, edge: int) -> Solution:
+        """Returns the best solution nearby in which one of `self.edges` needs no reshard, if constraints allow it."""
+        return self.evaluate(self._native.solve_avoiding(self._free_memory, solution.choice, edge))
 
     def measure(self, choice: Choice) -> _solver.Measurement:
-        return self._native.measure(self._time_only, choice)
+        """Returns the time and the bytes of each node and each edge."""
+        return self._native.measure(self._free_memory, choice)
 
     def evaluate(self, choice: Choice) -> Solution:
+        """Returns the total time and the memory profile of a choice."""
         measured = self.measure(choice)
-        held = np.array([*measured.port_bytes, *measured.copy_bytes])[self.buffers]
-        changes = np.bincount(self.first_ticks, held, self.lifetimes.ticks + 1)
-        changes -= np.bincount(self.last_ticks + 1, held, self.lifetimes.ticks + 1)
+        sizes = np.array([*measured.port_bytes, *measured.copy_bytes])[self.buffers]
+        memory = memory_profile(sizes, self.first_points, self.last_points, self.liveness.points)
         reshard_seconds = math.fsum(measured.edge_seconds)
-        return Solution(
-            choice, math.fsum(measured.site_seconds) + reshard_seconds, reshard_seconds, np.cumsum(changes)[:-1]
-        )
+        return Solution(choice, math.fsum(measured.node_seconds) + reshard_seconds, reshard_seconds, memory)
 
     def choice_of(self, strategies: Sequence[Strategy]) -> Choice:
-        """From one strategy for each of the problem's sites."""
+        """Encodes one strategy for each of the problem's nodes."""
         return self.encode([strategies[first] for first in self._firsts_of_kind])
 
+    def strategies(self, choice: Choice) -> list[Strategy]:
+        """Decodes a choice into one strategy for each of the problem's nodes."""
+        distinct = self.decode(choice)
+        return [distinct[index] for index in self.node_numbers]
+
     def encode(self, distinct: Sequence[Strategy]) -> Choice:
+        """Encodes one strategy for each of `self.nodes`."""
         numbers = {sub_axis: number for number, sub_axis in enumerate(self.problem.mesh.sub_axes)}
         return [[[numbers[sub_axis] for sub_axis in slot] for slot in strategy] for strategy in distinct]
 
     def decode(self, choice: Choice) -> list[Strategy]:
+        """Decodes a choice into one strategy for each of `self.nodes`."""
         sub_axes = self.problem.mesh.sub_axes
         return [tuple(tuple(sub_axes[number] for number in slot) for slot in slots) for slots in choice]
 
-    def strategies(self, choice: Choice) -> list[Strategy]:
-        """One for each of the problem's sites."""
-        distinct = self.decode(choice)
-        return [distinct[index] for index in self.site_numbers]
-
     def _merge_repeats(self) -> None:
+        """Sets `nodes` and `edges`, and the number among them of each of the problem's own."""
         firsts, numbers = np.unique(np.array(representatives(self.problem), int), return_inverse=True)
         self._firsts_of_kind = firsts.tolist()
-        self.sites = [self.problem.sites[first] for first in firsts]
-        self.site_numbers: list[int] = numbers.tolist()
+        self.nodes = [self.problem.nodes[first] for first in firsts]
+        self.node_numbers: list[int] = numbers.tolist()
         self._counts = np.bincount(numbers)
-        trips: dict[tuple[int, int, int, int], int] = {}
         ends = [
-            (self.site_numbers[edge.producer], edge.producer_port, self.site_numbers[edge.consumer], edge.consumer_port)
+            (self.node_numbers[edge.producer], edge.producer_port, self.node_numbers[edge.consumer], edge.consumer_port)
             for edge in self.problem.edges
         ]
+        trips: Counter[tuple[int, int, int, int]] = Counter()
         for key, edge in zip(ends, self.problem.edges, strict=True):
-            trips[key] = trips.get(key, 0) + edge.trips
+            trips[key] += edge.trips
         self.edges = [Edge(*key, count) for key, count in trips.items()]
         edge_numbers = {key: number for number, key in enumerate(trips)}
         self.edge_numbers = [edge_numbers[key] for key in ends]
 
-    def _place_buffers(self) -> None:
-        """Numbers all ports and then all edges, and notes which of them each block in memory belongs to."""
-        self._port_starts = np.cumsum([0, *(len(site.values) for site in self.sites)]).tolist()
-        self._work = np.zeros(self._port_starts[-1] + len(self.edges))
-        buffers = [
-            (self._port_starts[-1] + edge, *span)
-            for edge, span in zip(self.edge_numbers, self.lifetimes.copies, strict=True)
-        ]
-        for edge, number in zip(self.problem.edges, self.edge_numbers, strict=True):
-            self._work[self._port_starts[-1] + number] += edge.trips * FUSED_SHARE
-        arguments = set(self.problem.graph.params)
-        for site, number in zip(self.problem.sites, self.site_numbers, strict=True):
-            for port, value in enumerate(site.values, self._port_starts[number]):
-                is_stored = value in self.lifetimes.values
-                if site.op or value in arguments:
-                    self._work[port] += site.trips * (1 if is_stored else FUSED_SHARE)
-                if port - self._port_starts[number] >= site.uses:
-                    buffers.append((port, *self.lifetimes.values.get(value, NEVER)))
+    def _number_buffers(self) -> None:
+        """Numbers every port and then every edge, since each decides the size of some buffers.
+
+        For each buffer, `buffers` gives that number, and `first_points` and `last_points` its live range. For each
+        number, `_touches` counts how often such a block is read or written.
+        """
+        problem, stored = self.problem, self.liveness.buffers
+        self._port_starts = np.cumsum([0, *(len(node.values) for node in self.nodes)]).tolist()
+        first_edge = self._port_starts[-1]
+        self._touches = np.zeros(first_edge + len(self.edges))
+        buffers = []
+        for edge, number, live in zip(problem.edges, self.edge_numbers, self.copy_ranges, strict=True):
+            buffers.append((first_edge + number, *live))
+            self._touches[first_edge + number] += edge.trips * FUSED_FRACTION
+        arguments = set(problem.graph.params)
+        for node, number in zip(problem.nodes, self.node_numbers, strict=True):
+            first_port = self._port_starts[number]
+            for port, value in enumerate(node.values):
+                if node.op or value in arguments:
+                    self._touches[first_port + port] += node.trips * (1 if value in stored else FUSED_FRACTION)
+                if port >= node.num_operands:
+                    buffers.append((first_port + port, *stored.get(value, NEVER)))
         # The state is held twice while a snapshot of it is being saved.
-        for param in self.problem.graph.params[: self.problem.boundary.carried]:
-            index, port = self.problem.producers[param]
-            buffers.append((self._port_starts[self.site_numbers[index]] + port, 0, self.lifetimes.ticks - 1))
-        self.buffers, self.first_ticks, self.last_ticks = np.array(buffers, int).reshape(-1, 3).T
+        for param in problem.graph.params[: problem.boundary.carried]:
+            index, port = problem.producers[param]
+            buffers.append((self._port_starts[self.node_numbers[index]] + port, 0, self.liveness.points - 1))
+        self.buffers, self.first_points, self.last_points = np.array(buffers, int).reshape(-1, 3).T
 
-    def _prices(self, rent: np.ndarray) -> _solver.Prices:
-        paid = np.concatenate([[0], np.cumsum(rent)])
-        rents = np.bincount(self.buffers, paid[self.last_ticks + 1] - paid[self.first_ticks], len(self._work))
-        prices = (self._work / self.target.memory_bytes_per_s + rents).tolist()
-        ports = [prices[start:stop] for start, stop in zip(self._port_starts, self._port_starts[1:], strict=False)]
-        return _solver.Prices(ports, prices[self._port_starts[-1] :])
+    def _prices_at(self, memory_price: np.ndarray | None) -> _solver.Prices:
+        return self._free_memory if memory_price is None else self._prices(memory_price)
+
+    def _prices(self, memory_price: np.ndarray) -> _solver.Prices:
+        paid = np.concatenate([[0], np.cumsum(memory_price)])
+        holding = np.bincount(self.buffers, paid[self.last_points + 1] - paid[self.first_points], len(self._touches))
+        prices = (self._touches / self.target.memory_bytes_per_s + holding).tolist()
+        ports = [prices[start:stop] for start, stop in pairwise(self._port_starts)]
+        return _solver.Prices(ports=ports, copies=prices[self._port_starts[-1] :])
+
+    def _native_solver(self) -> _solver.Solver:
+        mesh, target = self.problem.mesh, self.target
+        sums = _slots_that_partial_sums_reach(self.nodes, self.edges)
+        return _solver.Solver(
+            network=native_network(mesh, target),
+            axes=[numbered(mesh.sub_axes_of(name), mesh) for name, size in mesh.axes if size > 1],
+            nodes=[
+                _native_node(node, int(count), reached, mesh, target)
+                for node, count, reached in zip(self.nodes, self._counts, sums, strict=True)
+            ],
+            edges=[_solver.Edge(**edge._asdict()) for edge in self.edges],
+        )
 
 
-def _sums_that_can_arise(sites: Sequence[Node], edges: Sequence[Edge]) -> list[set[int]]:
-    """For each site, the slots for deferred sums that a partial result could ever reach. The rest need no search."""
-    leaving: list[list[Edge]] = [[] for _ in sites]
+def _slots_that_partial_sums_reach(nodes: Sequence[Node], edges: Sequence[Edge]) -> list[set[int]]:
+    """Returns, for each node, the linear slots at which a partial sum could arrive. The solver can skip the others."""
+    leaving: list[list[Edge]] = [[] for _ in nodes]
     for edge in edges:
         leaving[edge.producer].append(edge)
-    reached: list[set[int]] = [set() for _ in sites]
-    waiting = [index for index, site in enumerate(sites) if site.rule.reduce_op is ReduceOp.SUM]
+    reached: list[set[int]] = [set() for _ in nodes]
+    waiting = [index for index, node in enumerate(nodes) if node.rule.reduce_op is ReduceOp.SUM]
     while waiting:
         for edge in leaving[waiting.pop()]:
-            if slots := set(sites[edge.consumer].rule.ports[edge.consumer_port].partial) - reached[edge.consumer]:
+            if slots := set(nodes[edge.consumer].rule.ports[edge.consumer_port].partial) - reached[edge.consumer]:
                 reached[edge.consumer] |= slots
                 waiting.append(edge.consumer)
     return reached
 
 
-def _native_site(site: Node, count: int, sums: set[int], mesh: Mesh, target: Target) -> _solver.Site:
-    def slot(factor: Factor | None, pinned: tuple | None) -> _solver.Slot:
-        moved = (
-            {num_shards: factor.moved(num_shards) for num_shards in _divisors(mesh.size)}
-            if factor and factor.moved
-            else {}
-        )
-        numbers = None if pinned is None else [mesh.sub_axes.index(sub_axis) for sub_axis in pinned]
-        return _solver.Slot(size=max(factor.size, 1) if factor else 0, pinned=numbers, moved=moved)
+def _native_node(node: Node, count: int, linear_slots: set[int], mesh: Mesh, target: Target) -> _solver.Node:
+    """Describes `count` like nodes to the solver as one."""
 
-    rule, trips = site.rule, site.trips * count
-    slots = [slot(*pair) for pair in zip(rule.factors, site.pinned, strict=False)]
-    slots += [slot(None, None if index in sums else ()) for index in range(len(slots), len(site.pinned))]
+    def factor_slot(factor: Factor, required: SubAxes | None) -> _solver.Slot:
+        sends = factor.comm_fraction
+        return _solver.Slot(
+            size=max(factor.size, 1),
+            required=None if required is None else numbered(required, mesh),
+            comm_fraction={shards: sends(shards) for shards in _divisors(mesh.size)} if sends else {},
+        )
+
+    rule, trips = node.rule, node.trips * count
+    slots = list(map(factor_slot, rule.factors, node.required))
+    for slot in range(len(slots), len(node.required)):
+        slots.append(_solver.Slot(size=0, required=None if slot in linear_slots else [], comm_fraction={}))
     ports = [
         _solver.Port(
-            _solver.ArrayType(value.shape, value.dtype.itemsize),
-            port.dims,
-            port.partial,
-            REDUCE_OPS.index(port.reduce_op),
-            index < site.uses,
+            type=_solver.ArrayType(shape=value.shape, item_bytes=value.dtype.itemsize),
+            dims=port.dims,
+            partial=port.partial,
+            reduce_op=REDUCE_OPS.index(port.reduce_op),
+            is_operand=index < node.num_operands,
         )
-        for index, (port, value) in enumerate(zip(rule.ports, site.values, strict=True))
+        for index, (port, value) in enumerate(zip(rule.ports, node.values, strict=True))
     ]
-    return _solver.Site(slots, rule.products, ports, float(trips), trips * rule.flops / target.flops_per_s)
+    return _solver.Node(
+        slots=slots,
+        compound_dims=rule.compound_dims,
+        ports=ports,
+        trips=float(trips),
+        work_s=trips * target.seconds(rule.work),
+    )
 
 
 @cache

@@ -1,4 +1,8 @@
-"""Which strategies a rule allows."""
+"""Decides which strategies a rule allows.
+
+A strategy gives each sub-axis of the mesh to one slot of the rule, or to none. A slot is one of the rule's factors, or
+one of its groups of operands whose partial sums may pass through. rules/factors.py has an example.
+"""
 
 import itertools
 import math
@@ -10,26 +14,28 @@ from meshcut.sharding import Mesh, SubAxes, num_shards
 
 
 def is_valid(rule: Rule, strategy: Strategy) -> bool:
+    """Returns whether no sub-axis is used twice, no split is forbidden, and compound dimensions fill up in order."""
     sub_axes = [sub_axis for slot in strategy for sub_axis in slot]
     if len(set(sub_axes)) < len(sub_axes) or len(strategy) != len(rule.factors) + len(rule.linear):
         return False
     for factor, slot in zip(rule.factors, strategy, strict=False):
-        if slot and factor.moved and math.isinf(factor.moved(num_shards(slot))):
+        if slot and factor.comm_fraction and math.isinf(factor.comm_fraction(num_shards(slot))):
             return False
     return all(
         num_shards(strategy[major]) >= rule.factors[major].size
-        for dim in rule.products
+        for dim in rule.compound_dims
         for major, minor in itertools.combinations(dim, 2)
         if strategy[minor]
     )
 
 
-def random_strategy(rule: Rule, pinned: Sequence[SubAxes | None], mesh: Mesh, rng: random.Random) -> Strategy:
-    strategy = tuple(sub_axes or () for sub_axes in pinned)
-    open_slots = [slot for slot, sub_axes in enumerate(pinned) if sub_axes is None]
+def random_strategy(rule: Rule, required: Sequence[SubAxes | None], mesh: Mesh, rng: random.Random) -> Strategy:
+    """Draws a valid strategy that has the `required` sub-axes in every slot where those are not None."""
+    strategy = tuple(sub_axes or () for sub_axes in required)
+    free_slots = [slot for slot, sub_axes in enumerate(required) if sub_axes is None]
     for sub_axis in rng.sample(mesh.sub_axes, len(mesh.sub_axes)):
-        if open_slots and rng.random() < 0.85:
-            slot = rng.choice(open_slots)
+        if free_slots and rng.random() < 0.85:
+            slot = rng.choice(free_slots)
             extended = (*strategy[:slot], (*strategy[slot], sub_axis), *strategy[slot + 1 :])
             strategy = extended if is_valid(rule, extended) else strategy
     return strategy

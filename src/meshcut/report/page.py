@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from meshcut.ir import Value
-from meshcut.planner.explanation import Explanation
+from meshcut.planner.explain.explanation import Explanation
 from meshcut.report import plan_summary, text
 from meshcut.sharding import Sharding, describe_sub_axes
 
@@ -55,7 +55,7 @@ def _data(plan: "Plan") -> dict[str, Any]:
         "peakArrays": [
             _array(explanation, each.value, each.sharding, each.value.name or str(each.source))
             | {"bytes": each.bytes, "kind": each.kind}
-            for each in explanation.held_at()[:PEAK_ARRAYS]
+            for each in explanation.live_at()[:PEAK_ARRAYS]
         ],
         "sentByAxis": plan_summary.sent_by(plan.transfers, "axes"),
         "collectives": [_collective(each, reason) for each, reason in zip(plan.transfers, reasons, strict=True)],
@@ -73,7 +73,7 @@ def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, A
         "file": source.file,
         "line": source.line,
         "place": str(source),
-        "backward": source.backward,
+        "backward": source.is_backward,
         "bytes": collective.bytes_each_time,
         "reason": reason,
     }
@@ -84,7 +84,7 @@ def _files(plan: Explanation) -> list[dict[str, Any]]:
     made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
     for value, sharding, source, name in plan_summary.arrays_of(plan):
         if source.file and value.rank:
-            made[source.file][source.line].setdefault((value.type, sharding, name, source.backward), value)
+            made[source.file][source.line].setdefault((value.type, sharding, name, source.is_backward), value)
 
     def largest(arrays: dict[tuple, Value]) -> list[dict[str, Any]]:
         keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_A_LINE]

@@ -7,7 +7,7 @@ from pathlib import Path
 from meshcut.compiler import Compiled
 from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import BadInput
-from meshcut.planner import advice
+from meshcut.planner.explain import advice
 from meshcut.report import page, plan_summary, text
 from meshcut.sharding import describe_sub_axes
 from meshcut.units import describe_bytes, parse_bytes
@@ -48,7 +48,7 @@ class Plan:
         plan, answers = self.compiled.explanation, {}
         for value, sharding, source, name in plan_summary.arrays_of(plan):
             if array == (str(source) if not value.name else name) and value.rank:
-                lines = [f"{value.type.describe(sharding)} = {name}" + " (backward)" * source.backward]
+                lines = [f"{value.type.describe(sharding)} = {name}" + " (backward)" * source.is_backward]
                 lines += [f'  "{axes}" comes from {origin}' for axes, origin in plan.origins(value).items()]
                 if copies := plan.replicated_over(sharding):
                     lines.append(f'  it is replicated over "{describe_sub_axes(copies)}"')

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 
 from meshcut.compiler import Compiled
 from meshcut.ir import ArrayType, Source, Value
-from meshcut.planner import route
-from meshcut.planner.explanation import Explanation
+from meshcut.planner import reshard_path
+from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import Kind, Sharding, Transfer, describe_sub_axes
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.spmd import Compute
@@ -49,9 +49,9 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
         return found[key]
 
     for number, edge in enumerate(plan.problem.edges):
-        producer, consumer = plan.problem.sites[edge.producer], plan.problem.sites[edge.consumer]
+        producer, consumer = plan.problem.nodes[edge.producer], plan.problem.nodes[edge.consumer]
         array, (old, new) = producer.values[edge.producer_port].type, plan.ends(edge)
-        for step in route(array.shape, array.dtype.itemsize, old, new, mesh, target) if old != new else ():
+        for step in reshard_path(array.shape, array.dtype.itemsize, old, new, mesh, target) if old != new else ():
             if step.kind is not Kind.SLICE:
                 source = consumer.source if consumer.source.file else producer.source
                 collective = note(source, step, array, edge.trips, step.kind.value)
@@ -80,7 +80,7 @@ def sent_by(collectives: list[Collective], attribute: str) -> list[tuple[str, in
 def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
     """Arrays as the planner counts them, and then whatever else the certified bound holds."""
     totals: Counter[str] = Counter()
-    for held in compiled.explanation.held_at():
+    for held in compiled.explanation.live_at():
         totals[held.kind] += held.bytes
     if totals["state"]:
         totals["snapshot for saving"] = totals["state"]
@@ -94,9 +94,9 @@ def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Sharding, Source, str]
     """The arguments, by name, and what each operation makes, by the operation's name."""
     arguments = set(plan.problem.graph.params)
     for value, (index, port) in plan.problem.producers.items():
-        site = plan.problem.sites[index]
-        if value in arguments or site.op:
-            yield value, plan.sharding(index, port), site.source, site.op.name if site.op else value.name
+        node = plan.problem.nodes[index]
+        if value in arguments or node.op:
+            yield value, plan.sharding(index, port), node.source, node.op.name if node.op else value.name
 
 
 def _axes(transfer: Transfer) -> str:

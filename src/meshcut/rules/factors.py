@@ -16,13 +16,14 @@ from typing import Any
 
 from meshcut.ir import Op
 from meshcut.sharding import ReduceOp, Sharding, SubAxes
+from meshcut.target import Work
 
 
 @dataclass(frozen=True, eq=False)
 class Factor:
     size: int
     """How many positions the work is divided over."""
-    moved: Callable[[int], float] | None = None
+    comm_fraction: Callable[[int], float] | None = None
     """Set if, split this many ways, the operation itself must communicate (a halo, say). It estimates what
     each device then sends, as a share of its blocks of the operands that have this factor. Infinity
     forbids that split. Only a rule that has such a factor split may call `ShardContext.transfer` or `ShardContext.fetch`."""  # noqa: E501
@@ -58,8 +59,8 @@ class Rule:
     linear: Sequence[Sequence[int]] = ()
     """Groups of operands in which the operation is jointly linear, so that a sum can be left for later:
     [[0, 1]] for a + b, and [[0], [1]] for a * b."""
-    flops: float = 0
-    """Arithmetic beyond reading the operands and writing the results."""
+    work: Work = Work()
+    """The arithmetic on the whole arrays, beyond reading and writing them. The target turns it into seconds."""
     lower: Callable[..., Any] | None = None
     """(ShardContext, *blocks) -> the result's block, or a list of them, in plain JAX. Padding in the operands is
     undefined. By default, padding on combined factors is masked and the operation is applied to the blocks."""
@@ -85,13 +86,18 @@ class Rule:
         results = [dims(term, value.shape) for term, value in zip(outputs or [""], op.results, strict=True)]
         return Rule(operands, results, **fields)
 
+    @property
+    def is_heavy(self) -> bool:
+        """Whether the operation does real arithmetic. XLA fuses the others into their neighbours."""
+        return self.work.amount > 0
+
     @cached_property
     def factors(self) -> tuple[Factor, ...]:
         arrays = (*self.results, *self.operands)
         return tuple(dict.fromkeys(factor for dims in arrays for dim in dims for factor in factors_of(dim)))
 
     @cached_property
-    def products(self) -> list[list[int]]:
+    def compound_dims(self) -> list[list[int]]:
         """The dimensions that are products of factors, in terms of positions in a strategy."""
         dims = [dim for dims in (*self.operands, *self.results) for dim in dims if type(dim) is tuple]
         return [[self.factors.index(factor) for factor in dim] for dim in dims]

@@ -1,4 +1,7 @@
-"""Rewrites a planned graph as one per-device program with explicit, totally ordered collectives."""
+"""SPMD partitioning: turns a sharded graph into one per-device program with explicit, totally ordered collectives.
+
+Start with program.py, which defines the result, and lowering.py, which lists the steps.
+"""
 
 from meshcut.spmd.partitioner import partition
 from meshcut.spmd.program import (
@@ -6,14 +9,19 @@ from meshcut.spmd.program import (
     AsyncDone,
     AsyncStart,
     Body,
+    Branch,
     Compute,
     Constant,
     Control,
     Instruction,
     MakePartial,
+    OptimizationBarrier,
+    PipelinedScan,
     Program,
     Reshard,
+    ScanLoop,
     Stream,
+    WhileLoop,
 )
 
 __all__ = [
@@ -21,13 +29,18 @@ __all__ = [
     "AsyncDone",
     "AsyncStart",
     "Body",
+    "Branch",
     "Compute",
     "Constant",
     "Control",
     "Instruction",
     "MakePartial",
+    "OptimizationBarrier",
+    "PipelinedScan",
     "Program",
     "Reshard",
+    "ScanLoop",
     "Stream",
+    "WhileLoop",
     "partition",
 ]

@@ -1,42 +1,52 @@
-"""Groups reshards into buckets, so that many small transfers pay for one round of messages.
+"""Groups reshards into buckets, so that many small transfers pay for only one round of messages.
 
-A reshard waits until some real work needs its result, and light work that depends on it waits with it. When one
-has to go, all that are ready go together, and take along later ones whose operands exist already. Waiting and
-going early both hold memory, so each is limited to a small share of what the program needs anyway.
+A reshard is delayed until some heavy instruction needs its result, and light instructions that depend on it are delayed
+with it. When one reshard has to go, all that are ready go together, along with later ones whose operands exist already:
+
+    a' = all_reduce(a)                  b = f(x)
+    b = f(x)                  ->        a', b' = all_reduce(a, b)
+    b' = all_reduce(b)                  c = matmul(a', b')
+    c = matmul(a', b')
+
+Delaying a reshard and issuing one early both hold memory, so each is limited.
 """
 
 from collections import deque
-from collections.abc import Iterable
 from typing import TypeGuard
 
-from meshcut.spmd.program import Array, AsyncDone, AsyncStart, Body, Compute, Control, Instruction, Program, Reshard
+from meshcut.spmd.memory import block_bytes, peak_bytes
+from meshcut.spmd.program import Body, Instruction, Program, Reshard, bodies_of, is_light
 
 MOST_SLACK_BYTES = 4 << 20
-"""Beyond this, bandwidth decides and a bucket gains nothing."""
-SLACK_SHARE = 0.05
+"""The most memory that bucketing may add. For messages larger than this, latency no longer matters."""
+SLACK_FRACTION = 0.06
+"""The most memory that bucketing may add, as a fraction of what the program needs anyway."""
 LOOKAHEAD = 32
 """How many later reshards are considered for going early."""
 
 
-def schedule(program: Program) -> None:
-    _schedule(program.main, min(MOST_SLACK_BYTES, SLACK_SHARE * live_bytes(program.main)))
+def bucket_reshards(program: Program) -> None:
+    """Reorders the program's instructions in place, and merges reshards that end up adjacent."""
+    _bucket_in(program.main, min(MOST_SLACK_BYTES, SLACK_FRACTION * peak_bytes(program.main)))
 
 
-def _schedule(body: Body, slack_bytes: float) -> None:
+def _bucket_in(body: Body, slack_bytes: float) -> None:
     for instruction in body.instructions:
-        for inner in instruction.bodies if isinstance(instruction, Control) else ():
-            _schedule(inner, slack_bytes)
-    body.instructions = _Scheduler(body, slack_bytes).run()
+        for inner in bodies_of(instruction):
+            _bucket_in(inner, slack_bytes)
+    body.instructions = _Bucketer(body, slack_bytes).run()
 
 
-class _Scheduler:
+class _Bucketer:
+    """Reorders one body. `ordered` is the result so far, and `waiting` holds the delayed instructions."""
+
     def __init__(self, body: Body, slack_bytes: float):
         self.body, self.slack_bytes = body, slack_bytes
         self.ordered: list[Instruction] = []
-        self.params, self.made = set(body.params), set(body.params)
+        self.params, self.defined = set(body.params), set(body.params)
         self.upcoming = deque(filter(_communicates, body.instructions))
         self.early: dict[Instruction, int] = {}
-        """Reshards that have gone ahead of their turn, and the bytes that this holds."""
+        """The reshards that were issued ahead of their turn, with the bytes that their results hold meanwhile."""
         self.waiting: list[Instruction] = []
         self.waiting_bytes = 0
 
@@ -57,11 +67,11 @@ class _Scheduler:
         return self.ordered
 
     def is_ready(self, instruction: Instruction) -> bool:
-        return all(operand in self.made for operand in instruction.operands)
+        return all(operand in self.defined for operand in instruction.operands)
 
     def issue(self, instruction: Instruction) -> None:
         self.ordered.append(instruction)
-        self.made.update(instruction.results)
+        self.defined.update(instruction.results)
 
     def wait(self, instruction: Instruction) -> None:
         self.waiting.append(instruction)
@@ -70,9 +80,11 @@ class _Scheduler:
             self.send_bucket()
 
     def held_by(self, instruction: Instruction) -> int:
-        return block_bytes([each for each in instruction.operands if each in self.made and each not in self.params])
+        """Returns the bytes that stay in memory for as long as `instruction` is delayed."""
+        return block_bytes([each for each in instruction.operands if each in self.defined and each not in self.params])
 
     def send_bucket(self) -> None:
+        """Issues every reshard that is ready as one bucket, and then the light instructions that waited for them."""
         bucket = [each for each in self.waiting if isinstance(each, Reshard) and self.is_ready(each)]
         still_waiting = [each for each in self.waiting if each not in bucket]
         for _, later in zip(range(LOOKAHEAD), self.upcoming, strict=False):
@@ -93,27 +105,3 @@ class _Scheduler:
 
 def _communicates(instruction: Instruction) -> TypeGuard[Reshard]:
     return type(instruction) is Reshard and not instruction.is_local
-
-
-def is_light(instruction: Instruction) -> bool:
-    """Whether it can be moved to another place without moving real work, or a rule's own collectives."""
-    if isinstance(instruction, Compute):
-        return not instruction.rule.flops and not instruction.transfers
-    return not isinstance(instruction, Control | AsyncStart | AsyncDone)
-
-
-def block_bytes(arrays: Iterable[Array]) -> int:
-    return sum(array.block_type.bytes for array in arrays)
-
-
-def live_bytes(body: Body) -> int:
-    """Roughly the most that the body holds at once."""
-    live, held_bytes, peak_bytes = set(body.results), block_bytes(body.results), 0
-    for instruction in reversed(body.instructions):
-        added = [operand for operand in dict.fromkeys(instruction.operands) if operand not in live]
-        live.update(added)
-        held_bytes += block_bytes(added)
-        inside = map(live_bytes, instruction.bodies) if isinstance(instruction, Control) else ()
-        peak_bytes = max(peak_bytes, held_bytes + max(inside, default=0))
-        held_bytes -= block_bytes([result for result in instruction.results if result in live])
-    return peak_bytes

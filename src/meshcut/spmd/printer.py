@@ -1,4 +1,4 @@
-"""A per-device program as text, in the project's notation:
+"""Prints a per-device program as text. A collective's line ends with the bytes that it sends, times its trips:
 
 %12 : bf16[1024/data, 4096/model, 5120] = reduce_scatter(%11)      model.py:88  587 MB x 48
 """
@@ -13,13 +13,15 @@ from meshcut.spmd.program import (
     AsyncDone,
     AsyncStart,
     Body,
-    Compute,
     Constant,
     Control,
     Instruction,
+    MakePartial,
+    PipelinedScan,
     Program,
     Reshard,
     Stream,
+    bodies_of,
 )
 from meshcut.spmd.traffic import Sending, sendings
 from meshcut.target import Target
@@ -27,6 +29,7 @@ from meshcut.units import describe_bytes
 
 
 def print_program(program: Program, target: Target) -> str:
+    """Returns the program as text, with source lines and traffic."""
     sent: dict[Instruction, list[Sending]] = defaultdict(list)
     for sending in sendings(program, target):
         sent[sending.instruction].append(sending)
@@ -40,7 +43,7 @@ def print_program(program: Program, target: Target) -> str:
 
 
 def program_hash(program: Program) -> str:
-    """Names everything that decides what devices do, and nothing else: not file names or line numbers."""
+    """Returns a hash of everything that decides what devices do. File names and line numbers are left out."""
     lines = [str(program.mesh), *(text for text, _ in _Printer(with_params=True).lines(program.main, ""))]
     return hashlib.sha256("\n".join(lines).encode()).hexdigest()[:16]
 
@@ -66,7 +69,7 @@ class _Printer:
                 continue
             call = f"{self.verb(instruction)}({self.use(instruction.operands)})"
             yield f"{indent}{', '.join(map(self.define, instruction.results))} = {call}", instruction
-            for inner in instruction.bodies if isinstance(instruction, Control) else ():
+            for inner in bodies_of(instruction):
                 yield from self.lines(inner, indent + "    ")
         yield f"{indent}return {self.use(body.results)}", None
 
@@ -75,8 +78,9 @@ class _Printer:
             kinds = "+".join(dict.fromkeys(transfer.kind.value for transfer, _ in instruction.transfers))
             if isinstance(instruction, Stream):
                 return f"stream {kinds} in slabs of {','.join(str(len(slab)) for slab in instruction.slabs)}"
-            return f"begin {kinds}" if isinstance(instruction, AsyncStart) else kinds
-        if not isinstance(instruction, Compute | Control):
-            return "finish" if isinstance(instruction, AsyncDone) else "unreduce"
+            return f"start {kinds}" if isinstance(instruction, AsyncStart) else kinds
+        if isinstance(instruction, AsyncDone | MakePartial | Constant):
+            return "done" if isinstance(instruction, AsyncDone) else "make_partial"
         shows_params = self.with_params or isinstance(instruction, Control)
-        return instruction.op.name + (describe_params(instruction.op) if shows_params else "")
+        name = "pipelined_scan" if isinstance(instruction, PipelinedScan) else instruction.op.name
+        return name + (describe_params(instruction.op) if shows_params else "")

@@ -1,12 +1,27 @@
-"""The per-device program: one list of instructions that every device runs, on its own blocks."""
+"""Defines the per-device program: one list of instructions that every device runs on its own blocks.
+
+Every array has a sharding, and every movement of data is an instruction. `x @ w`, with the contracted dimension split
+over "model", becomes
+
+    %0 : f32[8, 64/model] = argument(x)
+    %1 : f32[64/model, 32] = argument(w)
+    %2 : f32[8, 32] partial(model) = dot_general(%0, %1)
+    %3 : f32[8/model, 32] = reduce_scatter(%2)
+
+Since all devices run the same list, they all issue the same collectives in the same order.
+"""
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from meshcut.ir import ArrayType, Op, Source, Value
+from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
+from meshcut.ir.control_flow import trips_of
 from meshcut.rules import Rule, Strategy
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
+
+TypedTransfer = tuple[Transfer, Any]
+"""A transfer, and the dtype of the array that it moves."""
 
 
 @dataclass(eq=False, slots=True)
@@ -18,10 +33,12 @@ class Array:
 
     @property
     def type(self) -> ArrayType:
+        """The type of the whole array."""
         return self.value.type
 
     @property
     def block_type(self) -> ArrayType:
+        """The type of one device's block, padding included."""
         return ArrayType(self.sharding.block_shape(self.value.shape), self.value.dtype)
 
     def __str__(self) -> str:
@@ -30,7 +47,7 @@ class Array:
 
 @dataclass(eq=False, slots=True)
 class Constant:
-    """Makes a replicated array from `Value.constant`."""
+    """Makes a replicated array from `Value.constant`. It has no operands."""
 
     operands: list[Array]
     results: list[Array]
@@ -39,7 +56,7 @@ class Constant:
 
 @dataclass(eq=False, slots=True)
 class Compute:
-    """Runs an operation's rule on blocks."""
+    """Runs one operation on this device's blocks, as the operation's rule prescribes for the chosen strategy."""
 
     operands: list[Array]
     results: list[Array]
@@ -47,17 +64,20 @@ class Compute:
     op: Op
     rule: Rule
     strategy: Strategy
-    transfers: list[tuple[Transfer, Any]] = field(default_factory=list)
-    """What the rule itself communicates, such as halos, in order and with dtypes."""
+    work_s: float = 0.0
+    """The predicted time of the arithmetic, if it is divided evenly over the mesh."""
+    transfers: list[TypedTransfer] = field(default_factory=list)
+    """The communication that the rule does itself, such as halo exchanges, in order."""
 
     @property
-    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
-        return [[move] for move in self.transfers]
+    def buckets(self) -> list[list[TypedTransfer]]:
+        """The transfers, grouped into the collectives that carry them."""
+        return [[transfer] for transfer in self.transfers]
 
 
 @dataclass(eq=False, slots=True)
 class Reshard:
-    """Moves each operand into its result's sharding. Several make a bucket, and travel as one collective."""
+    """Moves each operand into the sharding of the matching result. Several travel together as one collective."""
 
     operands: list[Array]
     results: list[Array]
@@ -68,41 +88,42 @@ class Reshard:
         return self.sources[0]
 
     @property
-    def transfers(self) -> list[tuple[Transfer, Any]]:
+    def transfers(self) -> list[TypedTransfer]:
         return [
             (Transfer(old.value.shape, old.sharding, new.sharding), old.value.dtype)
             for old, new in zip(self.operands, self.results, strict=True)
         ]
 
     @property
-    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
-        """The collectives that it travels as."""
+    def buckets(self) -> list[list[TypedTransfer]]:
+        """The transfers, grouped into the collectives that carry them."""
         return [self.transfers]
 
     @property
     def is_local(self) -> bool:
+        """Whether each device only slices its own blocks, and so sends nothing."""
         return all(transfer.kind is Kind.SLICE for transfer, _ in self.transfers)
 
 
 @dataclass(eq=False, slots=True)
 class AsyncStart(Reshard):
-    """A reshard that travels while later instructions run. Only a AsyncDone may use its results."""
+    """Starts a reshard that travels while later instructions run. Only an AsyncDone may use its results."""
 
 
 @dataclass(eq=False, slots=True)
 class Stream(AsyncStart):
-    """A AsyncStart of stacks that travel in slabs of rows, while one scan works through them.
+    """Starts a reshard of a scan's stacked inputs or outputs, which travel in slabs of rows while that scan runs.
 
-    That scan may read an incoming stream's results before their AsyncDone. A stream that leaves stands after its scan,
-    but is the only user of those results, so each slab can go once the scan has made it.
+    An incoming stream stands before its scan, which may read each row as soon as it arrives. An outgoing stream stands
+    after its scan, but is the only user of those outputs, so each slab can leave as soon as the scan has written it.
     """
 
     slabs: tuple[range, ...]
-    """In the order of the scan's trips."""
-    leaves: bool
+    """The rows of each slab, in the order of the scan's trips."""
+    is_outgoing: bool
 
     @property
-    def buckets(self) -> list[list[tuple[Transfer, Any]]]:
+    def buckets(self) -> list[list[TypedTransfer]]:
         return [
             [(replace(transfer, shape=(len(slab), *transfer.shape[1:])), dtype) for transfer, dtype in self.transfers]
             for slab in self.slabs
@@ -120,7 +141,7 @@ class AsyncDone:
 
 @dataclass(eq=False, slots=True)
 class MakePartial:
-    """Makes a sum partial over more parts, with no communication: the first device keeps it, the rest hold zero."""
+    """Makes a sum partial over more sub-axes without communication: one device keeps it, and the others hold zero."""
 
     operands: list[Array]
     results: list[Array]
@@ -129,9 +150,9 @@ class MakePartial:
 
 @dataclass(eq=False, slots=True)
 class Control:
-    """A scan, while, cond or barrier, as described in ir/graph.py, or a pipeline (overlap/pipeline.py).
+    """The base class of the instructions for the control flow in ir/control_flow.py.
 
-    Shardings do not change across its edges.
+    No array changes its sharding as it enters or leaves a body.
     """
 
     operands: list[Array]
@@ -139,8 +160,51 @@ class Control:
     source: Source
     op: Op
     bodies: list["Body"]
+
+    @property
+    def trips(self) -> int:
+        """How many times the bodies are expected to run."""
+        return trips_of(self.op)
+
+
+@dataclass(eq=False, slots=True)
+class ScanLoop(Control):
+    """Runs a scan, whose one body is `bodies[0]`."""
+
+    op: Scan
     outflow: Stream | None = None
-    """The stream that takes some of a scan's results away as they are made."""
+    """The outgoing stream that takes some of the outputs away as they are written."""
+
+
+@dataclass(eq=False, slots=True)
+class PipelinedScan(Control):
+    """Runs a scan whose body is cut into three (prefetch, main, drain) that run one trip apart.
+
+    overlap/loop_pipelining.py says what each takes and returns.
+    """
+
+    op: Scan
+
+
+@dataclass(eq=False, slots=True)
+class WhileLoop(Control):
+    """Runs a while loop. The bodies are the test, whose result is replicated, and the loop's body."""
+
+    op: While
+
+
+@dataclass(eq=False, slots=True)
+class Branch(Control):
+    """Runs the one body that the first operand picks. That operand is replicated, so all devices pick the same."""
+
+    op: Cond
+
+
+@dataclass(eq=False, slots=True)
+class OptimizationBarrier(Control):
+    """Passes its operands through, and stops XLA from moving or merging work across it. It has no bodies."""
+
+    op: Barrier
 
 
 Instruction = Constant | Compute | Reshard | AsyncDone | MakePartial | Control
@@ -148,18 +212,35 @@ Instruction = Constant | Compute | Reshard | AsyncDone | MakePartial | Control
 
 @dataclass(eq=False, slots=True)
 class Body:
+    """A list of instructions with parameters and results. It is the per-device counterpart of a Region."""
+
     params: list[Array]
     instructions: list[Instruction]
     results: list[Array]
 
     def walk(self) -> Iterator[Instruction]:
+        """Yields every instruction in program order, each before those nested inside it."""
         for instruction in self.instructions:
             yield instruction
-            for body in instruction.bodies if isinstance(instruction, Control) else ():
+            for body in bodies_of(instruction):
                 yield from body.walk()
 
 
 @dataclass(eq=False)
 class Program:
+    """The code that every device of a mesh runs for one function."""
+
     mesh: Mesh
     main: Body
+
+
+def bodies_of(instruction: Instruction) -> list[Body]:
+    """Returns the bodies nested directly inside an instruction."""
+    return instruction.bodies if isinstance(instruction, Control) else []
+
+
+def is_light(instruction: Instruction) -> bool:
+    """Returns whether an instruction can be moved without moving heavy arithmetic, control flow or a rule's halos."""
+    if isinstance(instruction, Compute):
+        return not instruction.rule.is_heavy and not instruction.transfers
+    return not isinstance(instruction, Control | AsyncStart | AsyncDone)

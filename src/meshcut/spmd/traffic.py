@@ -1,4 +1,4 @@
-"""What a program sends in one step."""
+"""Counts the bytes and the collectives that a program sends in one call."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -6,26 +6,28 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshcut.ir import Source
-from meshcut.planner import WHILE_TRIPS
 from meshcut.sharding import Kind, Transfer
 from meshcut.sharding.collective_plan import sent_elements
-from meshcut.spmd.program import Body, Compute, Control, Program, Reshard
+from meshcut.spmd.program import Body, Branch, Compute, Control, Program, Reshard
 from meshcut.target import Target
 
 
 @dataclass(frozen=True)
 class Traffic:
+    """The totals for one call, with loop trips counted."""
+
     sent_bytes: int
-    """By the device that sends most. Of a cond's branches the costliest counts."""
+    """The payload of the device that sends most. For a branch, the costliest case counts."""
     collectives: int
 
 
 @dataclass(frozen=True)
 class Sending:
-    """One array on the move. Several share an instruction when they travel in one bucket."""
+    """One transfer of one array. Several share an instruction when they travel in one bucket."""
 
     instruction: Compute | Reshard
     position: int
+    """The place of the transfer among the instruction's own."""
     transfer: Transfer
     bytes_each_time: int
     trips: int
@@ -40,13 +42,15 @@ class Sending:
 
 
 def traffic(program: Program, target: Target) -> Traffic:
+    """Returns the program's totals."""
+
     def total(body: Body) -> np.ndarray:
-        """Bytes for each device, and then the number of collectives."""
+        """Returns the bytes that each device sends, followed by the number of collectives."""
         sums = np.zeros(program.mesh.size + 1, np.int64)
         for instruction in body.instructions:
             if isinstance(instruction, Control) and instruction.bodies:
                 inner = [total(each) for each in instruction.bodies]
-                sums += np.max(inner, 0) if instruction.op.name == "cond" else trips_of(instruction) * sum(inner)
+                sums += np.max(inner, 0) if isinstance(instruction, Branch) else instruction.trips * sum(inner)
             elif isinstance(instruction, Compute | Reshard):
                 for bucket in instruction.buckets:
                     moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
@@ -60,11 +64,13 @@ def traffic(program: Program, target: Target) -> Traffic:
 
 
 def sendings(program: Program, target: Target) -> Iterator[Sending]:
+    """Yields every transfer that sends data, in program order."""
+
     def visit(body: Body, trips: int) -> Iterator[Sending]:
         for instruction in body.instructions:
             if isinstance(instruction, Control):
                 for inner in instruction.bodies:
-                    yield from visit(inner, trips * trips_of(instruction))
+                    yield from visit(inner, trips * instruction.trips)
             elif isinstance(instruction, Compute | Reshard):
                 for position, (transfer, dtype) in enumerate(instruction.transfers):
                     if transfer.kind is not Kind.SLICE:
@@ -72,7 +78,3 @@ def sendings(program: Program, target: Target) -> Iterator[Sending]:
                         yield Sending(instruction, position, transfer, sent, trips)
 
     return visit(program.main, 1)
-
-
-def trips_of(control: Control) -> int:
-    return control.op.params.get("length", WHILE_TRIPS if control.op.name == "while" else 1)

@@ -1,7 +1,9 @@
 """Checks a per-device program from first principles, before anything is compiled or run.
 
-It shares no logic with the planner or the partitioner: each sharding is derived again from the operation's factors. If
-it passes, devices that must agree hold the same data, so all of them take the same path through the same collectives.
+The verifier shares no logic with the planner or the partitioner. It derives each sharding again from the operation's
+factors. If the program passes, devices that must agree on a branch or a loop's test hold the same data, so all of them
+issue the same collectives in the same order. It also checks that no reshard passes through a block larger than both of
+its ends, which is the guarantee that nothing is replicated as a fallback.
 """
 
 import math
@@ -17,14 +19,19 @@ from meshcut.spmd.program import (
     AsyncDone,
     AsyncStart,
     Body,
+    Branch,
     Compute,
     Constant,
     Control,
     Instruction,
     MakePartial,
+    OptimizationBarrier,
+    PipelinedScan,
     Program,
     Reshard,
+    ScanLoop,
     Stream,
+    WhileLoop,
 )
 
 
@@ -32,28 +39,33 @@ class InvalidProgram(MeshcutError):
     """The compiler, or a custom rule, produced a program that could give a wrong answer."""
 
 
-def verify(program: Program, whole_routes: bool = True) -> None:
-    """Overlap cuts routes into pieces, so their bound on memory can only be checked before it."""
-    checker = _Checker(program.mesh, whole_routes)
-    checker.body(program.main)
+def verify(program: Program, whole_paths: bool = True) -> None:
+    """Raises InvalidProgram if the program could give a wrong answer.
+
+    Overlap cuts reshard paths into pieces, so a program that has been overlapped is checked with `whole_paths=False`.
+    """
+    verifier = _Verifier(program.mesh, whole_paths)
+    verifier.body(program.main)
     for array in (*program.main.params, *program.main.results):
-        checker.require(not array.sharding.partial, "an argument or result is left partial", array)
+        verifier.require(not array.sharding.partial, "an argument or result is left partial", array)
 
 
-class _Journey(NamedTuple):
-    """The reshards that an array has come through, since its value was made. Sizes are of blocks, in elements."""
+class _Path(NamedTuple):
+    """The block sizes, in elements, that an array has had since its value was defined: the first, and the largest."""
 
     first: int
     largest: int
 
 
-class _Checker:
-    def __init__(self, mesh: Mesh, whole_routes: bool):
-        self.whole_routes = whole_routes
+class _Verifier:
+    """Walks a program once, and checks each instruction against what has been defined before it."""
+
+    def __init__(self, mesh: Mesh, whole_paths: bool):
+        self.whole_paths = whole_paths
         self.mesh_sub_axes = frozenset(mesh.sub_axes)
         self.defined: set[Array] = set()
-        self.sound_shardings: set[Sharding] = set()
-        self.journeys: dict[Array, _Journey] = {}
+        self.checked_shardings: set[Sharding] = set()
+        self.paths: dict[Array, _Path] = {}
         self.streams_read: set[Stream] = set()
         self.source = Source()
 
@@ -66,49 +78,47 @@ class _Checker:
 
     def body(self, body: Body) -> None:
         visible: set[Array] = set()
-        flying: list[list[Array]] = []
+        in_flight: list[list[Array]] = []
         self.define(body.params, visible)
         for instruction in body.instructions:
             self.source = instruction.source
             if isinstance(instruction, AsyncDone):
-                self.require(instruction.operands in flying, "a transfer is finished that is not on its way")
-                flying.remove(instruction.operands)
+                self.require(instruction.operands in in_flight, "a transfer is finished that is not on its way")
+                in_flight.remove(instruction.operands)
             else:
-                streamed = self.streams(instruction, body, flying) if isinstance(instruction, Control) else []
+                streamed = self.streams(instruction, body, in_flight) if isinstance(instruction, ScanLoop) else []
                 settled = [operand for operand in instruction.operands if operand not in streamed]
                 self.use(settled, visible, arrived=not isinstance(instruction, Reshard))
             if isinstance(instruction, AsyncStart):
-                flying.append(instruction.results)
+                in_flight.append(instruction.results)
             self.define(instruction.results, set() if isinstance(instruction, AsyncStart) else visible)
             self.instruction(instruction)
-        self.require(not flying, "a transfer is never finished")
+        self.require(not in_flight, "a transfer is never finished")
         self.use(body.results, visible, arrived=True)
 
-    def streams(self, loop: Control, body: Body, flying: list[list[Array]]) -> list[Array]:
-        """Checks the streams that a loop reads and fills. Returns the operands that it may read before their AsyncDone."""  # noqa: E501
-        if loop.op.name != "scan":
-            self.require(not loop.outflow, "only a scan can fill a stream", loop.op.name)
-            return []
-        consts, carries = loop.op.params["num_consts"], loop.op.params["num_carry"]
-        if leaving := loop.outflow:
-            self.slabs(leaving, loop)
+    def streams(self, loop: ScanLoop, body: Body, in_flight: list[list[Array]]) -> list[Array]:
+        """Checks the streams that a scan reads and fills. Returns the operands that it may read while in flight."""
+        consts, carries, _ = loop.op.split_operands(loop.operands)
+        _, outputs = loop.op.split_results(loop.results)
+        if outgoing := loop.outflow:
+            self.slabs(outgoing, loop)
             uses = [*(operand for each in body.instructions for operand in each.operands), *body.results]
-            is_own = all(array in loop.results[carries:] and uses.count(array) == 1 for array in leaving.operands)
+            is_own = all(array in outputs and uses.count(array) == 1 for array in outgoing.operands)
             self.require(
-                leaving.leaves and is_own and leaving in body.instructions, "a stream takes what is not its own"
+                outgoing.is_outgoing and is_own and outgoing in body.instructions, "a stream takes what is not its own"
             )
-        inflows = (each for each in body.instructions if isinstance(each, Stream) and each.results in flying)
-        for stream in (each for each in inflows if not each.leaves and each.results[0] in loop.operands):
+        inflows = (each for each in body.instructions if isinstance(each, Stream) and each.results in in_flight)
+        for stream in (each for each in inflows if not each.is_outgoing and each.results[0] in loop.operands):
             self.slabs(stream, loop)
             self.require(stream not in self.streams_read, "two loops read one stream")
             self.streams_read.add(stream)
-            return [array for array in stream.results if array not in loop.operands[: consts + carries]]
+            return [array for array in stream.results if array not in (*consts, *carries)]
         return []
 
-    def slabs(self, stream: Stream, loop: Control) -> None:
-        in_order = stream.slabs[::-1] if loop.op.params["reverse"] else stream.slabs
+    def slabs(self, stream: Stream, loop: ScanLoop) -> None:
+        in_order = stream.slabs[::-1] if loop.op.reverse else stream.slabs
         rows = [row for slab in in_order for row in slab]
-        self.require(rows == list(range(loop.op.params["length"])), "a stream's slabs do not follow its loop's trips")
+        self.require(rows == list(range(loop.op.length)), "a stream's slabs do not follow its loop's trips")
         for array in (*stream.operands, *stream.results):
             self.require(not array.sharding.dims[0], "a stream's rows are split", array)
 
@@ -120,20 +130,21 @@ class _Checker:
             visible.add(array)
 
     def use(self, arrays: Sequence[Array], visible: set[Array], arrived: bool) -> None:
+        """Checks that arrays are defined. `arrived` says that they are used as they are, and not resharded again."""
         for array in arrays:
             self.require(array in visible, "an array is used before it is defined", array)
             if arrived:
-                self.end_journey(array)
+                self.end_path(array)
 
     def sharding(self, sharding: Sharding, shape: tuple[int, ...]) -> None:
         self.require(len(sharding.dims) == len(shape), "a sharding has the wrong rank", sharding, shape)
-        if sharding not in self.sound_shardings:
+        if sharding not in self.checked_shardings:
             self.distinct([*sharding.split_sub_axes, *sharding.partial], sharding.describe(shape))
-            self.sound_shardings.add(sharding)
+            self.checked_shardings.add(sharding)
 
     def distinct(self, sub_axes: list[SubAxis], what: object) -> None:
         self.require(
-            len(self.mesh_sub_axes & {*sub_axes}) == len(sub_axes), "a mesh part is unknown or used twice", what
+            len(self.mesh_sub_axes & {*sub_axes}) == len(sub_axes), "a sub-axis is unknown or used twice", what
         )
 
     def instruction(self, instruction: Instruction) -> None:
@@ -150,9 +161,9 @@ class _Checker:
             case AsyncDone():
                 self.alike(instruction.operands, instruction.results)
             case MakePartial():
-                self.unreduce(instruction.operands[0], instruction.results[0])
+                self.make_partial(instruction.operands[0], instruction.results[0])
             case Control():
-                getattr(self, f"control_{instruction.op.name}")(instruction)
+                self.control(instruction)
                 for body in instruction.bodies:
                     self.body(body)
 
@@ -173,27 +184,30 @@ class _Checker:
             self.partial(array, allowed, ReduceOp.SUM)
         for array, dims in zip(instruction.results, rule.results, strict=True):
             self.dims(array, dims, split)
-            owed = {sub_axis for _, sub_axes in deferred for sub_axis in sub_axes}
+            unreduced = {sub_axis for _, sub_axes in deferred for sub_axis in sub_axes}
             if rule.reduce_op:
-                owed |= {sub_axis for sub_axes in split.values() for sub_axis in sub_axes} - {
+                unreduced |= {sub_axis for sub_axes in split.values() for sub_axis in sub_axes} - {
                     *array.sharding.split_sub_axes
                 }
-            self.partial(array, owed, rule.reduce_op or ReduceOp.SUM)
+            self.partial(array, unreduced, rule.reduce_op or ReduceOp.SUM)
 
-        shares_sent = [factor.moved(num_shards(sub_axes)) for factor, sub_axes in split.items() if factor.moved]
-        self.require(math.inf not in shares_sent, "a rule forbids this split", op.name)
-        self.require(shares_sent or not instruction.transfers, "a rule communicates without saying so", op.name)
+        fractions_sent = [
+            factor.comm_fraction(num_shards(sub_axes)) for factor, sub_axes in split.items() if factor.comm_fraction
+        ]
+        self.require(math.inf not in fractions_sent, "a rule forbids this split", op.name)
+        self.require(fractions_sent or not instruction.transfers, "a rule communicates without saying so", op.name)
         for transfer, _ in instruction.transfers:
             self.transfer(transfer)
 
     def dims(self, array: Array, dims: Sequence[Dim], split: dict[Factor, tuple[SubAxis, ...]]) -> None:
+        """Checks that each dimension is split by exactly the sub-axes of its factors."""
         for actual, dim in zip(array.sharding.dims, dims, strict=True):
             expected: tuple[SubAxis, ...] = ()
-            majors_are_spent = True
+            majors_are_full = True
             for factor in factors_of(dim):
                 sub_axes = split.get(factor, ())
-                self.require(majors_are_spent or not sub_axes, "a minor factor is split before its major one", array)
-                majors_are_spent &= isinstance(dim, AnyOf) or num_shards(sub_axes) >= factor.size
+                self.require(majors_are_full or not sub_axes, "a minor factor is split before its major one", array)
+                majors_are_full &= isinstance(dim, AnyOf) or num_shards(sub_axes) >= factor.size
                 expected += sub_axes
             self.require(actual == expected, "an array is not split as its rule and strategy say", array)
 
@@ -215,61 +229,78 @@ class _Checker:
         self.require(old.type == new.type, "a reshard changes a type", old, new)
         self.transfer(Transfer(old.type.shape, old.sharding, new.sharding))
         size = old.block_type.size
-        first, largest = self.journeys.get(old, _Journey(size, size))
-        self.journeys[new] = _Journey(first, max(largest, size))
-        if new.value is not old.value:  # A sharding that was chosen for its own sake: by a constraint, or to be shared.
-            self.end_journey(new)
-            del self.journeys[new]
+        first, largest = self.paths.get(old, _Path(size, size))
+        self.paths[new] = _Path(first, max(largest, size))
+        if new.value is not old.value:  # A constraint or a reshard point chose this sharding, so the path ends here.
+            self.end_path(new)
+            del self.paths[new]
 
-    def end_journey(self, array: Array) -> None:
-        if self.whole_routes and (journey := self.journeys.get(array)):
-            is_bounded = journey.largest <= max(journey.first, array.block_type.size)
-            self.require(is_bounded, "a route passes through a block larger than both of its ends", array)
+    def end_path(self, array: Array) -> None:
+        if self.whole_paths and (path := self.paths.get(array)):
+            is_bounded = path.largest <= max(path.first, array.block_type.size)
+            self.require(is_bounded, "a reshard passes through a block larger than both of its ends", array)
 
-    def unreduce(self, old: Array, new: Array) -> None:
-        self.require(old.type == new.type and old.sharding.dims == new.sharding.dims, "unreduce moves data", old, new)
+    def make_partial(self, old: Array, new: Array) -> None:
+        self.require(
+            old.type == new.type and old.sharding.dims == new.sharding.dims, "making a sum partial moves data", old, new
+        )
         are_sums = old.sharding.reduce_op is new.sharding.reduce_op is ReduceOp.SUM
-        self.require(are_sums and {*old.sharding.partial} <= {*new.sharding.partial}, "unreduce drops terms", old, new)
+        self.require(
+            are_sums and {*old.sharding.partial} <= {*new.sharding.partial},
+            "making a sum partial drops terms",
+            old,
+            new,
+        )
 
-    def control_barrier(self, barrier: Control) -> None:
-        self.alike(barrier.operands, barrier.results)
+    def control(self, control: Control) -> None:
+        match control:
+            case OptimizationBarrier():
+                self.alike(control.operands, control.results)
+            case ScanLoop():
+                self.scan(control, *control.bodies)
+            case PipelinedScan():
+                self.pipelined_scan(control, *control.bodies)
+            case WhileLoop():
+                self.while_loop(control, *control.bodies)
+            case Branch():
+                self.predicate(control.operands[0])
+                for body in control.bodies:
+                    self.alike(control.operands[1:], body.params)
+                    self.alike(control.results, body.results)
+            case _:
+                self.require(False, "the control flow is of an unknown kind", control.op.name)
 
-    def control_scan(self, loop: Control) -> None:
-        consts, carries, (body,) = loop.op.params["num_consts"], loop.op.params["num_carry"], loop.bodies
-        unstacked = consts + carries
-        self.alike(loop.operands[:unstacked], body.params[:unstacked])
-        self.alike(loop.operands[consts:unstacked], body.results[:carries])
-        self.alike(loop.operands[consts:unstacked], loop.results[:carries])
-        self.alike(loop.operands[unstacked:], body.params[unstacked:], stacked=True)
-        self.alike(loop.results[carries:], body.results[carries:], stacked=True)
+    def scan(self, loop: ScanLoop | PipelinedScan, body: Body) -> None:
+        consts, carries, inputs = loop.op.split_operands(loop.operands)
+        const_params, carry_params, input_rows = loop.op.split_operands(body.params)
+        updates, output_rows = loop.op.split_results(body.results)
+        final, outputs = loop.op.split_results(loop.results)
+        self.alike(consts, const_params)
+        for others in (carry_params, updates, final):
+            self.alike(carries, others)
+        self.alike(inputs, input_rows, stacked=True)
+        self.alike(outputs, output_rows, stacked=True)
 
-    def control_pipeline(self, loop: Control) -> None:
-        consts, carries, (ahead, main, behind) = loop.op.params["num_consts"], loop.op.params["num_carry"], loop.bodies
-        taken, kept = len(loop.operands), len(main.results) - len(behind.params)
-        self.alike([*main.params[:consts], *main.params[consts + carries : taken]], ahead.params)
-        self.alike(ahead.results, main.params[taken:])
-        self.alike(main.results[kept:], behind.params)
-        whole = Body(main.params[:taken], [], [*main.results[:kept], *behind.results])
-        self.control_scan(Control(loop.operands, loop.results, loop.source, loop.op, [whole]))
+    def pipelined_scan(self, loop: PipelinedScan, prefetch: Body, main: Body, drain: Body) -> None:
+        taken, kept = len(loop.operands), len(main.results) - len(drain.params)
+        consts, _, rows = loop.op.split_operands(main.params[:taken])
+        self.alike([*consts, *rows], prefetch.params)
+        self.alike(prefetch.results, main.params[taken:])
+        self.alike(main.results[kept:], drain.params)
+        self.scan(loop, Body(main.params[:taken], [], [*main.results[:kept], *drain.results]))
 
-    def control_while(self, loop: Control) -> None:
-        test, body = loop.bodies
+    def while_loop(self, loop: WhileLoop, test: Body, body: Body) -> None:
         self.alike(loop.operands, test.params)
         self.alike(loop.operands, body.params)
-        self.alike(loop.operands[loop.op.params["num_consts"] :], body.results)
+        self.alike(loop.op.split_operands(loop.operands)[1], body.results)
         self.alike(body.results, loop.results)
         self.predicate(*test.results)
-
-    def control_cond(self, branch: Control) -> None:
-        self.predicate(branch.operands[0])
-        for body in branch.bodies:
-            self.alike(branch.operands[1:], body.params)
-            self.alike(branch.results, body.results)
 
     def predicate(self, array: Array) -> None:
         self.require(_is_replicated(array), "devices could disagree on a branch or a loop's test", array)
 
     def alike(self, outer: Sequence[Array], inner: Sequence[Array], stacked: bool = False) -> None:
+        """Checks that arrays have equal types and shardings, apart from a leading dimension if `outer` is stacked."""
         self.require(len(outer) == len(inner), "control flow passes the wrong number of arrays", len(outer), len(inner))
         for one, other in zip(outer, inner, strict=True):
             sharding = Sharding(((),) * stacked + other.sharding.dims, other.sharding.partial, other.sharding.reduce_op)

@@ -8,6 +8,7 @@ from meshcut.ir import Op
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp
+from meshcut.target import Work
 
 
 @rule("dot_general")
@@ -22,4 +23,6 @@ def dot(op: Op) -> Rule:
         *(factor for factor in right if factor not in left),
     ]
     flops = 2 * op.results[0].type.size * math.prod(op.operands[0].shape[dim] for dim in left_summed)
-    return Rule([left, right], [result], ReduceOp.OR if op.results[0].dtype == np.bool_ else ReduceOp.SUM, flops=flops)
+    return Rule(
+        [left, right], [result], ReduceOp.OR if op.results[0].dtype == np.bool_ else ReduceOp.SUM, work=Work(flops)
+    )

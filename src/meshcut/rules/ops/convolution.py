@@ -22,6 +22,7 @@ from meshcut.rules.helpers.halo import Reach, Sweep, cut, filled, pick, read, sp
 from meshcut.rules.helpers.regroup import ShardedValue, divide, drift, merge, with_dims
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp, SubAxes, ceil_div, num_shards
+from meshcut.target import Work
 
 
 class _Spatial(NamedTuple):
@@ -112,7 +113,7 @@ def convolve(op: Op) -> Rule:
         dims[1][filter_dim], dims[2][output_dim] = (swept, None) if is_summed else (None, swept)
     inputs, weights, outputs = ([each[dim] for dim in range(len(output))] for each in dims)
     flops = 2 * math.prod(output) * math.prod(filters) / max(filters[filter_spec[0]], 1)
-    return Rule([inputs, weights], [outputs], ReduceOp.SUM, flops=flops, lower=partial(_lower, groups, spatial))
+    return Rule([inputs, weights], [outputs], ReduceOp.SUM, work=Work(flops), lower=partial(_lower, groups, spatial))
 
 
 def _lower(groups: _Groups, spatial: list[_Spatial], local: ShardContext, *blocks: jax.Array) -> jax.Array:

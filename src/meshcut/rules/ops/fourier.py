@@ -17,20 +17,19 @@ from jax.lax import FftType
 from meshcut.ir import Op
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import decomposition, rule
+from meshcut.target import Work, WorkKind
 
 # A signal is cut up only if it is long, and there are too few signals to go round a large mesh.
 _LONG_SIGNAL = 1 << 16
 _FEW_SIGNALS = 512
-_FLOPS_PER_BUTTERFLY = 50
-"""Five operations, at a tenth of the speed of a matrix product."""
 
 
 @rule("fft")
 def fft(op: Op) -> Rule:
     (length,), batch = op.params["fft_lengths"], op.operands[0].shape[:-1]
     dims = [*parallel(batch), None]
-    flops = _FLOPS_PER_BUTTERFLY * math.prod(batch) * length * math.log2(1 + length)
-    return Rule([dims], [dims], flops=flops)
+    work = Work(math.prod(batch) * length * math.log2(1 + length), WorkKind.BUTTERFLY)
+    return Rule([dims], [dims], work=work)
 
 
 @decomposition("fft")

@@ -10,6 +10,7 @@ from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.registry import rule
+from meshcut.target import Work, WorkKind
 
 _CUBES = {
     "cholesky": 1 / 3,
@@ -27,7 +28,6 @@ _CUBES = {
     "schur": 25,
 }
 """Flops for an n by n matrix, in units of n cubed (Golub and Van Loan)."""
-_SLOWER_THAN_MATMUL = 10
 
 
 def _batched(op: Op, core_rank: int, flops: float) -> Rule:
@@ -39,7 +39,7 @@ def _batched(op: Op, core_rank: int, flops: float) -> Rule:
         return local.apply(*(local.operand(i).mask(x, range(len(batch)), 0) for i, x in enumerate(blocks)))
 
     operands, results = ([batch + [None] * (x.rank - len(batch)) for x in side] for side in (op.operands, op.results))
-    return Rule(operands, results, flops=_SLOWER_THAN_MATMUL * flops, lower=lower)
+    return Rule(operands, results, work=Work(flops, WorkKind.FACTORIZATION), lower=lower)
 
 
 @rule(*_CUBES)

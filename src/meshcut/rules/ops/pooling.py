@@ -16,6 +16,7 @@ from meshcut.rules.helpers.halo import Sweep, cut, own_steps, pick, positions_mo
 from meshcut.rules.ops.movement import swept_dims
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp, Window, ceil_div
+from meshcut.target import Work
 
 
 def _sweeps(op: Op, sizes: Sequence[int], steps: Sequence[int]) -> list[Sweep]:
@@ -61,7 +62,7 @@ def _pool(op: Op, fills: Sequence[Any]) -> Rule:
         [dims if index < len(fills) else [] for index in range(len(op.operands))],
         [dims] * len(op.results),
         linear=[[0]] if op.name in ("reduce_window_sum", "select_and_gather_add") else [],
-        flops=_flops(op, op.results[0].shape),
+        work=Work(_flops(op, op.results[0].shape)),
         lower=lower,
     )
 
@@ -136,4 +137,4 @@ def unpool(op: Op) -> Rule:
     dims = list(map(factor, sweeps, op.params["padding"]))
     operands = [dims if value.rank else [] for value in op.operands]
     flops = _flops(op, op.operands[source].shape)
-    return Rule(operands, [dims], linear=[[source]] if adds else [], flops=flops, lower=lower)
+    return Rule(operands, [dims], linear=[[source]] if adds else [], work=Work(flops), lower=lower)

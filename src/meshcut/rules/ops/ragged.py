@@ -19,6 +19,7 @@ from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.helpers.groups import Group
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp, ceil_div
+from meshcut.target import Work
 
 
 @decomposition("ragged_dot_general")
@@ -63,7 +64,7 @@ def ragged_dot(op: Op) -> Rule:
 
     columns = [size for size, factor in zip(op.operands[1].shape, right, strict=True) if factor not in (*left, groups)]
     flops = 2 * op.operands[0].type.size * math.prod(columns)
-    return Rule([left, right, [None]], [result], ReduceOp.SUM, flops=flops, lower=lower)
+    return Rule([left, right, [None]], [result], ReduceOp.SUM, work=Work(flops), lower=lower)
 
 
 def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:

@@ -21,10 +21,10 @@ from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.ops.elementwise import elementwise, multiply_high
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ceil_div
+from meshcut.target import Work, WorkKind
 
 _FEW_KEYS = 16
 """A split into no more keys than this stays one operation."""
-_FLOPS_PER_HASH = 120
 _PHILOX_ROUNDS = 10
 _PHILOX_MULTIPLIERS = {1: [0xD256D193], 2: [0xD2511F53, 0xCD9E8D57]}
 _PHILOX_BUMPS = [0x9E3779B9, 0xBB67AE85]
@@ -95,7 +95,7 @@ rule("random_fold_in")(elementwise)
 
 @rule("threefry4x32")
 def hash_words(op: Op) -> Rule:
-    return replace(elementwise(op), flops=_FLOPS_PER_HASH * op.results[0].type.size)
+    return replace(elementwise(op), work=Work(op.results[0].type.size, WorkKind.HASH))
 
 
 @rule("threefry2x32")

@@ -16,11 +16,11 @@ from meshcut.rules.helpers.groups import Group, blocks_sent_in_stages
 from meshcut.rules.helpers.regroup import with_dims
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp, Transfer, ceil_div
+from meshcut.target import Work, WorkKind
 
 _MOST_CANDIDATES = 1 << 15
 """Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
 _PIECE = 1 << 16
-_FLOPS_PER_CANDIDATE = 100
 
 
 def _factors(
@@ -137,7 +137,7 @@ def top_k(op: Op) -> Rule:
             values, positions = _merge(values, positions, k, axis)
         return values.astype(operand.dtype), positions
 
-    return Rule([dims], [result, result], flops=_FLOPS_PER_CANDIDATE * operand.type.size, lower=lower)
+    return Rule([dims], [result, result], work=Work(operand.type.size, WorkKind.CANDIDATE), lower=lower)
 
 
 def _merge(values: jax.Array, positions: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:

@@ -19,9 +19,9 @@ from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.helpers.groups import Group
 from meshcut.rules.registry import rule
+from meshcut.target import Work, WorkKind
 
 # A comparison in XLA's sort takes about 5 ns, in which a device could have done either of these instead.
-_FLOPS_PER_COMPARISON = 500
 _BYTES_PER_COMPARISON = 5
 
 
@@ -39,8 +39,8 @@ def sort(op: Op) -> Rule:
         return _sort_across_devices(local, blocks) if local.operand().num_shards(axis) > 1 else local.apply(*blocks)
 
     dims = [Factor(size, moved if dim == axis else None) for dim, size in enumerate(operand.shape)]
-    flops = _FLOPS_PER_COMPARISON * operand.type.size * math.log2(1 + length)
-    return Rule([dims] * len(op.operands), [dims] * len(op.results), flops=flops, lower=lower)
+    work = Work(operand.type.size * math.log2(1 + length), WorkKind.COMPARISON)
+    return Rule([dims] * len(op.operands), [dims] * len(op.results), work=work, lower=lower)
 
 
 def _sort_across_devices(local: ShardContext, blocks: tuple[jax.Array, ...]) -> list[jax.Array]:

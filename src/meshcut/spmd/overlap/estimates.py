@@ -1,31 +1,34 @@
-"""Rough times and sizes, which decide only whether overlapping is worth it."""
+"""Estimates times and sizes roughly. They decide only whether overlapping a transfer is worthwhile."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Mesh, collective_plan
-from meshcut.spmd.bucketing import block_bytes
+from meshcut.spmd.memory import block_bytes
 from meshcut.spmd.program import Compute, Control, Instruction, Reshard
-from meshcut.spmd.traffic import trips_of
 from meshcut.target import Target
 
 ROUND_TRIPS_TO_GAIN = 4
-"""A transfer that travels apart from its bucket costs round trips of its own. Less work than this hides nothing."""
+"""A transfer that leaves its bucket pays for round trips of its own, so overlap must hide at least this many."""
 
 
 @dataclass(frozen=True)
 class Estimates:
+    """Answers questions about the cost of instructions on one mesh and target."""
+
     mesh: Mesh
     target: Target
     room_bytes: float
+    """The most memory that overlap may add."""
 
     @property
     def least_work_s(self) -> float:
+        """The shortest stretch of arithmetic that is worth overlapping with a transfer."""
         return ROUND_TRIPS_TO_GAIN * self.target.between.latency_s
 
     def is_slow(self, instruction: Instruction | None) -> bool:
-        """Whether it is a reshard that crosses between machines."""
+        """Returns whether an instruction is a synchronous reshard that crosses between machines."""
         if type(instruction) is not Reshard or instruction.is_local:
             return False
         inside = self.target.inside_sub_axes(self.mesh)
@@ -36,17 +39,18 @@ class Estimates:
         )
 
     def bulk_s(self, reshard: Reshard) -> float:
-        """The time that its bytes take, without its round trips."""
+        """Returns the time that a reshard's bytes take, leaving out latency."""
         return max(block_bytes(reshard.operands), block_bytes(reshard.results)) / self.target.between.bytes_per_s
 
     def travel_s(self, instructions: Iterable[Instruction]) -> float:
+        """Returns the total time of the reshards among some instructions."""
         moves = (move for each in instructions if isinstance(each, Reshard) for move in each.transfers)
         return sum(transfer_seconds(transfer, dtype.itemsize, self.mesh, self.target) for transfer, dtype in moves)
 
     def work_s(self, instruction: Instruction) -> float:
+        """Returns the time of an instruction's arithmetic, including all that is nested inside it."""
         if isinstance(instruction, Control):
-            return trips_of(instruction) * sum(
+            return instruction.trips * sum(
                 self.work_s(each) for body in instruction.bodies for each in body.instructions
             )
-        flops = instruction.rule.flops if isinstance(instruction, Compute) else 0
-        return flops / self.mesh.size / self.target.flops_per_s
+        return instruction.work_s if isinstance(instruction, Compute) else 0.0

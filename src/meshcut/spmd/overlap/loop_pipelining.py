@@ -1,70 +1,87 @@
-"""Overlap across the trips of a scan, by cutting its body into three that run one trip apart.
+"""Overlaps a scan's slow reshards with its arithmetic by software pipelining. This is not pipeline parallelism.
 
-    ahead     (consts, stacked) -> fed                      the next trip's slow reshards, and what leads to them
-    main      (consts, carries, stacked, fed) -> (carries, stacked, passed)
-    behind    (passed) -> stacked                           the last trip's slow reshards, and what follows them
+The body is cut into three. While `main` computes trip i, `prefetch` gathers for trip i + 1 and `drain` sends the
+results of trip i - 1:
 
-A reshard of a whole stack, just before or after the scan, is first moved into it, one layer at a time.
+    prefetch   (consts, rows) -> prefetched                  slow reshards that need no carry, such as weight gathers
+    main       (consts, carries, rows, prefetched) -> (carries, output rows, to_drain)
+    drain      (to_drain) -> output rows                     slow reshards that no carry needs, such as gradient sums
+
+A reshard of a whole stack just before or after the scan is first moved inside it, where it moves one row a trip.
 """
 
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 
-from meshcut.spmd.bucketing import block_bytes, is_light
+from meshcut.spmd.memory import block_bytes
+from meshcut.spmd.overlap.async_reshards import async_pair, skip_barriers
 from meshcut.spmd.overlap.estimates import Estimates
-from meshcut.spmd.overlap.prefetch import in_background, skip_barriers
 from meshcut.spmd.overlap.stacks import sink_inputs, sink_outputs
-from meshcut.spmd.program import Array, Body, Constant, Control, Instruction, Reshard
+from meshcut.spmd.program import (
+    Array,
+    AsyncStart,
+    Body,
+    Constant,
+    Instruction,
+    PipelinedScan,
+    Reshard,
+    ScanLoop,
+    is_light,
+)
 
 FEWEST_TRIPS = 3
 
 
-def suits_pipeline(scan: Control, estimates: Estimates) -> bool:
-    """Whether it has slow reshards of its own, and its trips are long enough to hide them."""
-    (body,), trips = scan.bodies, scan.op.params["length"]
-    is_long = trips >= FEWEST_TRIPS and estimates.work_s(scan) / trips >= estimates.least_work_s
-    return is_long and any(map(estimates.is_slow, body.instructions))
+def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
+    """Returns whether a scan's body has slow reshards, and its trips are long enough to hide them."""
+    is_long = scan.trips >= FEWEST_TRIPS and estimates.work_s(scan) / scan.trips >= estimates.least_work_s
+    return is_long and any(map(estimates.is_slow, scan.bodies[0].instructions))
 
 
-def pipeline(body: Body, scan: Control, estimates: Estimates) -> float:
-    """Returns the seconds that it should save."""
-    trips, work_s = scan.op.params["length"], estimates.work_s(scan)
+def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> float:
+    """Replaces a scan in `body` by a pipelined one if memory allows, and returns the seconds that this should save."""
     slow_ones = partial(_through_last_slow, estimates=estimates)
     sink_inputs(body, scan, slow_ones)
     sink_outputs(body, scan, slow_ones)
-    return (trips - 1) * min(work_s / trips, _cut(scan, estimates))
+    if (pipelined := _pipelined(scan, estimates)) is None:
+        return 0.0
+    body.instructions[body.instructions.index(scan)] = pipelined
+    prefetch, _, drain = pipelined.bodies
+    started = [each for each in (*prefetch.instructions, *drain.instructions) if isinstance(each, AsyncStart)]
+    return (scan.trips - 1) * min(estimates.work_s(scan) / scan.trips, estimates.travel_s(started))
 
 
-def _cut(scan: Control, estimates: Estimates) -> float:
-    """Turns the scan into a pipeline if it has anything to overlap. Returns the seconds of travel in each trip."""
-    (body,), consts, carries = scan.bodies, scan.op.params["num_consts"], scan.op.params["num_carry"]
+def _pipelined(scan: ScanLoop, estimates: Estimates) -> PipelinedScan | None:
+    """Cuts the scan's body into three, unless there is nothing to overlap or that would hold too much."""
+    (body,) = scan.bodies
     skip_barriers(body, estimates)
-    inputs = [*body.params[:consts], *body.params[consts + carries :]]
-    early = _early(body, inputs, estimates)
-    late = _late(body, carries, early, estimates)
+    consts, _, rows = scan.op.split_operands(body.params)
+    early = _early(body, [*consts, *rows], estimates)
+    late = _late(body, scan.op.split_results(body.results)[0], early, estimates)
     rest = [
         each for each in body.instructions if isinstance(each, Constant) or (each not in early and each not in late)
     ]
     made_late = _results(late)
     kept = [position for position, result in enumerate(body.results) if result not in made_late]
-    moved = [position for position, result in enumerate(body.results) if result in made_late]
-    passed = [array for array in _operands(late) if array not in made_late]
-    results = [*(body.results[position] for position in kept), *passed]
+    drained = [position for position, result in enumerate(body.results) if result in made_late]
+    to_drain = [array for array in _operands(late) if array not in made_late]
+    results = [*(body.results[position] for position in kept), *to_drain]
     made_early = _results(each for each in early if not isinstance(each, Constant))
-    fed = [array for array in dict.fromkeys([*_operands(rest), *results]) if array in made_early]
-    if not (early or late) or block_bytes([*fed, *passed]) > estimates.room_bytes:
-        return 0.0
-    ahead = _side_body(inputs, early, fed, estimates)
-    behind = _side_body(passed, late, [body.results[position] for position in moved], estimates)
-    scan.op = replace(scan.op, name="pipeline")
-    scan.bodies = [ahead, Body([*body.params, *fed], rest, results), behind]
-    scan.results = [scan.results[position] for position in (*kept, *moved)]
-    return estimates.travel_s(filter(estimates.is_slow, [*early, *late]))
+    prefetched = [array for array in dict.fromkeys([*_operands(rest), *results]) if array in made_early]
+    if not (early or late) or block_bytes([*prefetched, *to_drain]) > estimates.room_bytes:
+        return None
+    bodies = [
+        _side_body([*consts, *rows], early, prefetched, estimates),
+        Body([*body.params, *prefetched], rest, results),
+        _side_body(to_drain, late, [body.results[position] for position in drained], estimates),
+    ]
+    reordered = [scan.results[position] for position in (*kept, *drained)]
+    return PipelinedScan(scan.operands, reordered, scan.source, scan.op, bodies)
 
 
 def _early(body: Body, inputs: list[Array], estimates: Estimates) -> dict[Instruction, None]:
-    """The slow reshards that need no carry and no real work, with all that they do need."""
+    """Returns the slow reshards that depend on no carry and no heavy work, with all that they do depend on."""
     available, free = set(inputs), []
     for instruction in body.instructions:
         if is_light(instruction) and available.issuperset(instruction.operands):
@@ -79,9 +96,11 @@ def _early(body: Body, inputs: list[Array], estimates: Estimates) -> dict[Instru
     return dict.fromkeys(reversed(chosen))
 
 
-def _late(body: Body, carries: int, early: dict[Instruction, None], estimates: Estimates) -> dict[Instruction, None]:
-    """The slow reshards that no carry and no real work needs, with all that does need them."""
-    urgent, free = set(body.results[:carries]), []
+def _late(
+    body: Body, carries: list[Array], early: dict[Instruction, None], estimates: Estimates
+) -> dict[Instruction, None]:
+    """Returns the slow reshards that no carry and no heavy work depends on, with all that does depend on them."""
+    urgent, free = set(carries), []
     for instruction in reversed(body.instructions):
         if is_light(instruction) and instruction not in early and urgent.isdisjoint(instruction.results):
             free.append(instruction)
@@ -99,7 +118,7 @@ def _late(body: Body, carries: int, early: dict[Instruction, None], estimates: E
 def _side_body(
     params: list[Array], instructions: Iterable[Instruction], results: list[Array], estimates: Estimates
 ) -> Body:
-    """A copy with arrays of its own, in which slow reshards that do not depend on each other travel together."""
+    """Copies instructions into a body of their own, in which independent slow reshards travel together."""
     copies: dict[Array, Array] = {}
 
     def copied(arrays: Sequence[Array]) -> list[Array]:
@@ -118,7 +137,7 @@ def _side_body(
             else:
                 ordered.append(instruction)
                 made.update(instruction.results)
-        ordered += in_background(bucket) if bucket else ()
+        ordered += async_pair(bucket) if bucket else ()
         made.update(_results(bucket))
         waiting = blocked
     return Body(copied(params), ordered, copied(results))

@@ -1,4 +1,8 @@
-"""Reshards of whole stacks, just before or after a scan, and how to move them into it one layer at a time."""
+"""Finds reshards of a scan's stacked inputs and outputs, and moves them inside the scan, where they act on rows.
+
+w' = all_gather(w)                  scan(w) { row' = all_gather(row); ... }
+scan(w') { ... }          ->
+"""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -6,76 +10,77 @@ from dataclasses import replace
 from typing import TypeGuard
 
 from meshcut.ir import ArrayType, Value
-from meshcut.spmd.program import Array, Body, Control, Instruction, Reshard
+from meshcut.spmd.program import Array, Body, Instruction, Reshard, ScanLoop
 
 Choose = Callable[[list[Reshard]], list[Reshard]]
-"""From a chain of reshards that starts at the scan, picks the leading ones."""
+"""Takes a chain of reshards, nearest to the scan first, and returns the prefix of it that should move inside."""
 
 
-def sink_inputs(body: Body, scan: Control, choose: Choose) -> None:
-    """If later code uses the resharded stack too, the scan now makes it."""
+def sink_inputs(body: Body, scan: ScanLoop, choose: Choose) -> None:
+    """Moves reshards of inputs into the scan. If later code uses a resharded stack too, the scan now outputs it."""
     (inner,) = scan.bodies
     for position, chain in input_chains(body, scan).items():
-        layer, hops = inner.params[position], list[Instruction]()
-        for hop in choose(chain):
-            if len(_users(body)[hop.results[0]]) > 1:
-                inner.results.append(layer)
-                scan.results.append(hop.results[0])
-            hops.insert(0, Reshard([layer_before := _layer_of(hop.operands[0])], [layer], hop.sources))
-            scan.operands[position], inner.params[position], layer = hop.operands[0], layer_before, layer_before
-            body.instructions.remove(hop)
-        inner.instructions[:0] = hops
+        row, steps = inner.params[position], list[Instruction]()
+        for step in choose(chain):
+            if len(_users(body)[step.results[0]]) > 1:
+                inner.results.append(row)
+                scan.results.append(step.results[0])
+            steps.insert(0, Reshard([row_before := _row_of(step.operands[0])], [row], step.sources))
+            scan.operands[position], inner.params[position], row = step.operands[0], row_before, row_before
+            body.instructions.remove(step)
+        inner.instructions[:0] = steps
 
 
-def sink_outputs(body: Body, scan: Control, choose: Choose) -> None:
+def sink_outputs(body: Body, scan: ScanLoop, choose: Choose) -> None:
+    """Moves reshards of outputs into the scan."""
     (inner,) = scan.bodies
     for position, chain in output_chains(body, scan).items():
-        for hop in choose(chain):
+        for step in choose(chain):
             inner.instructions.append(
-                Reshard([inner.results[position]], [layer := _layer_of(hop.results[0])], hop.sources)
+                Reshard([inner.results[position]], [row := _row_of(step.results[0])], step.sources)
             )
-            scan.results[position], inner.results[position] = hop.results[0], layer
-            body.instructions.remove(hop)
+            scan.results[position], inner.results[position] = step.results[0], row
+            body.instructions.remove(step)
 
 
-def input_chains(body: Body, scan: Control) -> dict[int, list[Reshard]]:
-    """For each stacked operand, the reshards that lead to it, last first, and serve nothing else until it ends."""
-    makers, users = {result: each for each in body.instructions for result in each.results}, _users(body)
+def input_chains(body: Body, scan: ScanLoop) -> dict[int, list[Reshard]]:
+    """Maps each input's position to the reshards that lead to it, last first, and have no earlier user."""
+    producers, users = {result: each for each in body.instructions for result in each.results}, _users(body)
     later = {None, *body.instructions[body.instructions.index(scan) + 1 :]}
     chains: dict[int, list[Reshard]] = {}
-    for position in range(scan.op.params["num_consts"] + scan.op.params["num_carry"], len(scan.operands)):
+    for position in scan.op.split_operands(range(len(scan.operands)))[2]:
         array, chains[position] = scan.operands[position], []
-        while _acts_on_layers(hop := makers.get(array)) and sum(user not in later for user in users[array]) == 1:
-            chains[position].append(hop)
-            array = hop.operands[0]
+        while _acts_on_rows(step := producers.get(array)) and sum(user not in later for user in users[array]) == 1:
+            chains[position].append(step)
+            array = step.operands[0]
     return chains
 
 
-def output_chains(body: Body, scan: Control) -> dict[int, list[Reshard]]:
-    """For each stacked result, the reshards that all its uses go through."""
+def output_chains(body: Body, scan: ScanLoop) -> dict[int, list[Reshard]]:
+    """Maps each output's position to the reshards that all its uses go through."""
     users = _users(body)
     chains: dict[int, list[Reshard]] = {}
-    for position in range(scan.op.params["num_carry"], len(scan.results)):
+    for position in scan.op.split_results(range(len(scan.results)))[1]:
         array, chains[position] = scan.results[position], []
-        while len(users[array]) == 1 and _acts_on_layers(hop := users[array][0]):
-            chains[position].append(hop)
-            array = hop.results[0]
+        while len(users[array]) == 1 and _acts_on_rows(step := users[array][0]):
+            chains[position].append(step)
+            array = step.results[0]
     return chains
 
 
-def _acts_on_layers(instruction: Instruction | None) -> TypeGuard[Reshard]:
+def _acts_on_rows(instruction: Instruction | None) -> TypeGuard[Reshard]:
     if type(instruction) is not Reshard:
         return False
     return not any(array.sharding.dims[0] for array in (*instruction.operands, *instruction.results))
 
 
-def _layer_of(stack: Array) -> Array:
+def _row_of(stack: Array) -> Array:
     value = Value(ArrayType(stack.type.shape[1:], stack.type.dtype), stack.value.name)
     return Array(value, replace(stack.sharding, dims=stack.sharding.dims[1:]))
 
 
 def _users(body: Body) -> dict[Array, list[Instruction | None]]:
-    """One entry for each use. None stands for the body's results."""
+    """Maps each array to its users, with one entry for each use. None stands for a use as the body's result."""
     users: dict[Array, list[Instruction | None]] = defaultdict(list)
     for instruction in body.instructions:
         for operand in instruction.operands:

@@ -1,45 +1,45 @@
-"""Overlap of a scan with the reshards of its stacks, which travel in slabs of several layers.
+"""Overlaps a scan with the reshards of its stacked inputs and outputs, which travel in slabs of several rows.
 
-Unlike a pipeline, a stream does not keep step with the loop. The link never waits for a trip to end, a slow machine
-still passes data on, and a slab can be large enough to be worth its rounds when one layer is not.
+Unlike a pipelined scan, a stream does not keep step with the loop. The link never waits for a trip to end, a slow
+machine still passes data on, and a slab can be large enough to be worth its rounds when one row is not.
 """
 
 import itertools
 from functools import partial
 
-from meshcut.spmd.bucketing import live_bytes
+from meshcut.spmd.memory import peak_bytes
+from meshcut.spmd.overlap.async_reshards import async_pair
 from meshcut.spmd.overlap.estimates import Estimates
-from meshcut.spmd.overlap.prefetch import in_background
 from meshcut.spmd.overlap.stacks import input_chains, output_chains, sink_inputs, sink_outputs
-from meshcut.spmd.program import AsyncDone, AsyncStart, Body, Control, Reshard, Stream
+from meshcut.spmd.program import AsyncDone, AsyncStart, Body, Control, Reshard, ScanLoop, Stream
 
 MOST_SLABS = 16
-"""One slab cannot overlap. Beyond this many that no longer matters, and messages only get smaller."""
+"""The first slab in, or the last out, overlaps nothing. With this many that is negligible, and more only add rounds."""
 
 
-def stream_stacks(body: Body, scan: Control, estimates: Estimates) -> float:
-    """Returns the seconds that it should save."""
+def stream_stacks(body: Body, scan: ScanLoop, estimates: Estimates) -> float:
+    """Turns the large reshards around a scan into streams, and returns the seconds that this should save."""
     quick_ones = partial(_before_bulky, estimates=estimates)
     sink_inputs(body, scan, quick_ones)
     sink_outputs(body, scan, quick_ones)
     work_s, saved_s = estimates.work_s(scan), 0.0
-    for leaves, chains in ((False, input_chains), (True, output_chains)):
-        hops = [chain[0] for chain in chains(body, scan).values() if chain and _is_bulky(chain[0], estimates)]
-        bulk_s = sum(map(estimates.bulk_s, hops))
-        count = min(scan.op.params["length"], MOST_SLABS)
+    for is_outgoing, chains in ((False, input_chains), (True, output_chains)):
+        steps = [chain[0] for chain in chains(body, scan).values() if chain and _is_bulky(chain[0], estimates)]
+        bulk_s = sum(map(estimates.bulk_s, steps))
+        count = min(scan.op.length, MOST_SLABS)
         while count > 1 and bulk_s / count < estimates.least_work_s:
             count -= 1
-        if hops and count > 1 and estimates.work_s(scan) >= estimates.least_work_s:
-            hidden_s = min(work_s, estimates.travel_s(hops))
-            _stream(body, scan, hops, _slabs(scan, count), leaves)
+        if steps and count > 1 and estimates.work_s(scan) >= estimates.least_work_s:
+            hidden_s = min(work_s, estimates.travel_s(steps))
+            _stream(body, scan, steps, _slabs(scan, count), is_outgoing)
             saved_s += hidden_s * (1 - 1 / count)
             work_s -= hidden_s
     return saved_s
 
 
-def start_early(body: Body) -> None:
-    """Lets incoming streams begin ahead of the work before their loop, if that does not raise the body's peak."""
-    for stream in [each for each in body.instructions if isinstance(each, Stream) and not each.leaves]:
+def start_streams_early(body: Body) -> None:
+    """Moves incoming streams ahead of the work before their scan, if that does not raise the body's peak memory."""
+    for stream in [each for each in body.instructions if isinstance(each, Stream) and not each.is_outgoing]:
         position = first = body.instructions.index(stream)
         # Background transfers go in order, so one that is needed sooner must not be overtaken.
         while first and not isinstance(before := body.instructions[first - 1], AsyncStart | AsyncDone | Control):
@@ -48,37 +48,37 @@ def start_early(body: Body) -> None:
             first -= 1
         moved = body.instructions.copy()
         moved.insert(first, moved.pop(position))
-        if live_bytes(Body(body.params, moved, body.results)) <= live_bytes(body):
+        if peak_bytes(Body(body.params, moved, body.results)) <= peak_bytes(body):
             body.instructions = moved
 
 
-def _stream(body: Body, scan: Control, hops: list[Reshard], slabs: tuple[range, ...], leaves: bool) -> None:
-    begin, finish = in_background(hops)
-    stream = Stream(begin.operands, begin.results, begin.sources, slabs, leaves)
-    body.instructions = [each for each in body.instructions if each not in hops]
+def _stream(body: Body, scan: ScanLoop, steps: list[Reshard], slabs: tuple[range, ...], is_outgoing: bool) -> None:
+    start, done = async_pair(steps)
+    stream = Stream(start.operands, start.results, start.sources, slabs, is_outgoing)
+    body.instructions = [each for each in body.instructions if each not in steps]
     position = body.instructions.index(scan)
-    if leaves:
+    if is_outgoing:
         scan.outflow = stream
-        body.instructions[position : position + 1] = [scan, stream, finish]
+        body.instructions[position : position + 1] = [scan, stream, done]
     else:
-        arriving = dict(zip(finish.results, stream.results, strict=True))
+        arriving = dict(zip(done.results, stream.results, strict=True))
         scan.operands = [arriving.get(operand, operand) for operand in scan.operands]
-        body.instructions[position : position + 1] = [stream, scan, finish]
+        body.instructions[position : position + 1] = [stream, scan, done]
 
 
-def _slabs(scan: Control, count: int) -> tuple[range, ...]:
-    edges = [scan.op.params["length"] * index // count for index in range(count + 1)]
+def _slabs(scan: ScanLoop, count: int) -> tuple[range, ...]:
+    edges = [scan.op.length * index // count for index in range(count + 1)]
     slabs = tuple(itertools.starmap(range, itertools.pairwise(edges)))
-    return slabs[::-1] if scan.op.params["reverse"] else slabs
+    return slabs[::-1] if scan.op.reverse else slabs
 
 
-def _is_bulky(hop: Reshard, estimates: Estimates) -> bool:
-    """A small reshard would add its rounds to every slab."""
-    is_plain = not (hop.operands[0].type.is_key or hop.operands[0].type.is_packed)
-    return is_plain and estimates.is_slow(hop) and estimates.bulk_s(hop) > estimates.least_work_s
+def _is_bulky(step: Reshard, estimates: Estimates) -> bool:
+    """Returns whether a reshard is worth streaming. A small one would only add its rounds to every slab."""
+    is_plain = not (step.operands[0].type.is_key or step.operands[0].type.is_packed)
+    return is_plain and estimates.is_slow(step) and estimates.bulk_s(step) > estimates.least_work_s
 
 
 def _before_bulky(chain: list[Reshard], estimates: Estimates) -> list[Reshard]:
-    """Reshards within machines that stand between the scan and a bulky one. They can be done layer by layer."""
-    quick = list(itertools.takewhile(lambda hop: not estimates.is_slow(hop), chain))
+    """Returns the reshards within machines that stand between the scan and a bulky one. They can act row by row."""
+    quick = list(itertools.takewhile(lambda step: not estimates.is_slow(step), chain))
     return quick if len(quick) < len(chain) and _is_bulky(chain[len(quick)], estimates) else []

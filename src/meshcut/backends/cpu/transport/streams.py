@@ -38,7 +38,7 @@ class NativeStreams:
             scratch_total += ceil_div(scratch_bytes, SCRATCH_ALIGNMENT_BYTES) * SCRATCH_ALIGNMENT_BYTES
         made = [jax.ShapeDtypeStruct(*each.block_type) for each in (*stream.operands[len(sources) :], *stream.results)]
         made.append(jax.ShapeDtypeStruct((scratch_total,), np.uint8))
-        attributes = {"site": site, "table": np.array(table, np.int64).ravel(), "leaves": stream.leaves}
+        attributes = {"site": site, "table": np.array(table, np.int64).ravel(), "leaves": stream.is_outgoing}
         token, *buffers = token_call("meshcut_open_stream", [token, *sources], [placeholder()], made, attributes)
         return token, Opened(site, buffers)
 

@@ -1,4 +1,4 @@
-"""What the planner hands to the partitioner."""
+"""The planner's result, which the partitioner turns into a per-device program."""
 
 from dataclasses import dataclass
 
@@ -7,16 +7,16 @@ from meshcut.rules import Rule, Strategy
 from meshcut.sharding import Mesh, Sharding
 from meshcut.target import Target
 
-WHILE_TRIPS = 8
-"""How often a `while` loop is assumed to go round, in costs and in reported traffic."""
-
 
 @dataclass(frozen=True)
-class Plan:
+class ShardedGraph:
+    """A single-device graph with a sharding for every value and a strategy for every primitive operation."""
+
     graph: Region
     mesh: Mesh
     target: Target
     shardings: dict[Value, Sharding]
-    """The sharding in which each value is made."""
+    """The sharding in which each value is defined. A user that wants another one has to reshard it."""
     strategies: dict[Op, tuple[Rule, Strategy]]
     result_shardings: list[Sharding]
+    """The shardings in which the graph's results are returned."""

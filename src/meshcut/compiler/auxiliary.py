@@ -1,0 +1,33 @@
+"""Plans a job's auxiliary functions, `init` and `evaluate`.
+
+The step chooses the shardings of the state, because it runs far more often. `init` must then return the state in those
+shardings, and `evaluate` must take it in them.
+"""
+
+from dataclasses import replace
+
+from meshcut.compiler.planned_function import Candidate, PlannedFunction
+from meshcut.compiler.variant import Variant
+from meshcut.frontend.trace import Function
+from meshcut.planner import Constraint
+from meshcut.planner.memory_budget import QUICK
+
+BUDGET_FRACTION = 0.5
+"""The part of the cap that an auxiliary function aims for. Its speed hardly matters, so it leaves plenty of slack."""
+
+
+def auxiliary_variant(name: str, function: Function, step: PlannedFunction) -> Variant:
+    """Returns an auxiliary function as written, with the state constrained to the step's shardings."""
+    mesh = step.problem.mesh
+    boundary = function.boundary(mesh)
+    state = [Constraint(sharding.dims, "the state's sharding") for sharding in step.state_shardings]
+    if name == "init":
+        boundary = replace(boundary, outputs=state)
+    else:
+        boundary = replace(boundary, inputs=[*state, *boundary.inputs[len(state) :]])
+    return Variant.as_written(function, mesh, step.target, QUICK, boundary)
+
+
+def plan_auxiliary(name: str, function: Function, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
+    """Chooses strategies for an auxiliary function, with a quick search."""
+    return auxiliary_variant(name, function, step).candidate(cap_bytes and BUDGET_FRACTION * cap_bytes)

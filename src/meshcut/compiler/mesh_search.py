@@ -1,0 +1,79 @@
+"""Makes the choices that concern the mesh itself: its shape for a number of devices, and its placement on machines."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import pairwise
+
+from meshcut.compiler.options import Options
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.frontend import JobSpec, load_job
+from meshcut.frontend.trace import Function, axes_named_by, trace_job
+from meshcut.ir import Constrain
+from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
+from meshcut.planner.solver import Solver
+from meshcut.sharding import Mesh
+from meshcut.sharding.mesh import prime_factors
+from meshcut.target import Target
+
+OWN_AXIS = "devices"
+"""The name of the only mesh axis for a job whose annotations name none."""
+PLACEMENT_MARGIN = 1.2
+"""Another placement must be this many times as fast as the mesh's own order, since a quick search is inexact."""
+
+
+def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
+    """Returns the sizes for the job's mesh axes that plan fastest, found by hill climbing.
+
+    The planner uses sub-axes freely, so the shape matters only because it decides what the annotations mean.
+    """
+    if devices < 1:
+        raise BadInput(f"There cannot be {devices} devices. Ask for 1 or more.")
+    job = load_job(spec, Mesh.of({OWN_AXIS: devices}).sizes)
+    axes = axes_named_by(job) or [OWN_AXIS]
+    step = trace_job(replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices}))["step"]
+    constrained = [axis for op in step.graph.walk() if isinstance(op, Constrain) for axis in op.spec.axes]
+    axes = list(dict.fromkeys([*axes_named_by(job), *constrained])) or [OWN_AXIS]
+    cap_bytes = options.cap_bytes(job.memory_per_device)
+
+    # The leading axis of the batch starts with every device. Primes then move between axes while that helps.
+    best = Mesh.of(dict.fromkeys(axes, 1) | {axes[0]: devices})
+    scores: dict[Mesh, tuple[float, float]] = {}
+    while len(axes) > 1 and (untried := [mesh for mesh in _neighbours(best) if mesh not in scores]):
+        with ThreadPoolExecutor(4) as pool:
+            found = pool.map(lambda mesh: _score(step, mesh, options.target, cap_bytes), untried)
+            scores.update(zip(untried, found, strict=True))
+        best = min(scores, key=scores.__getitem__)
+    return best.sizes
+
+
+def with_inner_axis(variant: Variant) -> Variant:
+    """Chooses the mesh axis whose devices share machines, unless the user has, and returns the variant placed so."""
+    target, mesh = variant.target, variant.mesh
+    choices = [replace(target, inner_axis=name) for name, size in mesh.axes if size > 1]
+    distinct = {each.inside_sub_axes(mesh): each for each in (*choices, target)}
+    if target.inner_axis or len(distinct) == 1:
+        return variant
+
+    def seconds(each: Target) -> float:
+        fastest = MemoryBudgetSearch(Solver(variant.problem, each), QUICK).fastest
+        return fastest.seconds * (1 if each is target else PLACEMENT_MARGIN)
+
+    return replace(variant, target=min(distinct.values(), key=seconds), _children={})
+
+
+def _neighbours(mesh: Mesh) -> Iterator[Mesh]:
+    """Yields the mesh, and those that result from moving one or two prime factors from one axis to another."""
+    yield mesh
+    for shrinking, size in mesh.axes:
+        primes = prime_factors(size)
+        for growing in (name for name in mesh.sizes if name != shrinking):
+            for amount in dict.fromkeys([*primes, *(a * b for a, b in pairwise(primes))]):
+                yield Mesh.of(mesh.sizes | {shrinking: size // amount, growing: mesh.sizes[growing] * amount})
+
+
+def _score(step: Function, mesh: Mesh, target: Target, cap_bytes: int | None) -> tuple[float, float]:
+    """Returns a key that puts meshes which fit first, and then the faster ones."""
+    candidate = Variant.as_written(step, mesh, target, QUICK).candidate(cap_bytes)
+    return max(candidate.estimated_bytes, cap_bytes) if cap_bytes else 0, candidate.predicted_s

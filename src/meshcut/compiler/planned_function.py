@@ -1,0 +1,91 @@
+"""A function with all the compiler's choices made: first as a candidate, and then lowered to a per-device program."""
+
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from functools import cached_property, partial
+
+from meshcut.backends.emit import emit
+from meshcut.backends.executable import Executable, Leaf
+from meshcut.backends.interface import Engine, Numerics
+from meshcut.frontend.trace import Annotated, Function
+from meshcut.ir.keys import stored_sharding, stored_type
+from meshcut.passes import Rewrite, run_passes
+from meshcut.planner import Problem
+from meshcut.rules import Strategy
+from meshcut.sharding import Sharding
+from meshcut.spmd import Array, Program
+from meshcut.spmd.lowering import lower
+from meshcut.spmd.printer import program_hash
+from meshcut.target import Target
+
+
+@dataclass(frozen=True)
+class Candidate:
+    """One way to run a function: the rewrites of its graph, and a strategy for each node of the result."""
+
+    function: Function
+    rewrites: tuple[Rewrite, ...]
+    problem: Problem
+    strategies: list[Strategy]
+    target: Target
+    overlaps: bool = False
+    """Whether transfers between machines are to be overlapped with arithmetic."""
+    predicted_s: float = 0.0
+    """The planner's prediction for one call, which does not allow for overlap."""
+    estimated_bytes: float = 0.0
+    """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
+
+    def lower(self) -> "PlannedFunction":
+        """Partitions the function into its per-device program."""
+        program, overlapped_s = lower(self.problem.sharded(self.strategies, self.target), self.overlaps)
+        return PlannedFunction(**vars(self), program=program, overlapped_s=overlapped_s)
+
+    def describe_rewrites(self) -> list[str]:
+        """Says what each rewrite does, for the user."""
+        descriptions, graph = [], self.function.graph
+        for rewrite in self.rewrites:
+            descriptions.append(rewrite.describe(graph))
+            graph = run_passes(graph, [rewrite])
+        return descriptions
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlannedFunction(Candidate):
+    """A candidate together with its verified per-device program."""
+
+    program: Program
+    overlapped_s: float
+    """The seconds that overlap should save in each call."""
+
+    @cached_property
+    def hash(self) -> str:
+        return program_hash(self.program)
+
+    @property
+    def state_shardings(self) -> list[Sharding]:
+        return [param.sharding for param in self.program.main.params[: self.function.carried]]
+
+    def start_build(self, engine: Engine, numerics: Numerics) -> Future[Executable]:
+        """Starts compiling the program to an executable, in the background."""
+        function, main = self.function, self.program.main
+        inputs, outputs = _leaves(function.inputs, main.params), _leaves(function.outputs, main.results)
+        trace = partial(emit, self.program)
+        return engine.start_build(trace, inputs, outputs, function.carried, self.problem.mesh, self.target, numerics)
+
+
+def main_name(functions: Mapping[str, object]) -> str:
+    """Returns the name of the function that the plan is chosen for: a job's step, or a plain function."""
+    return "step" if "step" in functions else "call"
+
+
+def _leaves(annotated: Sequence[Annotated], arrays: Sequence[Array]) -> list[Leaf]:
+    return [
+        Leaf(
+            each.name,
+            stored_type(each.type).shape,
+            stored_type(each.type).dtype.name,
+            stored_sharding(array.sharding, each.type),
+        )
+        for each, array in zip(annotated, arrays, strict=True)
+    ]

@@ -1,0 +1,55 @@
+"""Defines what a pass is, and runs a list of them."""
+
+import logging
+import time
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from meshcut.errors import BadInput
+from meshcut.ir import Region
+from meshcut.ir.verify import verify_graph
+
+logger = logging.getLogger(__name__)
+
+
+class PassDoesNotApply(BadInput):
+    """A pass was given choices that make no sense for this graph. The message says why."""
+
+
+class Pass(msgspec.Struct, frozen=True, tag=True, tag_field="pass"):
+    """A transformation of a graph, together with all its choices.
+
+    The choices are the fields of a subclass. They are plain data, so a plan file can store the pass, and a resumed
+    run can repeat it exactly. `apply` must therefore depend on nothing but those fields and the graph.
+    """
+
+    def apply(self, graph: Region) -> None:
+        """Rewrites `graph` in place. Its parameters and results must keep their order, types and values."""
+        raise NotImplementedError
+
+    def describe(self, graph: Region) -> str:
+        """Says in one phrase, for the user, what the pass would do to `graph`."""
+        return self.name
+
+    @property
+    def name(self) -> str:
+        return type(self).__name__
+
+
+def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:
+    """Returns the graph that results from applying `passes` in order. The original is left as it is."""
+    graph = graph.copy()
+    for each in passes:
+        started_s = time.perf_counter()
+        each.apply(graph)
+        verify_graph(graph, f"the pass {each.name}")
+        logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
+    return graph
+
+
+def graph_after_each(graph: Region, passes: Sequence[Pass]) -> Iterator[tuple[Pass, Region]]:
+    """Yields each pass with the graph that it leaves, for dumps and reports."""
+    for each in passes:
+        graph = run_passes(graph, [each])
+        yield each, graph

@@ -1,0 +1,43 @@
+"""Removes operations whose results are never used, and the unused operands and results of control flow."""
+
+from meshcut.ir import Barrier, Loop, Op, Region, Value
+
+
+def remove_dead_code(region: Region) -> None:
+    """Keeps only what the region's results depend on. A loop keeps all its carries."""
+    live, kept = set(region.results), []
+    for op in reversed(region.ops):
+        if live.isdisjoint(op.results):
+            continue
+        if isinstance(op, Barrier):
+            pairs = [pair for pair in zip(op.operands, op.results, strict=True) if pair[1] in live]
+            op.operands, op.results = [operand for operand, _ in pairs], [result for _, result in pairs]
+        elif op.regions:
+            _remove_unused_results(op, live)
+            for inner in op.regions:
+                remove_dead_code(inner)
+            if isinstance(op, Loop):
+                _remove_unused_operands(op)
+        live.update(op.operands)
+        kept.append(op)
+    region.ops = kept[::-1]
+
+
+def _remove_unused_results(op: Op, live: set[Value]) -> None:
+    positions = range(len(op.results))
+    for position in reversed(op.split_results(positions)[1] if isinstance(op, Loop) else positions):
+        if op.results[position] not in live:
+            del op.results[position]
+            for inner in op.regions:
+                del inner.results[position]
+
+
+def _remove_unused_operands(loop: Loop) -> None:
+    used = {value for inner in loop.regions for value in inner.users()}
+    consts, _, inputs = loop.split_operands(range(len(loop.operands)))
+    for position in reversed([*consts, *inputs]):
+        if used.isdisjoint(inner.params[position] for inner in loop.regions):
+            del loop.operands[position]
+            for inner in loop.regions:
+                del inner.params[position]
+            loop.num_consts -= position < loop.num_consts

@@ -1,0 +1,49 @@
+"""Works out when each value of a planning problem, and each resharded copy of one, occupies memory.
+
+Live ranges do not depend on shardings, so they are found once. The solver then only has to multiply them by the sizes
+of the blocks that it chooses.
+"""
+
+from collections.abc import Sequence
+
+from meshcut.ir import Identity, Loop, Op, Region
+from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
+from meshcut.planner.problem import Node, Problem
+
+
+class GraphDialect:
+    """Tells the liveness analysis how to read a single-device graph."""
+
+    def __init__(self, problem: Problem):
+        self._fusible = {node.op for node in problem.nodes if node.op and not node.rule.is_heavy}
+
+    def operations(self, code: Region) -> Sequence[Op]:
+        return code.ops
+
+    def nested(self, op: Op) -> Sequence[Region]:
+        return op.regions
+
+    def loop(self, op: Op) -> Loop | None:
+        return op if isinstance(op, Loop) else None
+
+    def storage(self, op: Op) -> Storage:
+        if op in self._fusible:
+            return Storage.FUSIBLE
+        return Storage.OPERAND if isinstance(op, Identity) else Storage.OWN
+
+
+def liveness_of(problem: Problem) -> Liveness:
+    """Returns the live ranges of the problem's values."""
+    return Liveness(problem.graph, GraphDialect(problem), donated=problem.boundary.carried)
+
+
+def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
+    """Returns, for each edge, how long a resharded copy of its value would live."""
+
+    def while_needed_by(node: Node) -> LiveRange:
+        if node.op:
+            return liveness.operations[node.op]
+        defined = node.values[node.num_operands :]
+        return next((liveness.aliases[value] for value in defined if value in liveness.aliases), NEVER)
+
+    return [while_needed_by(problem.nodes[edge.consumer]) for edge in problem.edges]

@@ -1,0 +1,99 @@
+"""Warns about annotations that cost much traffic or memory. The savings are found by planning again without them."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from meshcut.planner.explain.explanation import Explanation, required_sub_axes
+from meshcut.planner.explain.traffic import reshard_bytes
+from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
+from meshcut.planner.problem import Node
+from meshcut.sharding import describe_sub_axes, num_shards
+from meshcut.units import describe_bytes
+
+LARGE_BYTES = 4 << 20
+"""Nothing smaller than this is worth a warning."""
+NOTABLE_FRACTION = 0.1
+"""A warning must concern at least this fraction of the step's traffic or memory."""
+MOST_ANNOTATIONS_TRIED = 8
+
+
+@dataclass(frozen=True)
+class Alternative:
+    """The best plan that was found without one annotation."""
+
+    annotation: str
+    sent_bytes: int
+    estimated_peak_bytes: float
+
+
+def warnings(plan: Explanation) -> list[str]:
+    """Returns sentences about costly annotations, large replicated arrays, and operations that have no rule."""
+    unsplit = [
+        f'"{op.name}" at {op.source} has no rule, so every device does all of it.' for op in plan.problem.unsplit
+    ]
+    return [*_costly_annotations(plan), *_replicated_arrays(plan), *dict.fromkeys(unsplit)]
+
+
+def alternatives(plan: Explanation, annotations: list[str], budget_bytes: float | None) -> list[Alternative]:
+    """Plans again, quickly, without each of the annotations in turn."""
+
+    def without(annotation: str) -> Alternative:
+        solver = plan.solver.without(annotation)
+        solution = MemoryBudgetSearch(solver, QUICK, [plan.solution.choice]).within(budget_bytes)
+        return Alternative(annotation, reshard_bytes(solver, solution.choice), solution.peak_bytes)
+
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(without, annotations))
+
+
+def suspect_annotations(plan: Explanation) -> list[str]:
+    """Returns the annotations most likely to be costly: constraints in the code first, and then by size of block."""
+
+    def order(node: Node) -> tuple[bool, int]:
+        return not node.source.file, -node.values[0].type.bytes // num_shards(required_sub_axes(node))
+
+    origins = (node.constraint.origin for node in sorted(_annotated(plan), key=order) if node.constraint)
+    return list(dict.fromkeys(origins))[:MOST_ANNOTATIONS_TRIED]
+
+
+def _annotated(plan: Explanation) -> list[Node]:
+    return [node for node in plan.problem.nodes if node.constraint and node.constraint.origin]
+
+
+def _costly_annotations(plan: Explanation) -> list[str]:
+    sent_bytes = reshard_bytes(plan.solver, plan.solution.choice)
+    least_saving = max(LARGE_BYTES, NOTABLE_FRACTION * sent_bytes)
+    if sent_bytes < least_saving:
+        return []
+    # First compare without a cap, which is quick. Dropping an annotation that does not exist gives the baseline.
+    *freed, baseline = alternatives(plan, [*suspect_annotations(plan), "no annotation"], None)
+    costly = [each for each in freed if baseline.sent_bytes - each.sent_bytes > least_saving]
+    if plan.cap_bytes is not None:
+        costly = alternatives(plan, [each.annotation for each in costly], plan.solution.peak_bytes)
+    return [
+        f"Without {each.annotation}, each device would send {describe_bytes(each.sent_bytes)} a step in place of "
+        f"{describe_bytes(sent_bytes)}, which saves {describe_bytes(sent_bytes - each.sent_bytes)}."
+        for each in costly
+        if sent_bytes - each.sent_bytes > least_saving
+    ]
+
+
+def _replicated_arrays(plan: Explanation) -> list[str]:
+    """Reports large arrays that are replicated by force: by an annotation, or by an operation that cannot be split."""
+    found = {}
+    least_bytes = max(LARGE_BYTES, NOTABLE_FRACTION * plan.solution.peak_bytes)
+    for index, node in enumerate(plan.problem.nodes):
+        if node.constraint and None not in node.constraint.dims:
+            cause = node.constraint.origin or "being a metric"
+        elif node.op and node.values and all(not dim for dim in node.rule.ports[-1].dims):
+            cause = f'"{node.op.name}", which cannot split it'
+        else:
+            continue
+        buffer = plan.buffer(index, len(node.values) - 1)
+        if buffer.bytes >= least_bytes and (copies := plan.replicated_over(buffer.sharding)):
+            saved_bytes = buffer.bytes - buffer.bytes // num_shards(copies)
+            found[cause] = (
+                f'{buffer} is replicated {num_shards(copies)} times over "{describe_sub_axes(copies)}" because of '
+                f"{cause}. Splitting it would save {describe_bytes(saved_bytes)} a device."
+            )
+    return list(found.values())
