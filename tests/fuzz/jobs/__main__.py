@@ -1,0 +1,5 @@
+import sys
+
+from tests.fuzz.jobs.campaign import main
+
+sys.exit(main())

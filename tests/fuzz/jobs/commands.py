@@ -1,0 +1,140 @@
+"""Runs the real commands for one case, in a directory of its own, and observes them from outside."""
+
+import contextlib
+import json
+import os
+import pickle
+import re
+import shlex
+import subprocess
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tests.fuzz.jobs.case import Case, Flags
+from tests.fuzz.jobs.plain_loop import Reference
+
+ROOT = Path(__file__).parents[3]
+PATIENCE_S = 800
+JOB_FILE = """\
+import sys
+
+sys.path.append({root!r})
+from tests.fuzz.jobs.assemble import FuzzedJob
+from tests.fuzz.jobs.case import draw_case
+
+{preamble}
+
+def build(mesh, data="0"):
+    return FuzzedJob(draw_case({seed}, {dropped!r}), mesh, int(data))
+"""
+
+
+class NoReference(Exception):
+    """JAX itself cannot run the job on one device, so there is nothing to compare with."""
+
+
+@dataclass
+class Outcome:
+    """What one command did."""
+
+    exit_code: int | None
+    """None if it had to be killed."""
+    output: str
+    errors: str
+    events: list[dict[str, Any]]
+    """Those that it added to the run's history."""
+    worker_peak_bytes: int
+    """The highest `VmHWM` that was seen in /proc for any of its workers."""
+
+    @property
+    def summary(self) -> dict[str, Any]:
+        """The object that `--json` prints."""
+        return json.loads(self.output.splitlines()[-1])
+
+    def named(self, name: str) -> list[dict[str, Any]]:
+        return [event for event in self.events if event["event"] == name]
+
+
+class Workspace:
+    """The directory of one case, with its job file, run directory, compile cache and a script of its commands."""
+
+    def __init__(self, directory: Path, case: Case, python: str = sys.executable, preamble: str = "") -> None:
+        """`python` has the Meshcut to test. `preamble` is code for the job file, such as a planted fault."""
+        self.directory, self._case, self._python = directory, case, python
+        self.run_dir, self.cache = directory / "run", directory / "cache"
+        self._settings = {"JAX_PLATFORMS": "cpu", "JAX_ENABLE_X64": str(int(case.x64))}
+        self._environment = os.environ | self._settings | {"XDG_CACHE_HOME": str(self.cache)}
+        self._events_read = 0
+        dropped = frozenset(index for index, part in enumerate(case.parts) if part is None)
+        text = JOB_FILE.format(root=str(ROOT), preamble=preamble, seed=case.seed, dropped=dropped)
+        (directory / "job.py").write_text(text)
+        self.script = [f"export {name}={value}" for name, value in self._settings.items()]
+
+    def reference(self) -> Reference:
+        """Runs the plain loop."""
+        case_path, result_path = self.directory / "case.pickle", self.directory / "reference.pickle"
+        case_path.write_bytes(pickle.dumps(self._case))
+        code = "from tests.fuzz.jobs.plain_loop import main; main()"
+        command = [self._python, "-c", code, case_path, result_path]
+        done = subprocess.run(command, cwd=ROOT, env=self._environment, capture_output=True, text=True)
+        if done.returncode:
+            raise NoReference(done.stderr[-1500:])
+        with result_path.open("rb") as file:
+            result_path.unlink()
+            return pickle.load(file)
+
+    def meshcut(self, *arguments: Any, flags: Flags | None = None) -> Outcome:
+        """Runs a command to its end, and meanwhile reads its workers' memory from the kernel."""
+        words = [*map(str, arguments), *(str(word) for pair in (flags or {}).items() for word in pair)]
+        self.script.append(shlex.join(["meshcut", *words]))
+        output, errors = self.directory / "stdout", self.directory / "stderr"
+        with output.open("w") as stdout, errors.open("w") as stderr:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": stdout, "stderr": stderr}
+            command = [self._python, "-m", "meshcut.cli", *words]
+            process = psutil.Popen(command, cwd=self.directory, env=self._environment, **streams)
+        events: list[dict[str, Any]] = []
+        peak_bytes, deadline = 0, time.monotonic() + PATIENCE_S
+        try:
+            while (exit_code := process.poll()) is None and time.monotonic() < deadline:
+                events += self._new_events()
+                workers = [event["pid"] for event in events if event["event"] == "worker_started"]
+                peak_bytes = max([peak_bytes, *(_peak_bytes(pid) for pid in workers)])
+                time.sleep(0.02)
+        finally:
+            _kill_family(process)
+        return Outcome(exit_code, output.read_text(), errors.read_text(), events + self._new_events(), peak_bytes)
+
+    def saved_files(self) -> dict[Path, tuple[int, int]]:
+        """Returns the size and modification time of each file in the run directory."""
+        files = [path for path in self.run_dir.rglob("*") if path.is_file()]
+        return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in files}
+
+    def _new_events(self) -> list[dict[str, Any]]:
+        try:
+            with (self.run_dir / "events.jsonl").open("rb") as file:
+                file.seek(self._events_read)
+                lines = [line for line in file if line.endswith(b"\n")]
+        except FileNotFoundError:
+            return []
+        self._events_read += sum(map(len, lines))
+        return [json.loads(line) for line in lines]
+
+
+def _peak_bytes(pid: int) -> int:
+    with contextlib.suppress(OSError):
+        if found := re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
+            return int(found[1]) * 1024
+    return 0
+
+
+def _kill_family(process: psutil.Popen) -> None:
+    if process.poll() is None:
+        for member in (*process.children(recursive=True), process):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                member.kill()
+        process.wait()

@@ -1,0 +1,168 @@
+"""Takes a case through its commands, and after each decides what the documents allow it to have done."""
+
+import shutil
+from random import Random
+
+from tests.fuzz.jobs.case import IDENTITY, Case, Flags, Resume
+from tests.fuzz.jobs.commands import Outcome, Workspace
+from tests.fuzz.jobs.judge import Finding, judge_export, judge_memory, judge_metrics, require
+
+DEFAULT_KEEP = 2
+PLAN_FLAGS = ("--mesh", "--engine", "--set", "--memory", "--workers-per-machine")
+
+
+class History:
+    """One run of a fuzzed job, from `plan` to the last export. Any broken promise raises a `Finding`."""
+
+    def __init__(self, case: Case, workspace: Workspace) -> None:
+        self._case, self._workspace = case, workspace
+        self._reference = workspace.reference()
+        self._nan_step = self._reference.first_nan_step()
+        self._flags: Flags = {"--mesh": _mesh_flag(case.mesh), **case.flags}
+        self._commits: list[int] = []
+        self._plan_hash: str | None = None
+        self.notes: set[str] = set()
+        """What happened on the way, so that a campaign can show that its cases were not all refused."""
+
+    def run(self) -> None:
+        if self._case.cap_share and not self._plan_under_cap():
+            return
+        goes_on = self._judge_train(self._train(self._case.steps, self._flags), self._case.steps, self._flags)
+        for resume in self._case.resumes:
+            goes_on = goes_on and self._resume(resume)
+        self._judge_exports()
+        if self._case.runs_check and goes_on and self._case.changes_program_at is None:
+            flags = {flag: value for flag, value in self._flags.items() if flag in (*PLAN_FLAGS, "--seed")}
+            _expect(self._workspace.meshcut("check", "job.py", "--steps", 2, flags=flags), 0, "check fails a right job")
+            self.notes.add("checked")
+
+    def _plan_under_cap(self) -> bool:
+        """Sets `--memory` from what the plan needs without a cap. Returns whether there is a job to train."""
+        uncapped = self._plan()
+        if uncapped.exit_code == 2 and self._case.changes_program_at == 1:
+            self.notes.add("refused: the program changes")
+            return False
+        _expect(uncapped, 0, "plan failed")
+        self._flags["--memory"] = int(uncapped.summary["peak_bytes"] * self._case.cap_share)
+        capped = self._plan()
+        if capped.exit_code == 3 and self._case.cap_share < 1:
+            refused = self._train(self._case.steps, self._flags)
+            _expect(refused, 3, "train runs what plan refuses")
+            require(not refused.named("worker_started"), "train runs what plan refuses", "it started workers")
+            self.notes.add("refused: over the cap")
+            return False
+        _expect(capped, 0, "refused a job that fits")
+        self._plan_hash = capped.summary["plan_hash"]
+        self.notes.add("capped")
+        return True
+
+    def _plan(self) -> Outcome:
+        flags = {flag: value for flag, value in self._flags.items() if flag in PLAN_FLAGS}
+        return self._workspace.meshcut("plan", "job.py", "--json", flags=flags)
+
+    def _train(self, steps: int, flags: Flags) -> Outcome:
+        return self._workspace.meshcut("train", "job.py", "--run-dir", "run", "--json", "--steps", steps, flags=flags)
+
+    def _resume(self, resume: Resume) -> bool:
+        """Returns whether the run can go on."""
+        if resume.clears_cache:
+            shutil.rmtree(self._workspace.cache, ignore_errors=True)
+        allowances = {}
+        if resume.new_mesh and "--memory" not in self._flags:
+            self._flags["--mesh"], self._plan_hash = _mesh_flag(resume.new_mesh), None
+            allowances = {"--allow-change": "mesh"}
+            self.notes.add("resumed on another mesh")
+        flags = {flag: value for flag, value in self._flags.items() if flag not in resume.left_out} | allowances
+        files = self._workspace.saved_files()
+        outcome = self._train(resume.steps, flags)
+        if outcome.exit_code == 2 and not outcome.events and resume.left_out.intersection(IDENTITY):
+            _expect(outcome, 2, "unclear refusal")
+            require(self._workspace.saved_files() == files, "a refusal changed the run", outcome.errors)
+            self.notes.add("refused: a resume differs")
+            flags |= {flag: self._flags[flag] for flag in IDENTITY if flag in self._flags}
+            outcome = self._train(resume.steps, flags)
+        self.notes.add("resumed")
+        return self._judge_train(outcome, resume.steps, flags)
+
+    def _judge_train(self, outcome: Outcome, steps: int, flags: Flags) -> bool:
+        """Returns whether the command reached its last step, as it must unless the job gives it a reason not to."""
+        start = max(self._commits, default=0)
+        self._commits += [event["step"] for event in outcome.named("commit")]
+        self._judge_events(outcome)
+        changes_at = self._case.changes_program_at
+        meets_nan = self._nan_step is not None and start < self._nan_step <= steps
+        if changes_at and changes_at <= steps and outcome.exit_code in (1, 2) and not outcome.named("nan"):
+            _expect(outcome, outcome.exit_code, "unclear refusal")
+            done = max(self._commits, default=0)
+            require(done == changes_at - 1 or not outcome.named("step"), "lost steps", f"it committed step {done}")
+            self.notes.add("refused: the program changes")
+            return False
+        if meets_nan:
+            self._judge_nan_event(outcome)
+        if outcome.named("nan") and outcome.exit_code == 1 and (flags.get("--on-nan") != "continue" or changes_at):
+            _expect(outcome, 1, "unclear refusal")
+            self.notes.add("stopped by a NaN")
+            return False
+        require(not meets_nan or "--on-nan" in self._flags, "a NaN did not stop the run", f"at step {self._nan_step}")
+        _expect(outcome, 0, "train failed")
+        self._judge_finished(outcome, range(start + 1, steps + 1), flags)
+        return True
+
+    def _judge_events(self, outcome: Outcome) -> None:
+        reference = self._reference
+        for name, wanted in (("step", reference.metrics), ("eval", reference.evaluations)):
+            for event in outcome.named(name):
+                judge_metrics(event, wanted[event["step"]], reference.rounded_metrics)
+        for event in outcome.named("nan"):
+            require(event["leaf"] in reference.leaves_with_nans(event["step"]), "false NaN", str(event))
+
+    def _judge_nan_event(self, outcome: Outcome) -> None:
+        steps = [event["step"] for event in outcome.named("nan")]
+        if self._nan_step not in steps:
+            _expect(outcome, 0, "train failed")
+            raise Finding("unreported NaN", f"the state gains one at step {self._nan_step}, and events name {steps}")
+        self.notes.add("met a NaN")
+
+    def _judge_finished(self, outcome: Outcome, steps: range, flags: Flags) -> None:
+        summary = outcome.summary
+        require(not outcome.named("abort"), "abort without a fault", str(outcome.named("abort")[:1]))
+        require(summary["committed_step"] == steps[-1], "last step not committed", str(summary["committed_step"]))
+        for name, every in (("step", 1), ("eval", flags.get("--eval-every")), ("commit", flags.get("--commit-every"))):
+            missing = {step for step in steps if every and step % every == 0}
+            missing -= {event["step"] for event in outcome.named(name)}
+            require(not missing, "missing events", f"there is no `{name}` for the steps {missing}")
+        self._plan_hash = self._plan_hash or summary["plan_hash"]
+        require(summary["plan_hash"] == self._plan_hash, "the plan changed", f"it was {self._plan_hash}")
+        leaves = len(self._reference.states[0]) + len(self._reference.metrics[1])
+        judge_memory(outcome, self._flags.get("--engine", "native"), leaves, flags.get("--memory"))
+        self.notes.add("trained")
+
+    def _judge_exports(self) -> None:
+        """Exports the latest commit, the last one before a NaN, and one more of those that the run must have kept."""
+        if not self._commits:
+            return
+        keep = self._flags.get("--keep", DEFAULT_KEEP)
+        steps = {self._commits[-1], Random(self._case.seed).choice(self._commits[-keep:])}
+        if self._nan_step is not None:
+            steps.update([step for step in self._commits if step < self._nan_step][-1:])
+        path = self._workspace.directory / "export.safetensors"
+        for step in sorted(steps):
+            wanted = self._reference.states[step]
+            flags = {} if step == self._commits[-1] else {"--step": step}
+            outcome = self._workspace.meshcut("export", "run", path.name, flags=flags)
+            if outcome.exit_code == 2 and "__metadata__" in wanted and "__metadata__" in outcome.errors:
+                self.notes.add("refused: safetensors reserves a leaf's name")
+                return
+            _expect(outcome, 0, "lost commit")
+            judge_export(path, wanted, self._reference.rounded_state, step)
+            self.notes.add("exported")
+
+
+def _expect(outcome: Outcome, exit_code: int | None, kind: str) -> None:
+    """Requires this exit code, and that any message is Meshcut's own and not a traceback."""
+    detail = f"exit code {outcome.exit_code}\n{outcome.output[-600:]}{outcome.errors[-1500:]}"
+    require(outcome.exit_code == exit_code and "Traceback" not in outcome.errors, kind, detail)
+
+
+def _mesh_flag(mesh: dict[str, int]) -> str:
+    return ",".join(f"{axis}={size}" for axis, size in mesh.items())
