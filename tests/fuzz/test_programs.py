@@ -9,6 +9,7 @@ from tests.fuzz.cases import draw_case, precision
 from tests.fuzz.checks import WAYS, check
 from tests.fuzz.draws import GENERATORS
 from tests.fuzz.search import search
+from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax")
@@ -17,7 +18,7 @@ ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax")
 def test_every_rule_has_a_generator():
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
     built_in = {name for name, rule in (RULES | DECOMPOSITIONS).items() if rule.__module__.startswith("meshcut.")}
-    assert built_in - claimed == set()
+    assert existing(*built_in - claimed) == []
 
 
 @pytest.mark.parametrize("name", GENERATORS)

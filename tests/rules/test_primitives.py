@@ -6,12 +6,13 @@ from jax.extend.core import Primitive
 
 from meshcut.frontend import from_jaxpr
 from meshcut.rules.registry import DECOMPOSITIONS, RULES
+from tests.support.jax_versions import existing
 
 REASONS = {
     "It communicates by hand, and a single-device program has no named axes to do that over.": (
         "all_gather all_to_all axis_index ppermute ragged_all_to_all"
     ),
-    "Over an axis that `vmap` named, it is defined by a plain reduction.": "pmax pmin psum",
+    "Over an axis that `vmap` named, it is defined by a plain reduction.": "pmax pmin psum psum_invariant",
     "It orders effects on the host, which workers do not have.": "after_all create_token",
     "It has no results, so it is removed as dead code.": "dce_sink",
     "It exists only while JAX differentiates, and cannot run on one device either.": "custom_lin",
@@ -38,4 +39,5 @@ def test_every_public_primitive_has_a_rule_or_a_reason():
 
 
 def test_no_reason_is_stale():
-    assert public_primitives() - handled() >= EXCUSED
+    assert EXCUSED.isdisjoint(handled())
+    assert set(existing(*EXCUSED)) == EXCUSED

@@ -42,10 +42,11 @@ QUICK = {"mesh": {"x": 3, "y": 2}, "seeds": range(2)}
 QUICK_COMPILE = KEEPS_NANS | {
     "xla_backend_optimization_level": 0,
     "xla_llvm_disable_expensive_passes": True,
-    "xla_cpu_use_fusion_emitters": False,
     "xla_cpu_parallel_codegen_split_count": 1,
     "xla_allow_excess_precision": False,  # Or where a narrow float is rounded would depend on what XLA fuses.
 }
+if jax.__version_info__ < (0, 11):
+    QUICK_COMPILE["xla_cpu_use_fusion_emitters"] = False  # Later releases have only the slower emitters.
 
 
 def problem_of(

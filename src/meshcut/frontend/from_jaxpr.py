@@ -17,7 +17,7 @@ from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
-from meshcut.ir.jax_internals import to_plain_jaxpr
+from meshcut.ir.jax_internals import scan_arity, to_plain_jaxpr
 
 Expander = Callable[[Op], Callable[..., Any] | None]
 """Offers a JAX function that computes an operation from simpler ones."""
@@ -27,6 +27,7 @@ CALLS = {
     "call": "call_jaxpr",
     "closed_call": "call_jaxpr",
     "core_call": "call_jaxpr",
+    "eval_jaxpr": "call_jaxpr",
     "custom_jvp_call": "call_jaxpr",
     "custom_vjp_call": "call_jaxpr",
     "custom_vmap_call": "call",
@@ -41,6 +42,7 @@ IDENTITIES = {
     "name",
     "layout_constraint",
     "pvary",
+    "relayout",
     "shard_alike",
     "xla_metadata_value",
 }
@@ -183,7 +185,8 @@ class _Importer:
         return self.inline(op.params["jaxpr"], operands, op.source)
 
     def add_scan(self, op: Op) -> list[Value]:
-        params = {key: op.params[key] for key in ("length", "reverse", "num_consts", "num_carry")}
+        params = {key: op.params[key] for key in ("length", "reverse")}
+        params["num_consts"], params["num_carry"] = scan_arity(op.params)
         body = self.region(op.params["jaxpr"], op.source, op.operands[: params["num_consts"]])
         return self.emit(Scan(op.operands, op.results, source=op.source, regions=(body,), **params))
 

@@ -2,6 +2,7 @@
 
 import inspect
 import os
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
@@ -99,6 +100,19 @@ class GlooRuntime(CpuRuntime):
         options.num_partitions = len(devices)
         options.device_assignment = xla_client.DeviceAssignment.create(np.array([[device.id for device in devices]]))
         return self._client.deserialize_executable(code, devices, options)
+
+
+def scan_arity(params: Mapping[str, Any]) -> tuple[int, int]:
+    """Returns how many of a scan's leading operands are constants, and how many after those are carried."""
+    if "num_consts" in params:
+        return params["num_consts"], params["num_carry"]
+    constants, carries, _ = params["ft_in"].unpack()  # From JAX 0.11 on.
+    return len(constants), len(carries)
+
+
+def draw_poisson(keys: jax.Array, rates: jax.Array, dtype: Any) -> jax.Array:
+    """Computes `random_poisson`, a primitive from JAX 0.12 on, from ordinary operations."""
+    return random_core._poisson_impl_local(keys, rates, dtype=dtype)  # type: ignore[attr-defined]
 
 
 def key_implementation(dtype):

@@ -94,6 +94,17 @@ simple("clamp", lambda *xs: lax.clamp(*jnp.broadcast_arrays(*xs)), REALS, 3)
 simple("reduce_precision", lambda x: lax.reduce_precision(x, 8, 2), FLOATS, 1, terms=2)
 simple("square", lambda x: lax.square(x % 8), REALS, 1, bound=64)
 simple("integer_pow", lambda x: lax.integer_pow(x % 4, 3), REALS, 1, bound=64)
+for name in ("acospi", "asinpi", "atanpi", "cospi", "exp2m1", "log2", "log2p1", "one_minus_square", "sinpi"):
+    if hasattr(lax, f"{name}_p"):
+        simple(name, mapped(getattr(lax, name), fraction), FLOATS, 1, rounds=True, bound=4)
+for name, arity in (("atan2pi", 2), ("fma", 3), ("fmuladd", 3)):
+    if hasattr(lax, f"{name}_p"):
+        simple(name, mapped(getattr(lax, name), *[positive] * arity), WIDE_FLOATS, arity, rounds=True, bound=30)
+if hasattr(lax, "tanpi_p"):
+    simple("tanpi", mapped(lax.tanpi, lambda x: fraction(x) / 2), FLOATS, 1, rounds=True, bound=2)
+if hasattr(lax, "polynomial_p"):
+    horner = mapped(lambda x, *coefficients: lax.polynomial(x, coefficients), *[positive] * 4)
+    simple("polynomial", horner, WIDE_FLOATS, 4, rounds=True, bound=155)
 for name in ("eq_to", "le_to", "lt_to"):
     # The total order tells the two zeros apart, and a sum's order decides between them.
     simple(name, mapped(getattr(primitives, f"{name}_p").bind, positive, positive), FLOATS, 2)

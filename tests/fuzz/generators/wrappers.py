@@ -9,6 +9,7 @@ from jax.custom_derivatives import linear_call
 from jax.experimental.custom_partitioning import custom_partitioning
 
 from tests.fuzz.draws import KEY, WIDE_FLOATS, Draws, generator
+from tests.support.jax_versions import existing
 
 
 def with_optimized_remat(x):
@@ -52,3 +53,21 @@ def gamma(d: Draws) -> None:
         rounds=True,
         bound=32,
     )
+
+
+@generator(*existing("random_gamma_grad"), weight=0.1, differentiable=False)
+def gamma_grad(d: Draws) -> None:
+    def derivative(key, shapes):
+        return jax.grad(lambda shapes: jax.random.gamma(key, shapes, dtype=np.float32).sum())(shapes)
+
+    d.apply(derivative, d.array(KEY, rank=0), d.new(d.shape((1, 2), 64), np.float32, 1, 4), rounds=True, bound=32)
+
+
+@generator(*existing("random_poisson"), weight=0.1, differentiable=False)
+def poisson(d: Draws) -> None:
+    def draw(key, rates):
+        """JAX draws Poisson samples only with its default generator."""
+        words = jax.random.key_data(key)[..., :1].repeat(2, -1)
+        return jax.random.poisson(jax.random.wrap_key_data(words), rates * 4, dtype=np.int32)
+
+    d.apply(draw, d.array(KEY, rank=0), d.new(d.shape((1, 2), 64), np.float32, 0, 4), bound=64)

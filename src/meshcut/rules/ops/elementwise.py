@@ -23,11 +23,14 @@ _LOGIC = (
     "and clz eq eq_to ge gt is_finite le le_to lt lt_to ne not or population_count shift_left "
     "shift_right_arithmetic shift_right_logical xor"
 )
+_AFTER_JAX_0_10 = (
+    "acospi asinpi atan2pi atanpi cospi exp2m1 fma fmuladd log2 log2p1 one_minus_square polynomial sinpi tanpi"
+)
 _LARGEST_SCALE = 2
 """The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
 
 
-@rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split())
+@rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split(), *_AFTER_JAX_0_10.split())
 def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
     shape = op.results[0].shape
     dims = parallel(shape)

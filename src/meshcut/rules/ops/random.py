@@ -78,8 +78,20 @@ def open_gamma(op: Op) -> Callable[..., Any] | None:
     if "rbg" in jax_internals.key_implementation(keys.dtype).name:
         return None
     split = _over_keys(lambda key: jax.random.split(key, shapes.shape[keys.rank :]), keys.rank)
-    draw = _over_keys(partial(jax_internals.gamma_one, **op.params), shapes.rank)
+    draw = _over_keys(partial(jax_internals.gamma_one, log_space=op.params["log_space"]), shapes.rank)
     return lambda keys, shapes: draw(split(keys), shapes)
+
+
+@decomposition("random_gamma_grad")
+def open_gamma_grad(op: Op) -> Callable[..., Any]:
+    """The derivative of a gamma sample is a series, which is summed in a loop until every element has converged."""
+    return lax.random_gamma_grad
+
+
+@decomposition("random_poisson")
+def open_poisson(op: Op) -> Callable[..., Any]:
+    """A Poisson sample is a rejection loop over uniform draws, which split as any others do."""
+    return partial(jax_internals.draw_poisson, dtype=op.params["dtype"])
 
 
 @rule("random_seed", "random_clone", "random_wrap", "random_unwrap", "random_split")
