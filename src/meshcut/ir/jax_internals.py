@@ -102,6 +102,10 @@ class GlooRuntime(CpuRuntime):
         return self._client.deserialize_executable(code, devices, options)
 
 
+COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
+"""The parameter of `composite` that holds its decomposition."""
+
+
 def scan_arity(params: Mapping[str, Any]) -> tuple[int, int]:
     """Returns how many of a scan's leading operands are constants, and how many after those are carried."""
     if "num_consts" in params:

@@ -10,7 +10,12 @@ from jax.extend.core import jaxpr_as_fun
 from meshcut.ir import Op, jax_internals
 from meshcut.rules.registry import decomposition
 
-_BODIES = {"composite": "jaxpr", "linear_call": "callee", "remat_opt": "fwd_jaxpr", "custom_partitioning": "call"}
+_BODIES = {
+    "composite": jax_internals.COMPOSITE_BODY,
+    "linear_call": "callee",
+    "remat_opt": "fwd_jaxpr",
+    "custom_partitioning": "call",
+}
 
 
 @decomposition(*_BODIES)
