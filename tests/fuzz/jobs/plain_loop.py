@@ -13,6 +13,8 @@ from tests.fuzz.jobs.assemble import FuzzedJob, named_leaves
 from tests.fuzz.jobs.case import Case
 
 Arrays = dict[str, np.ndarray]
+KEEP_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
+"""XLA hands large reductions to YNNPACK by default, whose maximum and minimum drop NaNs."""
 
 
 @dataclass
@@ -35,7 +37,8 @@ class Reference:
 
 def run_plain_loop(case: Case) -> Reference:
     job = FuzzedJob(case, {}, data=int(case.flags.get("--set", "data=0").removeprefix("data=")))
-    step, evaluate, reference = jax.jit(job.step), jax.jit(job.evaluate), Reference()
+    step, evaluate = (jax.jit(function, compiler_options=KEEP_NANS) for function in (job.step, job.evaluate))
+    reference = Reference()
     state = jax.jit(job.init)(jax.random.key(case.flags.get("--seed", 0)))
     reference.states[0] = _to_numpy(state)
     for n in range(1, case.last_step + 1):
