@@ -9,7 +9,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-from jax.sharding import AbstractMesh, Mesh, NamedSharding
+from jax.sharding import Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -17,6 +17,7 @@ from meshcut.api.check import check_job
 from meshcut.api.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
 from meshcut.frontend import from_jaxpr
+from meshcut.ir.jax_internals import abstract_mesh
 from tests.runtime.commands import JOB
 
 MESH = {"data": 3, "model": 2}
@@ -90,7 +91,7 @@ def test_the_reference_does_not_go_through_the_importer(monkeypatch):
     "sharding",
     [
         P(None, "model"),
-        NamedSharding(AbstractMesh((3, 2), tuple(MESH)), P(None, "model")),
+        NamedSharding(abstract_mesh(MESH), P(None, "model")),
         NamedSharding(Mesh(np.full((3, 2), jax.devices()[0]), tuple(MESH)), P(None, "model")),
     ],
 )

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from jax.extend.core import Primitive
 from jax.interpreters import mlir
-from jax.sharding import AbstractMesh, NamedSharding
+from jax.sharding import NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -18,6 +18,7 @@ from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
+from meshcut.ir.jax_internals import abstract_mesh
 from meshcut.sharding import Mesh
 
 MESH = {"data": 4, "model": 2}
@@ -133,7 +134,7 @@ def test_a_roomy_cap_is_spent_on_not_recomputing():
         meshcut.constrain,
         jax.lax.with_sharding_constraint,
         lambda x, spec: jax.lax.with_sharding_constraint(
-            x, NamedSharding(AbstractMesh((4, 2), ("data", "model")), spec)
+            x, NamedSharding(abstract_mesh({"data": 4, "model": 2}), spec)
         ),
     ],
     ids=["meshcut", "jax", "jax with a mesh"],

@@ -1,5 +1,7 @@
 """Requests to run or keep something in a particular place are honoured, or else reported."""
 
+import inspect
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -15,6 +17,11 @@ import meshcut
 from meshcut.errors import IgnoredAnnotation
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.rules import expand
+
+if "out_memory_spaces" in inspect.signature(compute_on).parameters:
+    on_host = compute_on(compute_type="device_host", out_memory_spaces=jax.memory.Space.Device)
+else:
+    on_host = compute_on("device_host")
 
 X = np.arange(8, dtype=np.float32)
 OFFLOAD = jax.checkpoint_policies.save_and_offload_only_these_names(
@@ -39,7 +46,7 @@ IGNORED = {
     "host memory space": (lambda x: jax.device_put(x, jax.memory.Space.Host), "host memory"),
     "host memory kind": (lambda x: jax.device_put(x, on_two_devices(P(), memory_kind="pinned_host")), "host memory"),
     "one device": (lambda x: jax.device_put(x, jax.devices()[1]), "choose a device"),
-    "host computation": (lambda x: compute_on("device_host")(jax.jit(jnp.sin))(x), "compute_on"),
+    "host computation": (lambda x: on_host(jax.jit(jnp.sin))(x), "compute_on"),
     "shard_alike": (lambda x: shard_alike(x, x * 2), "shard_alike"),
 }
 

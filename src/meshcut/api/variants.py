@@ -9,6 +9,8 @@ from jax import lax
 from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, jaxpr_as_fun
 from jax.extend.core.primitives import copy_p
 
+from meshcut.ir.jax_internals import with_equations
+
 _SUMS = {"reduce_sum", "reduce_window_sum", "cumsum", "scatter-add"}
 
 
@@ -53,10 +55,8 @@ def _in_float32(equation: JaxprEqn, operands: tuple[jax.Array, ...]) -> jax.Arra
 def _rewritten(function: Callable[..., Any], replace: Callable[[JaxprEqn], JaxprEqn]) -> Callable[..., Any]:
     def rewrite(code: Any) -> Any:
         """Takes a jaxpr, or any parameter of an equation, since those may hold jaxprs."""
-        if isinstance(code, ClosedJaxpr):
-            return ClosedJaxpr(rewrite(code.jaxpr), code.consts)
-        if isinstance(code, Jaxpr):
-            return code.replace(eqns=[replace(each.replace(params=rewrite(each.params))) for each in code.eqns])
+        if isinstance(code, ClosedJaxpr | Jaxpr):
+            return with_equations(code, [replace(each.replace(params=rewrite(each.params))) for each in code.eqns])
         if type(code) is dict:
             return {key: rewrite(value) for key, value in code.items()}
         return tuple(map(rewrite, code)) if type(code) is tuple else code

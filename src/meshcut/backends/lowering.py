@@ -11,6 +11,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.backends import constants, sub_byte
 from meshcut.backends.executable import Constant, Leaf
+from meshcut.ir.jax_internals import to_stablehlo
 
 
 def dtypes_of(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
@@ -42,5 +43,4 @@ def lower_for_workers(
         own = [each.update(dtype=sub_byte.boundary_dtype(each.dtype)) for each in arguments]
         hoisted = [jax.ShapeDtypeStruct(array.shape, np.dtype(array.dtype), sharding=replicated) for array in arrays]
         traced = trace(with_constants, [*own, *hoisted])
-    module = traced.lower(lowering_platforms=("cpu",)).compiler_ir("stablehlo")
-    return module, tuple(map(constants.pack, arrays))
+    return to_stablehlo(traced, "cpu"), tuple(map(constants.pack, arrays))

@@ -17,7 +17,7 @@ from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
-from meshcut.ir.jax_internals import scan_arity, to_plain_jaxpr
+from meshcut.ir.jax_internals import compute_type, scan_arity, to_plain_jaxpr, warn_if_untested
 
 Expander = Callable[[Op], Callable[..., Any] | None]
 """Offers a JAX function that computes an operation from simpler ones."""
@@ -56,6 +56,7 @@ def import_jaxpr(
     jaxpr: ClosedJaxpr, expander: Expander, platform: str = "cpu", warn: Callable[[str], None] = lambda message: None
 ) -> Region:
     """`platform` chooses the branches of `lax.platform_dependent`. `warn` hears of each request that is ignored."""
+    warn_if_untested()
     return _Importer(expander, Known(), platform, warn).region(to_plain_jaxpr(jaxpr), Source())
 
 
@@ -105,7 +106,7 @@ class _Importer:
                 source_of(equation, caller),
                 equation.primitive,
             )
-            if request := ignored_request(op, equation.ctx.compute_type):
+            if request := ignored_request(op, compute_type(equation)):
                 self.warn(f"{self.blame(op)} {request}")
             values.update(zip(equation.outvars, self.add(op), strict=True))
         return [read(atom) for atom in jaxpr.outvars]

@@ -9,11 +9,11 @@ import jax
 import numpy as np
 from jax.extend.core import ClosedJaxpr
 from jax.extend.core.primitives import convert_element_type_p
-from jax.sharding import AbstractMesh
 
 from meshcut.errors import BadInput
 from meshcut.frontend.job import leaf_name
 from meshcut.frontend.user_code import user_code
+from meshcut.ir.jax_internals import abstract_mesh
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +40,7 @@ def make_jaxpr(
             return trace(*arguments)
         except (RuntimeError, ValueError) as error:
             logger.debug("Tracing %s again under a mesh, after: %s", name, error)
-            with jax.sharding.use_abstract_mesh(AbstractMesh(tuple(mesh.values()), tuple(mesh))):
+            with jax.sharding.use_abstract_mesh(abstract_mesh(mesh)):
                 return trace(*arguments)
 
 

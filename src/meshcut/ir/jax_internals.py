@@ -1,13 +1,15 @@
 """The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
 
 import inspect
+import logging
 import os
 from collections.abc import Mapping
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import jax
 import numpy as np
+from jax._src import config
 from jax._src.core import internal_mutable_array_effect
 from jax._src.interpreters import mlir
 from jax._src.interpreters.partial_eval import lower_jaxpr2
@@ -18,6 +20,25 @@ from jax._src.random import core as random_core
 from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
 from jax._src.state.discharge import discharge_state
+from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn
+from jax.sharding import AbstractMesh, AxisType
+
+logger = logging.getLogger(__name__)
+
+OLDEST_TESTED, NEWEST_TESTED = (0, 10, 2), (0, 12, 2)
+"""The releases in constraints.txt and constraints-newest.txt. Those in between are supported too."""
+
+
+@cache
+def warn_if_untested(version: tuple[int, ...] = jax.__version_info__) -> None:
+    """Logs a warning, once in a process, if the installed JAX is outside the range that the tests cover."""
+    if not OLDEST_TESTED <= version[:3] <= NEWEST_TESTED:
+        installed, oldest, newest = (".".join(map(str, each)) for each in (version, OLDEST_TESTED, NEWEST_TESTED))
+        logger.warning(
+            f"Meshcut is tested with JAX {oldest} to {newest}, and this is JAX {installed}. "
+            f"Run `meshcut check` on your job before you trust it, or install 'jax>={oldest},<={newest}'."
+        )
+
 
 dense_ragged_dot = lax_core._ragged_dot_general_impl
 scaled_dot = _scaled_dot_impl
@@ -104,6 +125,32 @@ class GlooRuntime(CpuRuntime):
 
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
+
+
+def abstract_mesh(sizes: Mapping[str, int]) -> AbstractMesh:
+    """Returns a mesh without devices, whose axes are left to the compiler. JAX 0.11 made them explicit by default."""
+    return AbstractMesh(tuple(sizes.values()), tuple(sizes), (AxisType.Auto,) * len(sizes))
+
+
+def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
+    """Lowers a function to a module that takes the function's arguments and no others.
+
+    By default, JAX 0.12 would add an argument for each constant of more than 1 KiB.
+    """
+    with config.embedded_constants_max_bytes(-1):
+        return traced.lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
+
+
+def with_equations(code: ClosedJaxpr | Jaxpr, equations: list[JaxprEqn]) -> ClosedJaxpr | Jaxpr:
+    """Returns a jaxpr with other equations and the same constants. From JAX 0.11 on, the two classes are one."""
+    if isinstance(code, Jaxpr):
+        return code.replace(eqns=equations)
+    return ClosedJaxpr(code.jaxpr.replace(eqns=equations), code.consts)
+
+
+def compute_type(equation: JaxprEqn) -> str | None:
+    """Returns where a `compute_on` context asks an equation to run. Later releases have only the primitive."""
+    return getattr(equation.ctx, "compute_type", None)
 
 
 def scan_arity(params: Mapping[str, Any]) -> tuple[int, int]:

@@ -5,8 +5,9 @@ from typing import Any
 
 import jax
 import numpy as np
-from jax.sharding import AbstractMesh, NamedSharding, PartitionSpec
+from jax.sharding import NamedSharding, PartitionSpec
 
+from meshcut.ir.jax_internals import abstract_mesh
 from meshcut.sharding import Mesh, SubAxis
 
 
@@ -23,7 +24,7 @@ def stacked(mesh: Mesh, devices: Sequence[Any] | None = None) -> NamedSharding:
     """JAX sees each array as a stack of blocks, one for each rank. It never learns what they are blocks of."""
     shape, spec = tuple(sub_axis.size for sub_axis in mesh.sub_axes) or (1,), PartitionSpec(all_names(mesh))
     if devices is None:
-        return NamedSharding(AbstractMesh(shape, all_names(mesh)), spec)
+        return NamedSharding(abstract_mesh(dict(zip(all_names(mesh), shape, strict=True))), spec)
     return NamedSharding(jax.sharding.Mesh(np.reshape(devices, shape), all_names(mesh)), spec)
 
 

@@ -15,6 +15,7 @@ from meshcut.backends.cpu.hlo import ordering, rewrite, util
 from meshcut.backends.executable import Constant, Executable, Leaf
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.backend import Backend
+from meshcut.ir.jax_internals import to_stablehlo
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -63,7 +64,7 @@ def lower(
     function = axes.on_stacks(trace(Backend(mesh)), sharding)
     with lowering.dtypes_of([*inputs, *outputs]):
         jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-        module = jitted.trace(*_stacks(inputs, mesh)).lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
+        module = to_stablehlo(jitted.trace(*_stacks(inputs, mesh)), platform)
     protect_slices(module)
     return module
 
