@@ -17,7 +17,7 @@ from meshcut.api.check import check_job
 from meshcut.api.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
 from meshcut.frontend import from_jaxpr
-from meshcut.ir.jax_internals import abstract_mesh
+from meshcut.jax_compat import abstract_mesh
 from tests.runtime.commands import JOB
 
 MESH = {"data": 3, "model": 2}

@@ -18,7 +18,7 @@ from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
-from meshcut.ir.jax_internals import abstract_mesh
+from meshcut.jax_compat import abstract_mesh
 from meshcut.sharding import Mesh
 
 MESH = {"data": 4, "model": 2}

@@ -1,5 +1,6 @@
 """Requests to run or keep something in a particular place are honoured, or else reported."""
 
+import contextlib
 import inspect
 
 import jax
@@ -9,7 +10,6 @@ import pytest
 from jax import lax
 from jax.ad_checkpoint import checkpoint_name
 from jax.experimental.compute_on import compute_on
-from jax.experimental.shard_alike import shard_alike
 from jax.sharding import Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
@@ -47,8 +47,11 @@ IGNORED = {
     "host memory kind": (lambda x: jax.device_put(x, on_two_devices(P(), memory_kind="pinned_host")), "host memory"),
     "one device": (lambda x: jax.device_put(x, jax.devices()[1]), "choose a device"),
     "host computation": (lambda x: on_host(jax.jit(jnp.sin))(x), "compute_on"),
-    "shard_alike": (lambda x: shard_alike(x, x * 2), "shard_alike"),
 }
+with contextlib.suppress(ImportError):  # JAX 0.12 has removed it.
+    from jax.experimental.shard_alike import shard_alike
+
+    IGNORED["shard_alike"] = (lambda x: shard_alike(x, x * 2), "shard_alike")
 
 
 @pytest.mark.parametrize("name", IGNORED)

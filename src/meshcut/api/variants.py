@@ -9,7 +9,7 @@ from jax import lax
 from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, jaxpr_as_fun
 from jax.extend.core.primitives import copy_p
 
-from meshcut.ir.jax_internals import with_equations
+from meshcut.jax_compat import with_equations
 
 _SUMS = {"reduce_sum", "reduce_window_sum", "cumsum", "scatter-add"}
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from meshcut.backends import constants, sub_byte
 from meshcut.backends.executable import Executable
-from meshcut.ir.jax_internals import CpuRuntime
+from meshcut.jax_compat import CpuRuntime
 
 
 class Block(NamedTuple):

@@ -11,7 +11,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.backends import constants, sub_byte
 from meshcut.backends.executable import Constant, Leaf
-from meshcut.ir.jax_internals import to_stablehlo
+from meshcut.jax_compat import to_stablehlo
 
 
 def dtypes_of(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:

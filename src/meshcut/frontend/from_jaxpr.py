@@ -17,7 +17,7 @@ from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
-from meshcut.ir.jax_internals import compute_type, scan_arity, to_plain_jaxpr, warn_if_untested
+from meshcut.jax_compat import compute_type, scan_arity, to_plain_jaxpr, warn_if_untested
 
 Expander = Callable[[Op], Callable[..., Any] | None]
 """Offers a JAX function that computes an operation from simpler ones."""

@@ -13,7 +13,7 @@ from jax.extend.core.primitives import convert_element_type_p
 from meshcut.errors import BadInput
 from meshcut.frontend.job import leaf_name
 from meshcut.frontend.user_code import user_code
-from meshcut.ir.jax_internals import abstract_mesh
+from meshcut.jax_compat import abstract_mesh
 
 logger = logging.getLogger(__name__)
 

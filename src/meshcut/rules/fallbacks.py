@@ -11,7 +11,7 @@ from jax import lax
 from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import ArrayType, Op
-from meshcut.ir.jax_internals import lowered_as
+from meshcut.jax_compat import lowered_as
 
 _COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "arg", "scatter-", "select_and_scatter_add")
 """The starts of the names of operations whose results devices may have to combine."""

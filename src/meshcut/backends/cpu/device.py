@@ -17,7 +17,7 @@ from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle
 from meshcut.backends.loaded import Block, LoadedFunctions
 from meshcut.errors import MeshcutError
-from meshcut.ir.jax_internals import CpuRuntime
+from meshcut.jax_compat import CpuRuntime
 
 
 @cache

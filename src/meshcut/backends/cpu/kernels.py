@@ -10,7 +10,7 @@ import numpy as np
 from meshcut import _kernels
 from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.backends.cpu.product import Axis, Strided, count, dense_strides, dot_product
-from meshcut.ir.jax_internals import unrolled_threefry
+from meshcut.jax_compat import unrolled_threefry
 
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")

@@ -7,7 +7,7 @@ import jax
 import numpy as np
 from jax.sharding import NamedSharding, PartitionSpec
 
-from meshcut.ir.jax_internals import abstract_mesh
+from meshcut.jax_compat import abstract_mesh
 from meshcut.sharding import Mesh, SubAxis
 
 

@@ -15,7 +15,7 @@ from meshcut.backends.cpu.hlo import ordering, rewrite, util
 from meshcut.backends.executable import Constant, Executable, Leaf
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.backend import Backend
-from meshcut.ir.jax_internals import to_stablehlo
+from meshcut.jax_compat import to_stablehlo
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 

@@ -9,7 +9,7 @@ from meshcut.backends.cpu import memory
 from meshcut.backends.executable import Bundle
 from meshcut.backends.loaded import Block, LoadedFunctions
 from meshcut.errors import MeshcutError
-from meshcut.ir.jax_internals import GlooRuntime
+from meshcut.jax_compat import GlooRuntime
 
 
 class Diverged(MeshcutError):

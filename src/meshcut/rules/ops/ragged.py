@@ -13,7 +13,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op, jax_internals
+from meshcut import jax_compat
+from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.helpers.groups import Group
@@ -29,7 +30,7 @@ def as_dense(op: Op) -> Callable[..., Any] | None:
     along_batch = numbers.lhs_ragged_dimensions[0] in numbers.dot_dimension_numbers[1][0]
     is_empty = any(operand.type.size == 0 for operand in op.operands)
     if along_batch or is_empty or op.operands[2].rank > 1:
-        return partial(jax_internals.dense_ragged_dot, **op.params)
+        return partial(jax_compat.dense_ragged_dot, **op.params)
     return None
 
 

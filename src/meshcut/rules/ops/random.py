@@ -15,7 +15,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op, jax_internals
+from meshcut import jax_compat
+from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.ops.elementwise import elementwise, multiply_high
@@ -41,12 +42,12 @@ def _over_keys(function: Callable[..., Any], rank: int) -> Callable[..., Any]:
 
 def _is_default(op: Op) -> bool:
     """Its small operations stay whole. Others are always opened up: under `vmap`, one draws all from the first key."""
-    return jax_internals.key_implementation(op.operands[0].dtype).name == "threefry2x32"
+    return jax_compat.key_implementation(op.operands[0].dtype).name == "threefry2x32"
 
 
 @decomposition("random_bits")
 def open_bits(op: Op) -> Callable[..., Any]:
-    generate = jax_internals.key_implementation(op.operands[0].dtype).random_bits
+    generate = jax_compat.key_implementation(op.operands[0].dtype).random_bits
     draw = _over_keys(lambda words: generate(words, op.params["bit_width"], op.params["shape"]), op.operands[0].rank)
     return lambda keys: draw(jax.random.key_data(keys))
 
@@ -55,14 +56,14 @@ def open_bits(op: Op) -> Callable[..., Any]:
 def open_split(op: Op) -> Callable[..., Any] | None:
     if math.prod(op.params["shape"]) <= _FEW_KEYS and _is_default(op):
         return None
-    generator = jax_internals.key_implementation(op.operands[0].dtype)
+    generator = jax_compat.key_implementation(op.operands[0].dtype)
     split = _over_keys(lambda words: generator.split(words, op.params["shape"]), op.operands[0].rank)
     return lambda keys: jax.random.wrap_key_data(split(jax.random.key_data(keys)), impl=generator)
 
 
 @decomposition("random_fold_in")
 def open_fold_in(op: Op) -> Callable[..., Any] | None:
-    generator = jax_internals.key_implementation(op.operands[0].dtype)
+    generator = jax_compat.key_implementation(op.operands[0].dtype)
     fold_in = jnp.vectorize(generator.fold_in, signature="(w),()->(w)")
 
     def opened(keys: jax.Array, data: jax.Array) -> jax.Array:
@@ -75,10 +76,10 @@ def open_fold_in(op: Op) -> Callable[..., Any] | None:
 def open_gamma(op: Op) -> Callable[..., Any] | None:
     """Each element has a key and a rejection loop of its own."""
     keys, shapes = op.operands
-    if "rbg" in jax_internals.key_implementation(keys.dtype).name:
+    if "rbg" in jax_compat.key_implementation(keys.dtype).name:
         return None
     split = _over_keys(lambda key: jax.random.split(key, shapes.shape[keys.rank :]), keys.rank)
-    draw = _over_keys(partial(jax_internals.gamma_one, log_space=op.params["log_space"]), shapes.rank)
+    draw = _over_keys(partial(jax_compat.gamma_one, log_space=op.params["log_space"]), shapes.rank)
     return lambda keys, shapes: draw(split(keys), shapes)
 
 
@@ -91,7 +92,7 @@ def open_gamma_grad(op: Op) -> Callable[..., Any]:
 @decomposition("random_poisson")
 def open_poisson(op: Op) -> Callable[..., Any]:
     """A Poisson sample is a rejection loop over uniform draws, which split as any others do."""
-    return partial(jax_internals.draw_poisson, dtype=op.params["dtype"])
+    return partial(jax_compat.draw_poisson, dtype=op.params["dtype"])
 
 
 @rule("random_seed", "random_clone", "random_wrap", "random_unwrap", "random_split")
@@ -117,7 +118,7 @@ def threefry(op: Op) -> Rule:
         shape = local.result().block_shape
         if kernel := local.kernel("threefry2x32"):
             return kernel(*words[:2], *(jnp.broadcast_to(counters, shape) for counters in words[2:]))
-        return jax_internals.unrolled_threefry(*(jnp.broadcast_to(word, shape) for word in words))
+        return jax_compat.unrolled_threefry(*(jnp.broadcast_to(word, shape) for word in words))
 
     return replace(hash_words(op), lower=lower)
 
@@ -187,8 +188,8 @@ def open_philox(op: Op) -> Callable[..., Any] | None:
             carry = (high < words[3]) | ((high == words[3]) & (low < words[2]))
             return [low, high, *_add((words[1], words[0]), (np.uint32(0), carry.astype(np.uint32)))[::-1]]
 
-        high, low = jax_internals.iota_2x32_shape(result.shape)
-        hashed = jax_internals.philox4x32_p.bind(
+        high, low = jax_compat.iota_2x32_shape(result.shape)
+        hashed = jax_compat.philox4x32_p.bind(
             words[0], words[1], *counter((high >> shift, low >> shift | high << (32 - shift)))
         )
         if shift == 1:

@@ -14,7 +14,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op, jax_internals
+from meshcut import jax_compat
+from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.helpers.groups import Group
@@ -56,7 +57,7 @@ def _sort_across_devices(local: ShardContext, blocks: tuple[jax.Array, ...]) -> 
         partner = jnp.asarray(partners, np.int32)[member]
         # Against the partner's block in reverse, keeping the lesser of each pair keeps the lower half of both.
         theirs = [jnp.flip(group.receive(column, partners), axis) for column in columns]
-        theirs_is_less = jax_internals.sorts_before(*chain(*zip(theirs, columns, strict=True)), num_keys=len(keys))
+        theirs_is_less = jax_compat.sorts_before(*chain(*zip(theirs, columns, strict=True)), num_keys=len(keys))
         trade = (theirs_is_less == (member < partner)) & (partner != member)
         kept = [lax.select(trade, other, own) for other, own in zip(theirs, columns, strict=True)]
         columns = lax.sort(kept, axis, is_stable=False, num_keys=len(keys))

@@ -7,11 +7,12 @@ from typing import Any
 from jax import lax
 from jax.extend.core import jaxpr_as_fun
 
-from meshcut.ir import Op, jax_internals
+from meshcut import jax_compat
+from meshcut.ir import Op
 from meshcut.rules.registry import decomposition
 
 _BODIES = {
-    "composite": jax_internals.COMPOSITE_BODY,
+    "composite": jax_compat.COMPOSITE_BODY,
     "linear_call": "callee",
     "remat_opt": "fwd_jaxpr",
     "custom_partitioning": "call",
@@ -33,7 +34,7 @@ def solver(op: Op) -> Callable[..., Any]:
 
 @decomposition("scaled_dot")
 def scale_then_dot(op: Op) -> Callable[..., Any]:
-    return partial(jax_internals.scaled_dot, **op.params)
+    return partial(jax_compat.scaled_dot, **op.params)
 
 
 @decomposition("empty", "empty2")

@@ -20,7 +20,7 @@ from meshcut.backends.cpu import determinism
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.device import Corrupted, Device, Diverged
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.ir.jax_internals import start_coordination_service
+from meshcut.jax_compat import start_coordination_service
 from meshcut.rpc import Address
 from meshcut.runtime.config import ChildSetup, Network
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
