@@ -1,10 +1,11 @@
-"""`meshcut train` with data loaders that reuse buffers, block or crash."""
+"""`meshcut train` with data loaders that reuse buffers, block, crash or change."""
 
+import os
 import signal
 
 import pytest
 
-from tests.runtime.commands import JOB, Command, eventually, train
+from tests.runtime.commands import JOB, Command, eventually, files_of, train
 
 pytestmark = pytest.mark.processes
 
@@ -39,3 +40,68 @@ def test_a_batch_that_holds_the_interpreter_lock_only_delays_its_step(tmp_path):
     with train_on(tmp_path, "holds_the_interpreter_lock") as run:
         assert run.result()["committed_step"] == 10
         assert not run.events("abort")
+
+
+def test_a_resume_that_would_train_on_other_data_is_refused_unless_asked_for(tmp_path):
+    with train_on(tmp_path, "none", "--set", "first=100", steps=2) as run:
+        run.result()
+    before = files_of(tmp_path)
+    with train_on(tmp_path, "none", steps=4) as run:
+        message = run.refusal()
+        assert "--set first=100" in message and "--allow-change data" in message
+    assert files_of(tmp_path) == before
+    with train_on(tmp_path, "none", "--allow-change", "data", steps=4) as run:
+        run.result()
+        assert "--set first was 100" in run.events("job_changed")[0]["reason"]
+
+
+EDITABLE_JOB = """
+import os, pathlib, time
+import jax.numpy as jnp, numpy as np, meshcut
+import beside_the_job
+
+here = pathlib.Path(__file__).parent
+configured = int((here / "config").read_text())
+
+def batch(number):
+    if number == 5 and not (here / "edited").exists():
+        (here / "pid").write_text(str(os.getpid()))
+        time.sleep(3600)
+    return np.int32(configured + number * 1 * beside_the_job.FACTOR)
+
+def build(mesh):
+    return meshcut.Job(mesh, lambda key: jnp.zeros(2, jnp.int32), batch, lambda x, b: (x + b, {"batch": b}))
+"""
+
+
+@pytest.fixture
+def editable_run(tmp_path):
+    """A run that has finished five steps. Calling the second value replaces its feeder."""
+    (tmp_path / "job.py").write_text(EDITABLE_JOB)
+    (tmp_path / "beside_the_job.py").write_text("FACTOR = 1")
+    (tmp_path / "config").write_text("0")
+
+    def replace_feeder() -> None:
+        (tmp_path / "edited").touch()
+        os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
+
+    with train(tmp_path / "run", job=tmp_path / "job.py", mesh="data=1", steps=8) as run:
+        eventually(lambda: len(run.events("step")) == 5 and (tmp_path / "pid").exists())
+        yield run, replace_feeder
+
+
+def test_editing_the_jobs_source_does_not_change_a_run_in_progress(tmp_path, editable_run):
+    run, replace_feeder = editable_run
+    (tmp_path / "job.py").write_text(EDITABLE_JOB.replace("* 1 *", "* 700 *"))
+    (tmp_path / "beside_the_job.py").unlink()
+    replace_feeder()
+    run.result()
+    assert [event["metrics"]["batch"] for event in run.events("step")] == list(range(8))
+
+
+def test_a_run_ends_rather_than_switch_to_other_data(tmp_path, editable_run):
+    run, replace_feeder = editable_run
+    (tmp_path / "config").write_text("1000")
+    replace_feeder()
+    assert "batch(0) has other values" in run.refusal(exit_code=1)
+    assert run.events("step")[-1]["step"] == run.events("commit")[-1]["step"] == 5

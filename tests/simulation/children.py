@@ -211,7 +211,8 @@ class WorkerProcess(ChildProcess):
             self._compute(self.world.setup.step_s)
             state = arithmetic.advance(state, self._all_reduce(generation, step, state))
             self.world.oracle.stepped(rank, step, state)
-            self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None))
+            nan_changes = self.world.nan_changes.get((step, rank), {})
+            self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None, nan_changes))
 
     def _await_turn(self, generation: int, step: int, saved: bool) -> str:
         def turn() -> str | None:

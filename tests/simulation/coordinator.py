@@ -40,7 +40,7 @@ class CoordinatorProcess(Process):
                     self.world.network.send(self, route.agent, route, message)
                 case s.Record(name, fields):
                     self.world.record(name, fields)
-                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit():
+                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan():
                     self.start_thread(self._ask_log, effect)
                 case s.Discard(save):
                     self.start_thread(self._shards.discard, save)

@@ -36,6 +36,7 @@ class Setup:
     last_step: int = 1000
     commit_every: int | None = 10
     keep: int = 2
+    stops_on_nan: bool = True
     survives_abort: bool = True
     step_s: float = 0.05
     load_s: float = 0.05
@@ -125,6 +126,8 @@ class World:
         self.excuses: set[str] = set()
         """Words of the errors with which the documents let a command end, given the faults so far."""
         self.on_event: Callable[[str], None] | None = None
+        self.nan_changes: dict[tuple[int, int], m.NanChanges] = {}
+        """What workers report of the state's NaNs, by step and rank."""
         self.raises_at: int | None = None
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
@@ -156,7 +159,8 @@ class World:
     def mission(self, seat: int) -> CoordinatorConfig:
         setup, ranks = self.setup, tuple(range(self.setup.ranks))
         course = self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies
-        return CoordinatorConfig(*course, seat, setup.seats, self.timing, setup.stall_limit_s, self.seats[seat].name)
+        policy = setup.stall_limit_s, setup.stops_on_nan
+        return CoordinatorConfig(*course, seat, setup.seats, self.timing, *policy, self.seats[seat].name)
 
     def backend(self) -> checkpoint.entries.Backend:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd

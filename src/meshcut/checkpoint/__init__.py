@@ -6,7 +6,7 @@ from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFai
 from meshcut.checkpoint.formats.weights import check_weights, open_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Commit, Machine, Placement, Retained, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Invocation, Machine, Nan, Placement, Retained, Run, Save
 from meshcut.checkpoint.replication.copies import CopyService
 from meshcut.checkpoint.run_dir import default_etcd_name, open_log, read_saved, remember_etcd
 from meshcut.checkpoint.shards import digest
@@ -25,8 +25,10 @@ __all__ = [
     "Disk",
     "Etcd",
     "Fenced",
+    "Invocation",
     "LogUnavailable",
     "Machine",
+    "Nan",
     "Placement",
     "Reader",
     "Retained",

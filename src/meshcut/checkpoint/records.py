@@ -44,6 +44,13 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
         return {rank: checksum for rank, (checksum,) in by_rank if checksum != NO_FILE}
 
 
+class Nan(msgspec.Struct, frozen=True, tag="nan"):
+    """A step at which the state gained a NaN, and the first leaf, by name, that gained one."""
+
+    step: int
+    leaf: str
+
+
 class Machine(msgspec.Struct, frozen=True):
     name: str
     address: Address
@@ -87,11 +94,27 @@ class Retained(msgspec.Struct, frozen=True):
     oldest: Save | None
     latest: Save | None
     log_length: int = 0
+    protected: tuple[Save, ...] = ()
+    """Commits that are kept however old they are, because each was the last before a NaN."""
 
     def is_garbage(self, save: Save) -> bool:
+        if save in self.protected:
+            return False
         if self.oldest is not None and save < self.oldest:
             return True
         return save.generation < self.generation and (self.latest is None or save > self.latest)
+
+
+class Invocation(msgspec.Struct, frozen=True):
+    """How `meshcut train` was last called on a run. The next call is compared with it, and inherits from it."""
+
+    policy: dict[str, int | float | str | None]
+    """The fields of `runtime.launch.policy.Policy`."""
+    settings: dict[str, str]
+    code_hash: str
+    """A hash of the job's source files."""
+    data_sample: dict[str, bytes]
+    """Some values of the first batch."""
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
@@ -105,6 +128,8 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     plan_file: bytes
     target: Target
     schema: Schema
+    invocation: Invocation | None = None
+    """Runs from the first version of Meshcut have none."""
 
     def differences(self, new: "Run") -> dict[str, str]:
         """What changed, such as {"seed": "was 0, is now 1"}."""

@@ -5,9 +5,10 @@ import json
 import socket
 import time
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import typer
+from msgspec import UNSET, UnsetType
 
 from meshcut import runtime
 from meshcut.cli import agent as machines
@@ -25,9 +26,15 @@ from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
 
+T = TypeVar("T")
+
 
 def _saving(help: str, **more: Any) -> Any:
     return typer.Option(help=help, rich_help_panel="Saving and resuming", **more)
+
+
+def _remembered(help: str, metavar: str, default: str) -> Any:
+    return typer.Option(help=help, metavar=metavar, show_default=default, rich_help_panel="Remembered by the run")
 
 
 def _watching(help: str, **more: Any) -> Any:
@@ -44,17 +51,23 @@ def train(
     steps: Annotated[int, typer.Option(help="The total, counting steps that are committed already.")],
     run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits and events. Name it again to resume.")],
     seed: Annotated[int, typer.Option(help="For the job's `init`.")] = 0,
-    eval_every: Annotated[int | None, typer.Option(metavar="K", help="Run the job's `evaluate` this often.")] = None,
+    eval_every: Annotated[str | None, _remembered("Run the job's `evaluate` this often.", "K|never", "never")] = None,
+    on_nan: Annotated[
+        str | None, _remembered("What to do when the state gains a NaN.", "stop|continue", "stop")
+    ] = None,
     step_deadline: Annotated[
-        float, typer.Option(metavar="SECONDS", help="A step that stays busy for longer is a fault.")
-    ] = STEP_DEADLINE_S,
+        float | None, _remembered("A step that stays busy for longer is a fault.", "SECONDS", f"{STEP_DEADLINE_S:g}")
+    ] = None,
     stall_limit: Annotated[
-        float, typer.Option(metavar="SECONDS", help="A spare replaces a machine whose disk or batch is stuck longer.")
-    ] = STALL_LIMIT_S,
+        float | None,
+        _remembered("A spare replaces a machine whose disk or batch is stuck longer.", "SECONDS", f"{STALL_LIMIT_S:g}"),
+    ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check that the run could start.")] = False,
     as_json: flags.JsonOption = False,
-    commit_every: Annotated[int | None, _saving("By default, chosen from the cost of saving.", metavar="K")] = None,
-    keep: Annotated[int, _saving("How many commits to keep. 0 keeps all.")] = 2,
+    commit_every: Annotated[
+        str | None, _remembered("Steps between commits. `auto` follows the cost of saving.", "K|auto", "auto")
+    ] = None,
+    keep: Annotated[int | None, _remembered("How many commits to keep. 0 keeps all.", "N", "2")] = None,
     init_from: Annotated[
         str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH")
     ] = None,
@@ -80,7 +93,7 @@ def train(
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
-    copies: Annotated[int, _cluster("With --etcd: how many machines keep each shard.")] = 2,
+    copies: Annotated[int | None, _remembered("With --etcd: how many machines keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
@@ -93,14 +106,15 @@ def train(
         seed=seed,
         engine=given.engine,
         compiler_options=given.option_fields(),
-        commit_every=commit_every,
-        keep=keep or None,
-        eval_every=eval_every,
-        init_from=init_from,
+        commit_every=_interval("--commit-every", commit_every, "auto"),
+        keep=UNSET if keep is None else keep or None,
+        eval_every=_interval("--eval-every", eval_every, "never"),
+        on_nan=_if_given(on_nan),
+        init_from=_if_given(init_from),
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),
-        step_deadline_s=step_deadline,
-        stall_limit_s=stall_limit,
+        step_deadline_s=_if_given(step_deadline),
+        stall_limit_s=_if_given(stall_limit),
     )
     cluster = runtime.Cluster(
         listen=Address.parse(listen),
@@ -111,7 +125,7 @@ def train(
         host=host,
         ports=parse_ports(ports),
         etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
-        copies=copies,
+        copies=_if_given(copies),
     )
     if dry_run:
         bundle = runtime.preview(training, cluster, print)
@@ -124,6 +138,20 @@ def train(
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
+
+
+def _if_given(value: T | None) -> T | UnsetType:
+    return UNSET if value is None else value
+
+
+def _interval(flag: str, text: str | None, word_for_none: str) -> int | UnsetType | None:
+    """Parses a flag that takes a number of steps, or a word in place of one."""
+    if text is None:
+        return UNSET
+    try:
+        return None if text == word_for_none else int(text)
+    except ValueError:
+        raise BadInput(f"{flag} is {text!r}. Give a number of steps, or `{word_for_none}`.") from None
 
 
 def _step_range(text: str | None) -> tuple[int, int] | None:

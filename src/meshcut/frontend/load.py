@@ -18,20 +18,29 @@ from meshcut.frontend.user_code import user_code
 class JobSpec:
     path: str
     settings: dict[str, str] = field(default_factory=dict)
+    source: bytes | None = None
+    """The file's text, if that is not to be read from the disk."""
 
 
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     path = Path(spec.path).resolve()
-    if not path.is_file():
+    if spec.source is None and not path.is_file():
         raise BadInput(f"There is no job file at {spec.path}. Give the path of a Python file that defines build(mesh).")
-    build = _build_function(path, path.stat().st_mtime_ns)
+    build = _build_function(path, _read(path) if spec.source is None else spec.source)
     _check_settings(build, spec)
     with user_code(f"running build() of {path.name}"):
         return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
 
 
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"Cannot read the job file {path}: {error.strerror}. Check its permissions.") from None
+
+
 @cache
-def _build_function(path: Path, _modified_ns: int) -> Callable[..., Any]:
+def _build_function(path: Path, source: bytes) -> Callable[..., Any]:
     module_spec = importlib.util.spec_from_file_location(path.stem, path)
     if not module_spec or not module_spec.loader:
         raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")
@@ -40,7 +49,7 @@ def _build_function(path: Path, _modified_ns: int) -> Callable[..., Any]:
     # Dataclasses look their module up by name. A job called random.py must not displace the real one.
     sys.modules.setdefault(path.stem, module)
     with user_code(f"importing {path.name}"):
-        module_spec.loader.exec_module(module)
+        exec(compile(source, path, "exec", dont_inherit=True), vars(module))
     if not callable(getattr(module, "build", None)):
         raise BadInput(f"{path} has no build function. Define build(mesh, **settings), returning a meshcut.Job.")
     return module.build

@@ -50,6 +50,8 @@ def news(event: Event, vitals: Vitals) -> str | None:
             return f"step {event['step']}  evaluation: {describe_metrics(scalars(event['metrics']))}"
         case "failure":
             return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
+        case "nan":
+            return f'The state gained a NaN at step {event["step"]}, in the leaf "{event["leaf"]}".'
         case "resume":
             return f"Resuming from step {event['step']}."
         case "save_failed":

@@ -5,6 +5,7 @@ import msgspec
 from meshcut.backends.executable import Bundle
 from meshcut.checkpoint import Etcd
 from meshcut.rpc import LOOPBACK, Address, Secret
+from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.messages import Message, Timing
 
@@ -13,7 +14,7 @@ ADMISSION = "meshcut train"
 
 
 class JobSource(msgspec.Struct, frozen=True):
-    """Enough for a feeder to build the job. The file must be at this path on every machine."""
+    """Enough for a feeder to build the job. Any data that it reads must be on every machine."""
 
     path: str
     settings: dict[str, str]
@@ -36,6 +37,10 @@ class Program(Message, frozen=True):
     traced_steps: tuple[int, int] | None = None
     etcd: Etcd | None = None
     """Set when machines share no file system."""
+    code: JobCode | None = None
+    """The job's source as it was when the command started. A job that has no file has none."""
+    data_sample: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """Values of `batch(0)` that every feeder must reproduce."""
 
     def evaluates_after(self, step: int) -> bool:
         return self.eval_every is not None and (step % self.eval_every == 0 or step == self.last_step)

@@ -5,7 +5,7 @@ from typing import Protocol
 import msgspec
 import xxhash
 
-from meshcut.checkpoint.records import Commit, Placement, Save
+from meshcut.checkpoint.records import Commit, Nan, Placement, Save
 
 FORMAT = 1
 
@@ -50,10 +50,12 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     latest_at: int | None = None
     latest: Save | None = None
     oldest: Save | None = None
-    """Commits before this one are retired."""
+    """Commits before this one are retired, unless they are protected."""
+    protected: tuple[tuple[int, Save], ...] = ()
+    """The entry and the save of each commit that was the last before a NaN, oldest first."""
 
 
-Body = Generation | RunPart | Placement | Commit
+Body = Generation | RunPart | Placement | Commit | Nan
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -95,7 +97,8 @@ def _is_consistent(entry: Entry) -> bool:
         return False
     if isinstance(body, Commit) and len(body.checksums) % 8:
         return False
-    return all(at is None or at <= entry.index for at in (head.run_at, head.placement_at, head.latest_at))
+    pointers = head.run_at, head.placement_at, head.latest_at, *(at for at, _ in head.protected)
+    return all(at is None or at <= entry.index for at in pointers)
 
 
 def _sealed(text: bytes) -> bytes:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.entries import Backend, Body, Entry, Generation, Head, RunPart
-from meshcut.checkpoint.records import Checkpoint, Commit, Placement, Retained, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Nan, Placement, Retained, Run, Save
 from meshcut.errors import BadInput
 
 RUN_PART_BYTES = 1 << 19
@@ -94,7 +94,10 @@ class CommitLog:
 
     @property
     def retained(self) -> Retained:
-        return Retained(self._head.generation, self._head.oldest, self._head.latest, self._length)
+        head = self._head
+        return Retained(
+            head.generation, head.oldest, head.latest, self._length, tuple(save for _, save in head.protected)
+        )
 
     def checkpoint(self, step: int | None = None) -> Checkpoint | None:
         """The latest commit, or None if there is none yet. A step that is named must be there."""
@@ -131,6 +134,16 @@ class CommitLog:
     def record_placement(self, placement: Placement) -> None:
         if placement != self.placement:
             self._record(placement, "placement_at")
+
+    def record_nan(self, nan: Nan) -> None:
+        """Notes a NaN, and protects the latest commit for good. Call it before committing the NaN's step or later."""
+
+        def entry() -> tuple[Head, Body]:
+            head = self._head
+            latest = {(head.latest_at, head.latest)} if head.latest_at is not None and head.latest else set()
+            return replace(head, protected=tuple(sorted({*head.protected, *latest}))), nan
+
+        self._append(entry)
 
     def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "") -> Commit:
         """Call once every shard is durable. Retires all but the last `keep` commits; None retires nothing."""
@@ -179,14 +192,16 @@ class CommitLog:
     def _oldest_after(self, save: Save, keep: int | None) -> Save:
         if keep is None:
             return self._head.oldest or save
-        earlier = (commit.save for _, commit in self._kept(skip_damaged=True) if commit.step != save.step)
+        earlier = (commit.save for _, commit in self._recent(skip_damaged=True) if commit.step != save.step)
         return min([save, *itertools.islice(earlier, max(0, keep - 1))])
 
     def _rolled_back(self, head: Head, step: int) -> Head:
         if step == 0 and not any(commit.step == 0 for _, commit in self._kept(skip_damaged=True)):
-            return replace(head, latest_at=None, latest=None, oldest=None)
+            return replace(head, latest_at=None, latest=None, oldest=None, protected=())
         entry, commit = self._find(step)
-        return replace(head, latest_at=entry.index, latest=commit.save)
+        protected = tuple((at, save) for at, save in head.protected if save <= commit.save)
+        oldest = min(head.oldest or commit.save, commit.save)
+        return replace(head, latest_at=entry.index, latest=commit.save, oldest=oldest, protected=protected)
 
     def _find(self, step: int) -> tuple[Entry, Commit]:
         steps = []
@@ -198,6 +213,15 @@ class CommitLog:
         raise BadInput(f"Step {step} was never committed, or has been retired. {choice}")
 
     def _kept(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
+        """Yields the commits that can be read, newest first: the recent ones, then older ones that are protected."""
+        yield from self._recent(skip_damaged)
+        oldest = self._head.oldest
+        for at, save in reversed(self._head.protected):
+            if oldest and save < oldest:
+                with contextlib.suppress(*([Damaged] if skip_damaged else [])):
+                    yield self._entry(at), self._body(at, Commit)
+
+    def _recent(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
         """Newest first. A step that was committed again, after an unknown outcome, appears once."""
         oldest, head, step = self._head.oldest, self._head, None
         while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:

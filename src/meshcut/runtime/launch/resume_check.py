@@ -15,16 +15,20 @@ import numpy as np
 
 from meshcut import checkpoint as store
 from meshcut import compiler
+from meshcut.backends.executable import Bundle
 from meshcut.compiler.plan_file import PlanDoesNotApply
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
 from meshcut.runtime.config import ADMISSION, JobSource, Program
+from meshcut.runtime.input.data_sample import DataSample, sample_first_batch, samples_differ
+from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.launch.policy import Policy, choose_policy, starts_afresh
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.sharding import Mesh
 
 FOLLOWS_FROM = {
-    "program": {"plan", "state"},
-    "mesh": {"plan", "links", "program"},
+    "program": {"plan", "state", "data"},
+    "mesh": {"plan", "links", "program", "data"},
     "engine": {"plan", "numerics"},
     "numerics": {"plan"},
     "plan": {"links"},
@@ -36,8 +40,26 @@ FOLLOWS_FROM = {
 class Candidate:
     run: store.Run
     program: Program
+    policy: Policy
     replaces: store.Run | None
     """What the log held when this was compiled."""
+
+    @property
+    def job_changes(self) -> list[str]:
+        """Describes what differs from the run's last command in the job's settings, source files and data."""
+        old, new = self.replaces and self.replaces.invocation, self.run.invocation
+        if not old or not new:
+            return []
+        changes = [
+            f"--set {key} was {old.settings.get(key, 'left out')}, and is now {new.settings.get(key, 'left out')}"
+            for key in old.settings | new.settings
+            if old.settings.get(key) != new.settings.get(key)
+        ]
+        if old.code_hash != new.code_hash:
+            changes.append("its source has been edited")
+        if old.data_sample != new.data_sample:
+            changes.append("its first batch has other values")
+        return changes
 
 
 def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callable[[str], None]) -> Candidate:
@@ -48,8 +70,11 @@ def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callab
         job = load_job(JobSpec(source.path, source.settings), source.mesh)
     else:
         job = Job.like(training.job, source.mesh)
-    if training.eval_every and not job.evaluate:
-        raise BadInput("--eval-every needs a job with `evaluate` and `eval_batch`. Add them, or leave it out.")
+    policy, inherited = choose_policy(training, cluster, log)
+    if policy.eval_every and not job.evaluate:
+        raise BadInput("--eval-every needs a job with `evaluate` and `eval_batch`. Add them, or set it to never.")
+    sample = sample_first_batch(job)
+    code = JobCode.capture(training.job_file) if training.job_file else None
     if recorded:
         _refuse_changes(training, _changes_asked_for(training, recorded))
     compiled = _compile(job, training, recorded)
@@ -58,25 +83,35 @@ def prepare(training: Training, cluster: Cluster, source: JobSource, say: Callab
     identity = bundle.program_hash, training.seed, bundle.numerics, bundle.engine, bundle.plan_hash
     run = store.Run(*identity, compiled.plan_file, bundle.target, schema)
     if recorded:
-        _refuse_changes(training, recorded.differences(run))
+        data_change = _data_change(recorded, sample, bundle)
+        _refuse_changes(training, recorded.differences(run) | data_change)
+        if recorded.invocation and not data_change:
+            sample = recorded.invocation.data_sample  # Equal but for rounding, which is no reason to record it again.
+    if inherited:
+        say(f"The run goes on with {' '.join(inherited)}, as before.")
     init_from = None
-    if training.init_from and (log.latest is None or training.from_step == 0):
-        init_from, note = store.check_weights(training.init_from, bundle.state)
+    if policy.init_from and starts_afresh(training, log):
+        init_from, note = store.check_weights(policy.init_from, bundle.state)
+        policy = msgspec.structs.replace(policy, init_from=init_from)
         say(note)
+    invocation = store.Invocation(msgspec.to_builtins(policy), source.settings, code.hash if code else "", sample)
+    run = msgspec.structs.replace(run, invocation=invocation)
     seed_key = np.asarray(jax.random.key_data(jax.random.key(training.seed))).tobytes()
     program = Program(
-        id=_program_id(identity, training, cluster),
+        id=_program_id(identity, invocation, training, cluster),
         bundle=bundle,
         job=source,
         last_step=training.steps,
         seed_key=seed_key,
-        step_deadline_s=training.step_deadline_s,
-        eval_every=training.eval_every,
+        step_deadline_s=policy.step_deadline_s,
+        eval_every=policy.eval_every,
         init_from=init_from,
         traced_steps=training.tracing.window(bundle, _first_commit(training, log)) if training.tracing else None,
         etcd=cluster.etcd,
+        code=code,
+        data_sample=sample,
     )
-    return Candidate(run, program, recorded)
+    return Candidate(run, program, policy, recorded)
 
 
 def admit(training: Training, cluster: Cluster, candidate: Candidate) -> store.CommitLog | None:
@@ -86,7 +121,8 @@ def admit(training: Training, cluster: Cluster, candidate: Candidate) -> store.C
         verify(training.run_dir, checkpoint)
     if cluster.etcd:
         store.remember_etcd(training.run_dir, cluster.etcd)
-    if log.run and not log.run.differences(candidate.run) and training.from_step is None:
+    is_recorded = log.run and not log.run.differences(candidate.run) and log.run.invocation == candidate.run.invocation
+    if is_recorded and training.from_step is None:
         return log
     with contextlib.suppress(store.Fenced):
         if log.run == candidate.replaces:
@@ -103,12 +139,11 @@ def verify(run_dir: str | Path, checkpoint: store.Checkpoint) -> None:
         reader.verify()
 
 
-def _program_id(identity: tuple, training: Training, cluster: Cluster) -> str:
+def _program_id(identity: tuple, invocation: store.Invocation, training: Training, cluster: Cluster) -> str:
     """Agents outlive a command that is killed, and keep its program unless the next one's id differs."""
-    job = training.job_file, dict(training.settings)
-    start = training.init_from, training.from_step
-    course = training.steps, training.eval_every, training.step_deadline_s
-    described = identity, job, start, course, cluster.etcd and cluster.etcd.name
+    job = training.job_file, invocation.settings, invocation.code_hash, invocation.data_sample
+    workers_policy = [invocation.policy[field] for field in ("init_from", "eval_every", "step_deadline_s")]
+    described = identity, job, workers_policy, training.from_step, training.steps, cluster.etcd and cluster.etcd.name
     return hashlib.blake2b(msgspec.msgpack.encode(described, order="sorted"), digest_size=8).hexdigest()
 
 
@@ -128,6 +163,14 @@ def _changes_asked_for(training: Training, recorded: store.Run) -> dict[str, str
     schema = store.Schema(Mesh.of(training.mesh), recorded.schema.leaves)
     asked = msgspec.structs.replace(recorded, seed=training.seed, engine=training.engine, schema=schema)
     return recorded.differences(asked)
+
+
+def _data_change(recorded: store.Run, sample: DataSample, bundle: Bundle) -> dict[str, str]:
+    dtypes = {leaf.name: leaf.dtype for leaf in bundle.batch}
+    if recorded.invocation is None or not samples_differ(recorded.invocation.data_sample, sample, dtypes):
+        return {}
+    settings = "".join(f" --set {key}={value}" for key, value in recorded.invocation.settings.items())
+    return {"data": "batch(0) has other values" + (f" than it had with{settings}" if settings else "")}
 
 
 def _compile(job: Job, training: Training, recorded: store.Run | None) -> compiler.Compiled:

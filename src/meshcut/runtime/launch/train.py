@@ -185,19 +185,23 @@ class _Launch:
         self._stack.enter_context(store.lock_run(self._run_dir, shared=self._has_standbys))
         while (log := resume_check.admit(self._training, self._cluster, candidate)) is None:
             candidate = resume_check.prepare(self._training, self._cluster, self._source, self._note)
+        if changes := "; ".join(candidate.job_changes):
+            self._note(f"The job has changed since the run's last command: {changes}.")
+            append_lines(self._run_dir, encode_event("job_changed", {"reason": changes}))
         return candidate, log
 
     def _coordinator_setup(self, candidate: "Candidate", secret: rpc.Secret) -> CoordinatorSetup:
-        training, cluster, bundle = self._training, self._cluster, candidate.program.bundle
+        training, cluster, bundle, policy = self._training, self._cluster, candidate.program.bundle, candidate.policy
         mission = CoordinatorConfig(
             program=candidate.program.id,
             rank_order=tuple(bundle.target.placement(bundle.mesh)),
             last_step=training.steps,
-            commit_every=training.commit_every,
-            copies=cluster.copies if cluster.etcd else None,
+            commit_every=policy.commit_every,
+            copies=policy.copies if cluster.etcd else None,
             seat=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
             seats=max(len(cluster.coordinators), 1),
-            stall_limit_s=training.stall_limit_s,
+            stall_limit_s=policy.stall_limit_s,
+            stops_on_nan=policy.on_nan == "stop",
             machine=cluster.machine,
         )
         others = tuple(address for address in cluster.coordinators if address != cluster.listen)
@@ -208,7 +212,7 @@ class _Launch:
             secret,
             cluster.machine,
             self._run_dir,
-            training.keep,
+            policy.keep,
             cluster.etcd,
             others,
             self._timeline_path(bundle),

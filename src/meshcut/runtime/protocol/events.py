@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Placement, Retained, Save
+from meshcut.checkpoint import Checkpoint, Nan, Placement, Retained, Save
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Finish, FromChild, FromCoordinator, Message, Outcome
 
@@ -72,6 +72,13 @@ class Committed(Event, frozen=True):
     log: LogState
 
 
+class NanRecorded(Event, frozen=True):
+    """The log has the NaN, and protects the commit before it."""
+
+    nan: Nan
+    log: LogState
+
+
 class Fenced(Event, frozen=True):
     """Another coordinator has begun a later generation."""
 
@@ -112,11 +119,17 @@ class WriteCommit(Effect, frozen=True):
     digest: str
 
 
+class RecordNan(Effect, frozen=True):
+    """Note a NaN in the log, which protects the latest commit from collection."""
+
+    nan: Nan
+
+
 class Conclude(Effect, frozen=True):
     outcome: Outcome
 
 
-LogRequest = BeginGeneration | RecordPlacement | WriteCommit
+LogRequest = BeginGeneration | RecordPlacement | WriteCommit | RecordNan
 
 # The agent. Coordinators are numbered as in its list of addresses, and children by the agent itself.
 

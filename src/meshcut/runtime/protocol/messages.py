@@ -68,6 +68,8 @@ def root_cause(known: Fault | None, new: Fault) -> Fault:
     return new if known is None or new.cause > known.cause else known
 
 
+NanChanges = dict[str, int]
+"""By leaf name, how many more NaNs the state has after a step than before it. Unchanged leaves are left out."""
 Endpoint = bytes
 """How to reach a worker, in its engine's own terms."""
 
@@ -159,6 +161,8 @@ class Status(Message, frozen=True):
     """It cannot make the next batch, and will abort once the steps before that batch are committed."""
     stall: Stall | None = None
     metrics: tuple[StepMetrics, ...] = ()
+    nan_changes: dict[int, NanChanges] = {}
+    """By step, summed over the machine's workers."""
     saves: tuple[SaveReport, ...] = ()
     fault: Fault | None = None
 
@@ -200,6 +204,7 @@ class Assignment(Message, frozen=True):
     retained: Retained | None = None
     abandoned: Save | None = None
     may_leave: bool = False
+    stall_limit_s: float = STALL_LIMIT_S
 
 
 class StandingBy(Message, frozen=True):
@@ -290,6 +295,7 @@ class StepDone(Message, frozen=True):
     step: int
     metrics: StepMetrics | None = None
     """From rank 0 alone."""
+    nan_changes: NanChanges = {}
 
 
 class Saved(Message, frozen=True):

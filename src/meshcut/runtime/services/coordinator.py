@@ -50,6 +50,9 @@ def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int |
         case s.WriteCommit(step, checksums, digest):
             log.commit(step, checksums, keep, digest)
             return s.Committed(_state_of(log))
+        case s.RecordNan(nan):
+            log.record_nan(nan)
+            return s.NanRecorded(nan, _state_of(log))
 
 
 def _state_of(log: store.CommitLog) -> s.LogState:
@@ -89,7 +92,7 @@ class CoordinatorService(EventLoop):
                 self.spawn(self._report_slow(fields))
             case s.Record(event, fields):
                 self._events.record(event, fields)
-            case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit():
+            case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan():
                 self.spawn(self._ask_log(effect))
             case s.Discard(save):
                 self._sweeper.submit(self._shards.discard, save)

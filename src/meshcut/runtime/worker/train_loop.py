@@ -23,6 +23,7 @@ from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.engine import Block, Engine, start_engine
+from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.snapshot import Snapshot
 
 CROWDED_NICENESS = 10
@@ -45,7 +46,7 @@ class Worker:
         engine.load(bundle)
         self._is_limited = False
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
-        schema = store.Schema.of(bundle.mesh, bundle.state)
+        self._schema = schema = store.Schema.of(bundle.mesh, bundle.state)
         # With local disks, a shard is read again at once, to be copied.
         agent_link.disk_timer = timer = DiskTimer(store.Disk() if program.etcd else store.UncachedDisk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
@@ -83,6 +84,8 @@ class Worker:
                 self._restore(generation, rank, start.checkpoint)
             else:
                 self._initialise(generation, rank)
+        nans = NanCounter(self._schema, rank, self._engine.view)
+        nans.changes(self._state)  # NaNs that the state starts with are not gained.
         step, saved = start.step, False
         while True:
             with span("wait", step + 1):
@@ -94,7 +97,8 @@ class Worker:
                 saved = True
             else:
                 step, saved = step + 1, False
-                self._agent_link.apply(m.StepDone(generation, step, self._step(rank, step, batches)))
+                metrics = self._step(rank, step, batches)
+                self._agent_link.apply(m.StepDone(generation, step, metrics, nans.changes(self._state)))
 
     def _await_turn(self, generation: int, step: int, saved: bool) -> Literal["save", "step"]:
         lease = self._agent_link.lease

@@ -8,9 +8,9 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.process_table import Child, ProcessTable, State
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.messages import Cause, Fault
-from meshcut.runtime.protocol.wait_notice import WaitNotice
 
-SLOW_BATCH_S = 10.0
+HAND_OVER_S = 2.0
+"""Past the stall limit, the coordinator has this long to bring in a spare before a stuck feeder is restarted."""
 MAX_DEATHS_ON_A_BATCH = 3
 """A batch that has killed this many feeders in a row counts as one that raised an error."""
 MAX_FRUITLESS_DEATHS = 10
@@ -21,7 +21,6 @@ class Agent:
     def __init__(self, name: str, machine: str, slots: int, timing: m.Timing, log_length: int = 0) -> None:
         self._effects: list[s.Effect] = []
         self._crew = ProcessTable(machine, slots, timing, self._effects)
-        self._waiting = WaitNotice(self._effects)
         self._timing = timing
         self._status = m.Status(name, machine, slots)
         self._log_length = log_length
@@ -54,6 +53,10 @@ class Agent:
     @property
     def _step_deadline_s(self) -> float:
         return self._program.step_deadline_s if self._program else m.STEP_DEADLINE_S
+
+    @property
+    def _stall_limit_s(self) -> float:
+        return self._orders.stall_limit_s if self._orders else m.STALL_LIMIT_S
 
     def _apply(self, event: s.Event) -> bool:
         """Whether anything changed that others may need to hear. Most messages from workers change nothing."""
@@ -148,6 +151,9 @@ class Agent:
     def _abort(self, fault: Fault) -> None:
         if self._shift is None:
             return
+        shift, limit_s = self._running, min(self._stall_limit_s, self._step_deadline_s)
+        if shift and shift.awaits_batch and self._now - shift.moved_at >= limit_s:
+            self._restart_feeder(shift)  # Otherwise the next generation's batches would queue behind the stuck one.
         self._shift.fault = m.root_cause(self._shift.fault, fault)
         # A kernel that is running may finish. Past the deadline, only workers that were merely waiting come back.
         due_at = max(self._shift.moved_at + self._step_deadline_s, self._now + self._timing.silence_s)
@@ -246,13 +252,18 @@ class Agent:
 
     def _watch_progress(self, shift: MachineProgress) -> None:
         step, stuck_s = shift.finished + 1, self._now - shift.moved_at
-        if shift.awaits_batch and stuck_s > SLOW_BATCH_S:
-            self._waiting.because(self._now, f"the batch of step {step} is still being made on {self._status.machine}")
+        # A new process often cures a stuck loader. The limit doubles, so a batch that is only slow gets done.
+        if shift.awaits_batch and stuck_s > self._stall_limit_s * (2 ** (shift.feeder_restarts + 1) - 1) + HAND_OVER_S:
+            shift.feeder_restarts += 1
+            self._restart_feeder(shift)
         if stuck_s > self._step_deadline_s:
             what = f"the batch of step {step}" if shift.awaits_batch else f"step {step}, or the save before it,"
-            if shift.awaits_batch and self._crew.feeder:
-                self._crew.dismiss(self._now, self._crew.feeder)
             self._abort(Fault(Cause.DEADLINE, f"{what} took over {self._step_deadline_s:g} s"))
+
+    def _restart_feeder(self, shift: MachineProgress) -> None:
+        if self._crew.feeder:
+            self._crew.dismiss(self._now, self._crew.feeder)
+            shift.feeder_replaced()
 
     def _slowdown(self) -> m.Slowdown | None:
         """Returns the worst of the things on this machine that have held up the run for long enough to report."""
@@ -263,6 +274,7 @@ class Agent:
             idle_s = self._now - shift.moved_at
             if shift.awaits_batch:
                 reason = f"the workers have waited for the batch of step {shift.finished + 1}"
+                reason += ", whose loader has been restarted," if shift.feeder_restarts else ""
                 found.append(m.Slowdown(reason, idle_s, is_stuck=True))
             if (step := shift.awaited_save) is not None:
                 what = "copied to other machines" if step in shift.copying else "saved"
@@ -348,6 +360,7 @@ class Agent:
             batches_until=shift.batches_until,
             batches_failed=shift.batch_error is not None,
             metrics=tuple(metrics for metrics in shift.metrics if metrics.step <= shift.finished),
+            nan_changes={step: changes for step, changes in shift.nan_changes.items() if step <= shift.finished},
             saves=tuple(shift.saves.values()),
             fault=shift.fault,
         )

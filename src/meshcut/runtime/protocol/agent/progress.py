@@ -8,12 +8,14 @@ from meshcut.runtime.protocol.messages import (
     Fault,
     Feed,
     Lease,
+    NanChanges,
     Pace,
     SaveReport,
     Start,
     StepDone,
     StepMetrics,
 )
+from meshcut.runtime.protocol.nans import add_changes
 
 SETTLING_S = 0.5
 
@@ -41,12 +43,15 @@ class MachineProgress:
         self.finished = start.step
         self.fault: Fault | None = None
         self.metrics: list[StepMetrics] = []
+        self.nan_changes: dict[int, NanChanges] = {}
         self.copying: dict[int, SaveReport] = {}
         self.saves: dict[int, SaveReport] = {}
         self.moved_at = self._began_at = now
         self._done: Counter[int] = Counter()
         self._written: dict[int, list[SaveReport]] = {}
         self._ordered = start.step
+        self.feeder_restarts = 0
+        """How often the feeder has been restarted for being stuck on the batch that it is making."""
         self._fed = BatchesReady(generation, start.step)
 
     @property
@@ -85,12 +90,15 @@ class MachineProgress:
         if pace != self.pace:
             self.pace, self.moved_at = pace, now
             self.metrics = [metrics for metrics in self.metrics if metrics.step > pace.finished]
+            self.nan_changes = {step: changes for step, changes in self.nan_changes.items() if step > pace.finished}
             self.saves = {step: report for step, report in self.saves.items() if step > pace.settled}
 
     def step_done(self, now: float, done: StepDone) -> bool:
         """Whether that was the last worker of this machine to finish the step."""
         if done.metrics:
             self.metrics.append(done.metrics)
+        if done.nan_changes:
+            self.nan_changes[done.step] = add_changes([self.nan_changes.get(done.step, {}), done.nan_changes])
         self._done[done.step] += 1
         if self._done[done.step] < len(self.ranks):
             return False
@@ -115,6 +123,7 @@ class MachineProgress:
     def fed(self, fed: BatchesReady) -> bool:
         """Notes the feeder's progress. Returns whether the coordinator may be waiting to hear of it."""
         was_the_limit, self._fed = self._fed.step <= self.pace.run_until, fed
+        self.feeder_restarts = 0
         return was_the_limit or fed.step == self._ordered or fed.error is not None
 
     def give_up_batch(self, reason: str) -> None:

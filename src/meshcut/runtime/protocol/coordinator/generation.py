@@ -1,8 +1,12 @@
 """The coordinator's view of one generation: which steps and saves every machine has finished."""
 
+from collections import deque
+
+from meshcut.checkpoint import Nan
 from meshcut.runtime.protocol.agent.progress import merge_reports
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
-from meshcut.runtime.protocol.messages import Fault, SaveReport, Stall, Start, Status, StepMetrics
+from meshcut.runtime.protocol.messages import Fault, NanChanges, SaveReport, Stall, Start, Status, StepMetrics
+from meshcut.runtime.protocol.nans import NanTracker, add_changes
 
 
 class GenerationState:
@@ -11,6 +15,10 @@ class GenerationState:
         self.start = start
         self.pacer = pacer
         self.fault: Fault | None = None
+        self.unlogged_nans: deque[Nan] = deque()
+        """The NaNs that have been found and are not in the commit log yet, oldest first."""
+        self._nan_tracker = NanTracker()
+        self._nan_changes: dict[int, dict[str, NanChanges]] = {}
         self._finished = dict.fromkeys(agents, start.step)
         self._batches_until = dict.fromkeys(agents, start.step)
         self._stalls: dict[str, Stall | None] = dict.fromkeys(agents)
@@ -27,6 +35,9 @@ class GenerationState:
         self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
         self._batches_until[status.agent] = status.batches_until
         self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
+        for step, changes in status.nan_changes.items():
+            if step > self.pacer.finished:
+                self._nan_changes.setdefault(step, {})[status.agent] = changes
         for report in status.saves:
             if report.step > self.pacer.settled:
                 self._reports.setdefault(report.step, {})[status.agent] = report
@@ -34,6 +45,19 @@ class GenerationState:
         if steps:
             self.pacer.finish(now, steps[-1])
         return [self._metrics.pop(step) for step in steps]
+
+    def find_nan(self, step: int) -> Nan | None:
+        """Returns the NaN that the state gained in a step, if any. Call it for each finished step, in order."""
+        leaves = self._nan_tracker.gaining_leaves(add_changes(self._nan_changes.pop(step, {}).values()))
+        if not leaves:
+            return None
+        self.unlogged_nans.append(Nan(step, leaves[0]))
+        return self.unlogged_nans[-1]
+
+    def nan_to_log(self) -> Nan | None:
+        """Returns the oldest unlogged NaN once the saves before it have settled. Later saves must wait for it."""
+        nan = self.unlogged_nans[0] if self.unlogged_nans else None
+        return nan if nan and all(save >= nan.step for save in self.pacer.saves) else None
 
     def stall(self) -> Stall | None:
         """Of the whole mesh, once every machine has reported on the earliest open step."""

@@ -23,6 +23,7 @@ from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, Step
 from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
+from meshcut.runtime.protocol.nans import explain_stop
 from meshcut.runtime.protocol.stragglers import Stragglers
 from meshcut.runtime.protocol.wait_notice import WaitNotice
 
@@ -41,6 +42,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     seats: int = 1
     timing: m.Timing = m.Timing()
     stall_limit_s: float = m.STALL_LIMIT_S
+    stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""
 
@@ -121,7 +123,7 @@ class Coordinator:
             case s.Fenced(generation):
                 self._scribe.answered()
                 self._step_down("another coordinator has begun a later generation", generation)
-            case s.GenerationBegun() | s.Placed() | s.Committed():
+            case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded():
                 self._scribe.answered()
                 self._log_answered(event)
 
@@ -150,11 +152,18 @@ class Coordinator:
 
     def _follow(self, attempt: GenerationState, member: Member) -> None:
         for done in attempt.hear(self._now, member.status):
+            if self._is_stopping_for_nan(attempt):
+                break  # Workers run a few steps ahead. Those after the NaN are thrown away.
             self._record("step", step=done.step, metrics=to_json(done.metrics))
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
+            if nan := attempt.find_nan(done.step):
+                self._record("nan", step=nan.step, leaf=nan.leaf)
         if member.status.batches_failed and attempt.pacer.save_before_failure(member.status.batches_until):
             self._order(self._roster.working)
+
+    def _is_stopping_for_nan(self, attempt: GenerationState) -> bool:
+        return self._mission.stops_on_nan and bool(attempt.unlogged_nans)
 
     def _assign(self) -> None:
         if gained := self._roster.assign():
@@ -196,6 +205,7 @@ class Coordinator:
             retained=self._log.retained if self._log else None,
             abandoned=self._abandoned,
             may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
+            stall_limit_s=self._mission.stall_limit_s,
         )
 
     def _order_all(self) -> None:
@@ -203,7 +213,7 @@ class Coordinator:
 
     # The log.
 
-    def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed) -> None:
+    def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed | s.NanRecorded) -> None:
         match answer:
             case s.GenerationBegun(generation, log, homes) if self.phase is Phase.CLAIMING:
                 self.generation, self._log, self._roster.homes, self.phase = generation, log, homes, Phase.GATHERING
@@ -213,6 +223,12 @@ class Coordinator:
             case s.Placed(checkpoint) if self.phase is Phase.PLACING:
                 self.phase = Phase.GATHERING
                 self._start(checkpoint)
+            case s.NanRecorded(nan, log) if self.generation:
+                self._log = log
+                if self._mission.stops_on_nan:
+                    self._finish(explain_stop(nan.step, nan.leaf, log.step))
+                elif self._attempt:
+                    self._attempt.unlogged_nans.remove(nan)
             case s.Committed(log) if log.step is not None:
                 self._log = log
                 self._record("commit", step=log.step, digest=log.digest, slowest=_slowest(self._last_save))
@@ -336,10 +352,13 @@ class Coordinator:
         if pacer.settled >= pacer.last_step:
             self._finish(None)
             return
-        if self._scribe.idle and (report := attempt.complete_save()):
+        if self._scribe.idle and (nan := attempt.nan_to_log()):
+            self._scribe.ask(s.RecordNan(nan))
+        elif self._scribe.idle and (report := attempt.complete_save()):
             self._settle_save(attempt, report)
         # Once a machine is leaving, no step beyond its save could be kept.
         is_ending = any(pacer.ends_with(member.leaves_after) for member in self._roster.working)
+        is_ending = is_ending or self._is_stopping_for_nan(attempt)
         if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now, attempt.batches_until):
             self._order(self._roster.working)
 

@@ -1,0 +1,54 @@
+"""A few values of a job's first batch, by which a run recognises its data.
+
+The sample is compared when a run resumes and when a feeder starts. That catches a changed seed, path or
+configuration file, a machine with other data, and a `batch` that is not a function of its step. It holds values
+and not a hash, because a loader's floating-point arithmetic may round differently on another processor.
+"""
+
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+
+from meshcut.data import Rows
+from meshcut.frontend import named_leaves, user_code
+from meshcut.ir.keys import to_stored
+
+DataSample = dict[str, bytes]
+"""By leaf name, evenly spaced elements as float64."""
+
+VALUES_PER_LEAF = 256
+TOLERATED_FRACTION = 0.02
+"""This share of a leaf's sampled values may differ, because rounding can tip an integer over to the next."""
+
+
+def sample_first_batch(job: Any) -> DataSample:
+    """Calls `batch(0)` and samples it. Of a leaf that loads its rows on demand, only the first row is loaded."""
+    with user_code("running batch(0)", remedy=""):
+        return {name: _sample(to_stored(leaf)) for name, leaf in named_leaves(job.batch(0)).items()}
+
+
+def samples_differ(expected: DataSample, found: DataSample, dtypes: dict[str, str]) -> bool:
+    """Returns whether any leaf's samples differ by more than rounding in its dtype would explain."""
+    for name, dtype in dtypes.items():
+        old, new = np.frombuffer(expected.get(name, b"")), np.frombuffer(found.get(name, b""))
+        if old.shape != new.shape:
+            return True
+        scale = np.abs(old[np.isfinite(old)]).max(initial=0.0)
+        is_close = np.isclose(new, old, rtol=0, atol=_tolerance(dtype) * scale, equal_nan=True)
+        if np.count_nonzero(~is_close) > TOLERATED_FRACTION * old.size:
+            return True
+    return False
+
+
+def _sample(leaf: Any) -> bytes:
+    values = np.asarray(leaf[:1] if isinstance(leaf, Rows) else leaf)
+    positions = np.linspace(0, values.size - 1, min(values.size, VALUES_PER_LEAF)).round().astype(np.int64)
+    return np.real(values.flat[positions]).astype(np.float64).tobytes()
+
+
+def _tolerance(dtype: str) -> float:
+    """Returns the difference that is put down to rounding, relative to the largest value."""
+    if "float" not in dtype and "complex" not in dtype:
+        return 0.0
+    return max(float(ml_dtypes.finfo(dtype).eps), 1e-5)

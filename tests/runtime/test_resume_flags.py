@@ -1,0 +1,38 @@
+"""A resume that leaves out a flag goes on as the run was started."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from meshcut import checkpoint
+from tests.runtime.commands import train
+
+pytestmark = pytest.mark.processes
+
+
+def test_a_resume_keeps_saving_and_evaluating_as_before_until_it_is_told_otherwise(tmp_path):
+    def kept_after(steps: int, *arguments) -> list[int]:
+        with train(tmp_path, *arguments, mesh="data=1,model=1", steps=steps) as run:
+            run.result()
+            evaluated[:] = [event["step"] for event in run.events("eval")]
+        return [commit.step for commit in checkpoint.open_log(tmp_path).commits]
+
+    evaluated: list[int] = []
+    assert kept_after(6, "--keep", 0, "--commit-every", 2, "--eval-every", 3) == [2, 4, 6]
+    assert kept_after(10) == [2, 4, 6, 8, 10]
+    assert evaluated == [3, 6, 9, 10]
+    assert kept_after(13, "--keep", 3, "--commit-every", "auto", "--eval-every", "never") == [8, 10, 13]
+    assert evaluated == [3, 6, 9, 10]
+
+
+def test_a_run_that_ended_before_its_first_commit_still_starts_from_its_weights(tmp_path):
+    weights = np.arange(500, dtype=np.float32).reshape(10, 50)
+    safetensors.numpy.save_file({"weights/up": weights}, tmp_path / "up.safetensors")
+    job = "--set", "rate=0", "--set", f"hurry={tmp_path / 'hurry'}"
+    first_flags = "--init-from", tmp_path / "up.safetensors", "--commit-every", 100_000
+    with train(tmp_path / "run", *job, *first_flags, mesh="data=1,model=1") as run:
+        run.await_event("step")
+    with train(tmp_path / "run", *job, mesh="data=1,model=1", steps=1) as run:
+        run.result()
+    with checkpoint.read_saved(tmp_path / "run") as reader:
+        np.testing.assert_array_equal(reader.read_whole("weights/up"), weights)

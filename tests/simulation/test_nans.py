@@ -1,0 +1,63 @@
+"""NaNs in the simulator: which are reported, and that the commit before one survives any fault."""
+
+import pytest
+
+from meshcut import checkpoint
+from tests.simulation.test_scripted_faults import Scripted
+
+
+def reported(world: Scripted) -> list[tuple[int, str]]:
+    return [(event["step"], event["leaf"]) for event in world.events("nan")]
+
+
+def kept_steps(world: Scripted) -> list[int]:
+    """The steps that the log keeps, each of which must have all its shards on some disk."""
+    commits = world.open_log().commits
+    for commit in commits:
+        for rank in commit.shards:
+            path = checkpoint.Shards(world.run_dir).path(commit.save, rank)
+            assert any(disk.is_durable(path) for disk in world.disks), f"{path} is lost"
+    return [commit.step for commit in commits]
+
+
+@pytest.mark.parametrize(("nan_at", "kept"), [(20, [10]), (21, [10, 20]), (3, [])])
+def test_a_nan_ends_the_run_after_the_saves_before_it_and_without_any_other(nan_at, kept):
+    world = Scripted(disk_s=0.05)
+    world.nan_changes = {(nan_at, 3): {"w": 1}}
+    world.run(10)
+    assert reported(world) == [(nan_at, "w")]
+    assert world.events("step")[-1]["step"] == nan_at
+    assert world.commits == kept_steps(world) == kept
+    assert f"step {nan_at}" in world.outcome(0).error
+
+
+def test_only_a_net_gain_in_a_leaf_is_reported_and_only_when_it_begins():
+    world = Scripted(last_step=60, stops_on_nan=False)
+    world.nan_changes = {
+        (5, 0): {"placeholders": -1},
+        (5, 3): {"placeholders": 1},  # It only moved to another machine.
+        (15, 1): {"w": 2},
+        (16, 2): {"w": 5},
+        (17, 2): {"w": -7},
+        (35, 0): {"w": 1, "v": 1},
+    }
+    world.run(10)
+    assert reported(world) == [(15, "w"), (35, "v")]
+    assert kept_steps(world) == [10, 30, 50, 60]
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("delay_s", [0.0, 0.002, 0.005, 0.01, 0.02, 0.05, 0.2, 1.0])
+def test_the_commit_before_a_nan_survives_the_death_of_the_leader_at_any_moment(delay_s, copies):
+    world = Scripted(last_step=60, commit_every=5, keep=1, seats=2, copies=copies, stops_on_nan=False)
+    world.nan_changes = {(15, 2): {"w": 1}}
+
+    def kill_the_leader_soon(event: str) -> None:
+        if event == "nan":
+            world.on_event = None
+            world.operator.later(delay_s, world.seats[0].coordinator.kill)
+
+    world.on_event = kill_the_leader_soon
+    world.run(40)
+    assert world.outcome(1).committed_step == 60
+    assert kept_steps(world) == [10, 60]
