@@ -50,7 +50,7 @@ FLIPS = ["flip-bit", "flip-bit-in-gloo-header", "flip-bit-in-control"]
 """These are drawn from a generator of their own, for the same reason."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
-    "jax": {"diverge-worker", "diverge-at-step-end", "cut-data-link", "hang-spare-thread", "hang-transfer-thread"},
+    "jax": {"diverge-worker", "diverge-at-step-end", "hang-spare-thread", "hang-transfer-thread"},
 }
 """The faults that aim at ports, threads or messages which an engine does not have."""
 LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-in-trips kill-worker pause-worker

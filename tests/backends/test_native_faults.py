@@ -26,6 +26,7 @@ from tests.support.ranks import SECRET, Ranks
 PAIR, FOUR = Mesh.of({"x": 2}), Mesh.of({"x": 2, "y": 2})
 PROMISE_S = 10
 SO_ATTACH_FILTER, BPF_RETURN = 26, 0x06
+DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
 both_channels = pytest.mark.parametrize("per_machine", [1, 4], ids=["tcp", "shared"])
 
 
@@ -59,10 +60,14 @@ def fault_of(future) -> Fault:
     return error.fault
 
 
+def drop_all_filter() -> bytes:
+    """Returns a socket filter, as `struct sock_fprog`, that drops every packet."""
+    return struct.pack("HP", 1, ctypes.addressof(DROP_ALL))
+
+
 @contextlib.contextmanager
 def deaf(port: int) -> Iterator[None]:
     """Makes the kernel silently drop all that arrives on this process's accepted connections to `port`."""
-    drop = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
     with contextlib.ExitStack() as cleanup:
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with contextlib.suppress(OSError):
@@ -70,7 +75,7 @@ def deaf(port: int) -> Iterator[None]:
                     continue
                 sock = cleanup.enter_context(socket.socket(fileno=os.dup(descriptor)))
                 if sock.family == socket.AF_INET and sock.getsockname()[1] == port and sock.getpeername():
-                    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop)))
+                    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, drop_all_filter())
                     cleanup.callback(sock.setsockopt, socket.SOL_SOCKET, SO_ATTACH_FILTER + 1, 0)
         yield
 

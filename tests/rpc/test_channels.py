@@ -67,7 +67,7 @@ def test_messages_and_bulk_go_both_ways_on_loopback():
 def test_a_client_refuses_a_server_with_another_secret():
     async def main():
         async with echo_server() as (address, heard):
-            with pytest.raises(rpc.ChannelClosed, match="different secret"):
+            with pytest.raises(rpc.WrongSecret, match="different secret"):
                 await rpc.connect(address, rpc.Secret.generate(), Note)
             assert not heard
 

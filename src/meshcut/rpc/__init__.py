@@ -3,7 +3,7 @@
 from meshcut.rpc.address import LOOPBACK, Address
 from meshcut.rpc.blocking import BlockingChannel, connect_blocking
 from meshcut.rpc.channel import Channel, adopt, connect
-from meshcut.rpc.frames import ChannelClosed
+from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.secret import Secret
 from meshcut.rpc.server import Server, listen
 
@@ -15,6 +15,7 @@ __all__ = [
     "ChannelClosed",
     "Secret",
     "Server",
+    "WrongSecret",
     "adopt",
     "connect",
     "connect_blocking",

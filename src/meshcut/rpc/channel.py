@@ -7,7 +7,7 @@ from typing import Any
 
 from meshcut.rpc import frames
 from meshcut.rpc.address import Address
-from meshcut.rpc.frames import ChannelClosed
+from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.secret import Secret, tls_context
 from meshcut.rpc.tcp import tune_for_low_latency
 
@@ -101,7 +101,7 @@ async def adopt(sock: socket.socket, incoming: Any) -> Channel:
 
 def connection_failure(address: Address, error: OSError) -> ChannelClosed:
     if isinstance(error, ssl.SSLCertVerificationError):
-        return ChannelClosed(f"{address} has a different secret")
+        return WrongSecret(f"{address} has a different secret")
     return ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}")
 
 

@@ -16,6 +16,10 @@ class ChannelClosed(ConnectionError):
     """The peer has gone, never proved the secret, or sent something that is not a message."""
 
 
+class WrongSecret(ChannelClosed):
+    """The server that answered belongs to a job with another secret."""
+
+
 def encode(message: Any) -> bytearray:
     frame = bytearray(LENGTH.size)
     msgspec.msgpack.Encoder().encode_into(message, frame, LENGTH.size)

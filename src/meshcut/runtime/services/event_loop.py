@@ -92,7 +92,7 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
                 yield channel
             delay_s = FIRST_REDIAL_S
         except rpc.ChannelClosed as failure:
-            if "different secret" in str(failure) and not warned:
+            if isinstance(failure, rpc.WrongSecret) and not warned:
                 warned = True
                 print(f"meshcut: {failure}. Copy the job's secret file to this machine.", file=sys.stderr)
         await asyncio.sleep(delay_s)

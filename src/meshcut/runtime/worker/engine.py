@@ -15,7 +15,7 @@ from meshcut.runtime.protocol.messages import Endpoint, Fault
 Block = Any
 """An array on the engine's device."""
 
-ADAPTERS = {"native": "meshcut.runtime.worker.native_engine", "jax": "meshcut.runtime.worker.jax_engine"}
+ADAPTERS = {"native": "meshcut.runtime.worker.native_engine", "jax": "meshcut.runtime.worker.xla.engine"}
 """Each module has `start(setup) -> Engine`. The fork server imports it, so that must start no thread or backend."""
 
 

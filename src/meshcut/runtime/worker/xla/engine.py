@@ -1,0 +1,187 @@
+"""The engine through which a worker runs the XLA backend's executables.
+
+A collective on Gloo or NCCL cannot be interrupted. So calls run on a separate thread, which the worker abandons when
+the step is aborted. The worker then reports the abort, and its agent replaces the process.
+"""
+
+import contextlib
+import itertools
+import os
+import socket
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
+
+import jax
+import numpy as np
+
+from meshcut.backends.cpu import determinism
+from meshcut.backends.executable import Bundle
+from meshcut.backends.xla.device import Corrupted, Device, Diverged
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.jax_compat import start_coordination_service
+from meshcut.rpc import Address
+from meshcut.runtime.config import ChildSetup, Network
+from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault
+from meshcut.runtime.worker.engine import Block, CollectiveTime, Waits
+from meshcut.runtime.worker.xla.coordination import start_relay
+from meshcut.runtime.worker.xla.gloo_progress import GlooProgress
+from meshcut.runtime.worker.xla.link_monitor import LinkMonitor, listen_for_probes
+from meshcut.runtime.worker.xla.paused_threads import PausedThreads
+
+T = TypeVar("T")
+
+CONNECT_TIMEOUT_S = 120.0
+DIAGNOSIS_WAIT_S = 1.0
+"""How long a worker whose collective failed waits to hear from its agent, which may know which rank is at fault."""
+COMMUNICATION_CODES = ("UNKNOWN", "UNAVAILABLE", "DEADLINE_EXCEEDED")
+"""The status codes with which XLA passes on a failure of its collectives library or of the coordination service."""
+
+
+class _Monitors(NamedTuple):
+    """What the control thread samples with each heartbeat, once the worker knows its peers."""
+
+    links: LinkMonitor
+    threads: PausedThreads
+    progress: GlooProgress
+
+
+class XlaEngine:
+    """Implements `Engine` on `jax.distributed`. It connects once, and cannot be used again after an abort."""
+
+    survives_abort = False
+
+    def __init__(self, setup: ChildSetup) -> None:
+        self._network, self._timing = setup.network, setup.timing
+        self._listener = _listen(setup.network)
+        self.endpoint = str(Address(setup.network.advertise, self._listener.getsockname()[1])).encode()
+        self._thread = ThreadPoolExecutor(1, "jax")
+        self._changed = threading.Condition()
+        self._halted: str | None = None
+        self._fault: Fault | None = None
+        self._pulse = 0
+        self._monitors: _Monitors | None = None
+        self._call_numbers = itertools.count()
+        self._running_call: int | None = None
+        with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
+            os.dup2(nowhere.fileno(), sys.stdout.fileno())
+
+    def load(self, bundle: Bundle) -> None:
+        determinism.check(bundle.numerics, bundle.extensions)
+        self._bundle = bundle
+
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[Endpoint]) -> None:
+        addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
+        service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
+        self._rank, self._sampled_at = rank, time.monotonic()
+        progress = GlooProgress(addresses, calling_thread)
+        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), progress)
+        if rank == 0:
+            self._listener.close()
+            self._service = start_coordination_service(str(Address(self._network.bind, service.port)), len(endpoints))
+        relay = str(start_relay(service))
+        self._device = self._run(lambda: Device(self._bundle, rank, relay, self._network.advertise), CONNECT_TIMEOUT_S)
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        try:
+            return self._run(lambda: self._device.call(function, blocks), float("inf"))
+        except (Diverged, Corrupted) as error:
+            self._fault = Fault(Cause.DIVERGENCE if isinstance(error, Diverged) else Cause.LINK, str(error))
+            raise
+
+    def put(self, array: np.ndarray) -> Block:
+        return self._device.put(array)
+
+    def view(self, block: Block) -> np.ndarray:
+        return self._device.view(block)
+
+    def sent_bytes(self) -> int:
+        return self._monitors.progress.sent_bytes() if self._monitors else 0
+
+    def stalled_s(self) -> float:
+        return 0.0
+
+    def record_collectives(self, capacity: int) -> None:
+        """Does nothing, because XLA does not show when its collectives run."""
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        return []
+
+    def extend_lease(self, until: float) -> None:
+        """Does nothing, because collectives cannot check a lease. The control thread halts the engine when it ends."""
+
+    def halt(self, generation: int, reason: str) -> None:
+        with self._changed:
+            self._halted = reason
+            self._changed.notify_all()
+
+    def fault(self, generation: int) -> Fault | None:
+        return self._fault
+
+    def look(self, generation: int) -> Waits:
+        if self._monitors is None:
+            return Waits()
+        # Time is added up sample by sample, so that a pause of this process itself is blamed on nobody.
+        now, heartbeat_s = time.monotonic(), self._timing.heartbeat_s
+        elapsed_s, self._sampled_at = min(now - self._sampled_at, 2 * heartbeat_s), now
+        silence = self._monitors.links.longest_silence(elapsed_s)
+        if silence and silence.seconds >= self._timing.silence_s:
+            reason = f"nothing came over the link from the machine of rank {silence.peer} for {silence.seconds:.1f} s"
+            self._fault = Fault(Cause.LINK, reason, silence.peer)
+        if self._monitors.threads.sample(elapsed_s) > self._timing.silence_s:
+            self._fault = Fault(Cause.HANG, f"a thread of worker {self._rank} is paused", self._rank)
+        # The last packet may have come at any time in the interval before the sample that saw it.
+        silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
+        return Waits(silence_s, self._monitors.progress.stalled_s(elapsed_s, self._running_call))
+
+    def pulse(self) -> int:
+        return self._pulse
+
+    def _run(self, work: Callable[[], T], timeout_s: float) -> T:
+        """Runs `work` on the calling thread of XLA, and waits for it until the step is aborted."""
+        deadline = time.monotonic() + timeout_s
+        future = self._thread.submit(work)
+        future.add_done_callback(self._wake)
+        with self._changed:
+            self._running_call = next(self._call_numbers)
+            while not future.done() and self._halted is None and time.monotonic() < deadline:
+                self._pulse += 1
+                self._changed.wait(self._timing.pulse_s)
+            self._running_call = None
+            if self._halted is None:
+                error = future.exception() if future.done() else TimeoutError("the workers did not all connect in time")
+                if error is None:
+                    return future.result()
+                if not is_communication_failure(error):
+                    raise error
+                if not self._changed.wait_for(lambda: self._halted, DIAGNOSIS_WAIT_S):
+                    self._fault = Fault(Cause.LINK, str(error).splitlines()[0])
+        raise MeshcutError(self._halted or str(error))
+
+    def _wake(self, _: Future) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+
+def is_communication_failure(error: BaseException) -> bool:
+    """Returns whether an error means that a peer or a link has failed, rather than this worker's own program."""
+    if isinstance(error, jax.errors.JaxRuntimeError):
+        return error.error_code_string in COMMUNICATION_CODES  # type: ignore[attr-defined]
+    return isinstance(error, TimeoutError)
+
+
+def _listen(network: Network) -> socket.socket:
+    """Takes a port for other machines' link monitors. Rank 0 hands its port over to JAX's coordination service."""
+    listener = socket.socket(socket.AF_INET6 if ":" in network.bind else socket.AF_INET)
+    for port in network.port_range or [0]:
+        with contextlib.suppress(OSError):
+            listener.bind((network.bind, port))
+            listen_for_probes(listener)
+            return listener
+    raise BadInput(f"A worker cannot listen on {network.bind}. Check --host, or give --ports a wider range.")
+
+
+start = XlaEngine

@@ -1,0 +1,125 @@
+"""Measures for how long a worker's call has made no progress, on CPUs with Gloo. No other module depends on Gloo.
+
+A deadlock must abort within 10 seconds, but a long kernel or a slow link must not. XLA and Gloo report no progress, so
+this module asks the kernel. The coordinator declares a deadlock when every worker has been stalled for long enough.
+
+It makes two assumptions, and tests/runtime/test_xla_gloo_progress.py holds real Gloo to each:
+
+1. XLA computes on the calling thread or on threads whose names begin with `XLA_THREAD_PREFIX`, and those threads use no
+   processor time while they wait in a collective. Gloo's and gRPC's own threads do, so they are not counted.
+2. Gloo's bytes travel over TCP sockets of this process, to the peers' hosts.
+
+Neither holds on an accelerator, which needs its own class with the methods of `GlooProgress`.
+"""
+
+import contextlib
+import os
+import socket
+from collections.abc import Iterator, Sequence
+
+from meshcut.rpc import Address
+from meshcut.runtime.os import processes
+from meshcut.runtime.os.processes import ThreadState
+from meshcut.runtime.worker.xla.tcp_counters import TcpCounters, tcp_counters
+
+XLA_THREAD_PREFIX = "tf_XLA"
+TIME_SLICE_S = 0.05
+"""The processor time in which a thread can do whatever was waiting for it. It spans several clock ticks."""
+
+
+class GlooProgress:
+    """Tells a call that is stalled from one that computes, moves bytes or waits for a core."""
+
+    def __init__(self, addresses: Sequence[Address], calling_thread: int) -> None:
+        """`addresses` are the workers' announced ports, and `calling_thread` is the id of the thread that calls XLA."""
+        ips = {host: _resolve(host) for host in {address.host for address in addresses}}
+        self._peer_ips = set().union(*ips.values())
+        self._announced = {(ip, port) for host, port in addresses for ip in ips[host]}
+        self._calling_thread = calling_thread
+        self._idle_s = 0.0
+        self._counts = (-1, -1)
+        """The number of the call and the bytes moved, at the last sample."""
+        self._cpu_s_at_progress: dict[int, float] = {}
+        """The processor time of each thread, at the last sample that found progress."""
+        self._sleeps: dict[int, int] = {}
+        """How often each thread had slept, of those that were waiting for a core at the last sample."""
+        self._was_starved = False
+
+    def stalled_s(self, elapsed_s: float, call: int | None) -> float:
+        """Takes a sample, `elapsed_s` after the last, and returns for how long the worker has made no progress.
+
+        `call` is the number of the call that is running, if one is. The result is zero while a thread is starved of a
+        core, since that thread may have work. If it turns out to have had none, the whole time counts after all.
+        """
+        threads = list(processes.threads(os.getpid()))
+        is_idle = call is not None and not self._has_progressed(threads, call)
+        self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
+        # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.
+        was_starved, self._was_starved = self._was_starved, self._is_starved(threads)
+        return 0.0 if was_starved or self._was_starved else self._idle_s
+
+    def sent_bytes(self) -> int:
+        """Returns the bytes that Gloo has sent so far, including its headers."""
+        return sum(counters.acked_bytes for counters in self._connections())
+
+    def _has_progressed(self, threads: list[ThreadState], call: int) -> bool:
+        """Returns whether the worker has begun a call, moved a byte or computed since it last did one of these."""
+        moved_bytes = sum(counters.acked_bytes + counters.received_bytes for counters in self._connections())
+        counts_before, self._counts = self._counts, (call, moved_bytes)
+        computed_s = sum(self._cpu_s_since_progress(thread) for thread in threads if self._computes(thread))
+        if self._counts == counts_before and computed_s < TIME_SLICE_S:
+            return False
+        self._cpu_s_at_progress = {thread.id: thread.cpu_s for thread in threads}
+        return True
+
+    def _is_starved(self, threads: list[ThreadState]) -> bool:
+        """Returns whether the lack of a core may be all that keeps the worker from making progress.
+
+        That is so if one of XLA's threads is runnable, or if another thread has been runnable since the last sample
+        and has not had a time slice. One that has had its slice is only spinning, as Gloo's does while bytes wait for
+        a receive to be posted.
+        """
+        runnable = [each for each in threads if each.runnable and not each.name.startswith(processes.HELPER_PREFIX)]
+        sleeps_before, self._sleeps = self._sleeps, {}
+        for thread in runnable:
+            if self._cpu_s_since_progress(thread) < TIME_SLICE_S:
+                with contextlib.suppress(OSError):
+                    self._sleeps[thread.id] = processes.times_slept(thread.id)
+        return any(map(self._computes, runnable)) or bool(self._sleeps.items() & sleeps_before.items())
+
+    def _computes(self, thread: ThreadState) -> bool:
+        return thread.id == self._calling_thread or thread.name.startswith(XLA_THREAD_PREFIX)
+
+    def _cpu_s_since_progress(self, thread: ThreadState) -> float:
+        return thread.cpu_s - self._cpu_s_at_progress.get(thread.id, 0.0)
+
+    def _connections(self) -> Iterator[TcpCounters]:
+        """Yields the counters of the connections to peers. Those at an announced port are not Gloo's."""
+        for connection in _tcp_sockets():
+            with contextlib.suppress(OSError):
+                near, far = _ip_and_port(connection.getsockname()), _ip_and_port(connection.getpeername())
+                if far[0] in self._peer_ips and self._announced.isdisjoint((near, far)):
+                    yield tcp_counters(connection)
+
+
+def _tcp_sockets() -> Iterator[socket.socket]:
+    """Yields a duplicate of each TCP socket of this process, which stays open until the next is asked for."""
+    for name in os.listdir("/proc/self/fd"):
+        try:
+            if not os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
+                continue
+            duplicate = socket.socket(fileno=os.dup(int(name)))
+        except OSError:  # It was closed in the meantime.
+            continue
+        with duplicate:
+            if duplicate.family in (socket.AF_INET, socket.AF_INET6) and duplicate.type == socket.SOCK_STREAM:
+                yield duplicate
+
+
+def _resolve(host: str) -> set[str]:
+    return {_ip_and_port(address)[0] for *_, address in socket.getaddrinfo(host, None)}
+
+
+def _ip_and_port(address: tuple) -> tuple[str, int]:
+    """Spells an IPv4 address in the same way whether an IPv4 or an IPv6 socket reported it."""
+    return address[0].removeprefix("::ffff:"), address[1]

@@ -1,0 +1,21 @@
+"""Finds a thread of this process that a signal or a debugger has stopped while the others run on.
+
+The worker's heartbeats come from one thread, and would continue although XLA or its collectives had stopped.
+"""
+
+import os
+
+from meshcut.runtime.os import processes
+
+
+class PausedThreads:
+    """Measures for how long, without a break, some thread of this process has been paused."""
+
+    def __init__(self) -> None:
+        self._paused_s = 0.0
+
+    def sample(self, elapsed_s: float) -> float:
+        """Looks at every thread, `elapsed_s` after the last sample, and returns the length of the pause so far."""
+        is_paused = any(thread.paused for thread in processes.threads(os.getpid()))
+        self._paused_s = self._paused_s + elapsed_s if is_paused else 0.0
+        return self._paused_s
