@@ -5,6 +5,7 @@ the step is aborted. The worker then reports the abort, and its agent replaces t
 """
 
 import contextlib
+import ctypes
 import itertools
 import os
 import socket
@@ -37,6 +38,8 @@ T = TypeVar("T")
 CONNECT_TIMEOUT_S = 120.0
 DIAGNOSIS_WAIT_S = 1.0
 """How long a worker whose collective failed waits to hear from its agent, which may know which rank is at fault."""
+LARGE_ARRAY_BYTES = 128 << 10
+_M_MMAP_THRESHOLD = -3
 COMMUNICATION_CODES = ("UNKNOWN", "UNAVAILABLE", "DEADLINE_EXCEEDED")
 """The status codes with which XLA passes on a failure of its collectives library or of the coordination service."""
 
@@ -56,8 +59,8 @@ class XlaEngine:
 
     def __init__(self, setup: ChildSetup) -> None:
         self._network, self._timing = setup.network, setup.timing
-        self._listener = _listen(setup.network)
-        self.endpoint = str(Address(setup.network.advertise, self._listener.getsockname()[1])).encode()
+        self._port = _reserve_port(setup.network)
+        self.endpoint = str(Address(setup.network.advertise, self._port.getsockname()[1])).encode()
         self._thread = ThreadPoolExecutor(1, "jax")
         self._changed = threading.Condition()
         self._halted: str | None = None
@@ -66,6 +69,7 @@ class XlaEngine:
         self._monitors: _Monitors | None = None
         self._call_numbers = itertools.count()
         self._running_call: int | None = None
+        _return_freed_arrays_to_the_system()
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
@@ -80,8 +84,10 @@ class XlaEngine:
         progress = GlooProgress(addresses, calling_thread)
         self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), progress)
         if rank == 0:
-            self._listener.close()
+            self._port.close()
             self._service = start_coordination_service(str(Address(self._network.bind, service.port)), len(endpoints))
+        else:
+            listen_for_probes(self._port)  # Not sooner: on rank 0, the relays would take this socket for the service.
         relay = str(start_relay(service))
         self._device = self._run(lambda: Device(self._bundle, rank, relay, self._network.advertise), CONNECT_TIMEOUT_S)
 
@@ -173,14 +179,22 @@ def is_communication_failure(error: BaseException) -> bool:
     return isinstance(error, TimeoutError)
 
 
-def _listen(network: Network) -> socket.socket:
-    """Takes a port for other machines' link monitors. Rank 0 hands its port over to JAX's coordination service."""
-    listener = socket.socket(socket.AF_INET6 if ":" in network.bind else socket.AF_INET)
+def _return_freed_arrays_to_the_system() -> None:
+    """Makes glibc give every large array a mapping of its own, which it unmaps when the array is freed.
+
+    By default it raises that threshold up to 32 MiB, and then keeps freed arrays that the memory bound does not count.
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, LARGE_ARRAY_BYTES)
+
+
+def _reserve_port(network: Network) -> socket.socket:
+    """Binds a port, for JAX's coordination service if this worker becomes rank 0, and otherwise for link monitors."""
+    reserved = socket.socket(socket.AF_INET6 if ":" in network.bind else socket.AF_INET)
     for port in network.port_range or [0]:
         with contextlib.suppress(OSError):
-            listener.bind((network.bind, port))
-            listen_for_probes(listener)
-            return listener
+            reserved.bind((network.bind, port))
+            return reserved
     raise BadInput(f"A worker cannot listen on {network.bind}. Check --host, or give --ports a wider range.")
 
 

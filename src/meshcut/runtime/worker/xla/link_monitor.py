@@ -82,8 +82,8 @@ class _Link:
         """Returns the silence so far."""
         counters = tcp_counters(self._socket)
         if counters.state not in (ESTABLISHED, SYN_SENT):
-            # The connection was refused or closed. A dead worker is for its agent to report, and the port of rank 0
-            # belongs to JAX's coordination service, which starts late and drops idle connections.
+            # The connection was refused or closed. The peer may not be listening yet, or be dead, which its agent
+            # reports. Or it is rank 0, whose port belongs to JAX's coordination service, which drops idle connections.
             self._socket.close()
             self._connect()
             self._segments, self._silent_s = 0, 0.0
