@@ -20,11 +20,11 @@ _HOMES = {
     "meshcut.rules": ["Factor", "Rule", "decomposition", "rule"],
     "meshcut.frontend": ["Job"],
     "meshcut.runtime": ["Cluster"],
-    "meshcut.api.partitioned": ["jit"],
+    "meshcut.api.jit": ["jit"],
     "meshcut.api.planning": ["plan"],
     "meshcut.api.training": ["train"],
     "meshcut.report.plan": ["Plan"],
-    "meshcut.api.check": ["check"],
+    "meshcut.api.checking.check": ["check"],
     "meshcut.api.exporting": ["export"],
 }
 

@@ -13,8 +13,8 @@ from jax.sharding import Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.api.check import check_job
-from meshcut.api.comparison import Expectation, default_rtol
+from meshcut.api.checking.check import check_job
+from meshcut.api.checking.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
 from meshcut.frontend import from_jaxpr
 from meshcut.jax_compat import abstract_mesh

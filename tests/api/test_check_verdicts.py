@@ -11,7 +11,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 import meshcut.rules.ops
-from meshcut.api.rounding import perturbed
+from meshcut.api.checking.rounding import perturbed
 from meshcut.rules.registry import RULES
 
 

@@ -22,8 +22,8 @@ def check(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Run a job on the mesh and on one device, and compare every leaf."""
-    from meshcut.api.check import check_job
-    from meshcut.api.check_table import print_check
+    from meshcut.api.checking.check import check_job
+    from meshcut.api.checking.table import print_check
     from meshcut.backends.xla.virtual import virtual_devices
     from meshcut.sharding import Mesh
 

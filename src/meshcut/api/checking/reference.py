@@ -15,7 +15,7 @@ import numpy as np
 from jax.extend.core import Jaxpr, jaxprs_in_params
 from jax.sharding import Mesh
 
-from meshcut.api.variants import without_constraints
+from meshcut.api.checking.variants import without_constraints
 from meshcut.frontend import user_code
 
 logger = logging.getLogger(__name__)

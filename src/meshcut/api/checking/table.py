@@ -6,8 +6,8 @@ from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
-from meshcut.api.check import CheckResult
-from meshcut.api.comparison import Comparison
+from meshcut.api.checking.check import CheckResult
+from meshcut.api.checking.comparison import Comparison
 
 WORST_SHOWN = 3
 FAILURES_SHOWN = 20

@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 
 from meshcut.api.arguments import job_from
-from meshcut.api.comparison import Comparison
-from meshcut.api.lockstep import MeshCall, compare_run
+from meshcut.api.checking.comparison import Comparison
+from meshcut.api.checking.lockstep import MeshCall, compare_run
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job

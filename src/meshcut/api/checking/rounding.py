@@ -13,7 +13,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.api.comparison import distance, widened
+from meshcut.api.checking.comparison import distance, widened
 from meshcut.frontend.jaxprs import weakly_typed
 
 ROUNDINGS = 4

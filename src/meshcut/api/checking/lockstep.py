@@ -16,10 +16,10 @@ from typing import Any, NamedTuple
 import jax
 import numpy as np
 
-from meshcut.api import rounding
-from meshcut.api.comparison import Comparison, Expectation, default_rtol
-from meshcut.api.reference import Reference
-from meshcut.api.variants import is_narrow, with_float32_sums
+from meshcut.api.checking import rounding
+from meshcut.api.checking.comparison import Comparison, Expectation, default_rtol
+from meshcut.api.checking.reference import Reference
+from meshcut.api.checking.variants import is_narrow, with_float32_sums
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, named_leaves, user_code
