@@ -1,8 +1,12 @@
-"""Failures that are the user's to fix. Each names the place, gives the numbers and ends with what to do."""
+"""Defines the errors and warnings that users see, and the exit code of each error.
+
+A message names the user's line, gives the numbers and ends with what to do. The commands print it with no traceback,
+so these errors are for what the user can fix. A bug in Meshcut raises an ordinary exception.
+"""
 
 
 class MeshcutError(Exception):
-    """The run or the check failed, or saved data is damaged."""
+    """The base of Meshcut's errors. Raised as it is, it means that a run failed or that saved data is damaged."""
 
     exit_code = 1
 

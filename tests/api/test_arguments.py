@@ -14,8 +14,9 @@ JOB_FILE, SETTINGS = Path(__file__).parents[1] / "cli" / "mistaken.py", {"mistak
 
 @pytest.mark.processes
 def test_a_job_file_goes_from_a_plan_to_its_weights(tmp_path):
-    given, events = {"devices": 2, "settings": SETTINGS}, []
+    given, events = {"devices": 2, "settings": SETTINGS, "workers_per_machine": 2}, []
     plan, checked = meshcut.plan(JOB_FILE, **given), meshcut.check(JOB_FILE, **given)
+    assert plan.compiled.bundle.target.devices_per_machine == 2
     assert repr(checked).startswith("Passed: on devices=2") and checked.bundle.plan_hash == plan.plan_hash
     assert meshcut.train(JOB_FILE, steps=2, run_dir=tmp_path, **given).plan_hash == plan.plan_hash
     assert meshcut.train(JOB_FILE, steps=1, run_dir=tmp_path, observers=[events.append], **given).committed_step == 2
@@ -35,6 +36,11 @@ def test_arguments_that_do_not_go_together_are_refused(name, tmp_path):
         call(JOB_FILE)
     with pytest.raises(meshcut.BadInput, match="is a function"):
         call(build)
+
+
+def test_a_misspelt_option_is_refused():
+    with pytest.raises(meshcut.BadInput, match="no option `memroy`"):
+        meshcut.plan(JOB_FILE, devices=2, memroy="1GB")
 
 
 def test_a_notebook_can_complete_the_public_names():

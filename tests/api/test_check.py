@@ -24,7 +24,7 @@ MESH = {"data": 3, "model": 2}
 WRONG_RULE = """
 import jax.numpy as jnp, numpy as np, meshcut
 
-@meshcut.expansion("sin")
+@meshcut.decomposition("sin")
 def sine(op):
     return lambda x: x
 

@@ -1,7 +1,12 @@
-"""`plan`, `check` and `train` name a job and its mesh in the same ways."""
+"""Resolves the arguments with which `plan`, `check` and `train` name a job and its mesh.
+
+The job is either a `meshcut.Job` (or any object with its attributes) or the path of a job file. A file needs either
+a mesh or a number of devices, and may have settings for its `build` function.
+"""
 
 import os
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 from meshcut.compiler import Options, choose_mesh
@@ -10,31 +15,36 @@ from meshcut.frontend import Job, JobSpec, load_job
 from meshcut.sharding import Mesh
 
 
-def job_from(job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options) -> Job:
-    sizes = mesh_for(job, mesh, devices, settings, options)
+def resolve_job(job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options) -> Job:
+    """Returns the job, after building it if it is a file."""
+    sizes = resolve_mesh(job, mesh, devices, settings, options)
     return load_job(_spec(job, settings), sizes) if is_file(job) else Job.like(job, sizes)
 
 
-def mesh_for(
+def resolve_mesh(
     job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options
 ) -> dict[str, int]:
+    """Returns the mesh's axis sizes. If only a number of devices is given, it searches for the best mesh."""
     if is_file(job):
         if (mesh is None) == (devices is None):
             raise BadInput('Say where to run with one of mesh={"data": 4, "model": 2} and devices=8.')
-        return sizes_of(mesh) if devices is None else choose_mesh(_spec(job, settings), devices, options)
+        if devices is None:
+            return axis_sizes(mesh)
+        return choose_mesh(_spec(job, settings), devices, replace(options, replay=None))
     if not hasattr(job, "step"):
         raise BadInput(f"The job is a {type(job).__name__}. Give a meshcut.Job, or the path of a job file.")
     if devices is not None or settings:
         raise BadInput("`devices` and `settings` are for build(), and this job is built already. Give its file's path.")
-    return sizes_of(mesh or getattr(job, "mesh", None))
+    return axis_sizes(mesh or getattr(job, "mesh", None))
 
 
 def is_file(job: Any) -> bool:
+    """Tells whether the job is given as the path of a job file."""
     return isinstance(job, str | os.PathLike)
 
 
-def sizes_of(mesh: Any) -> dict[str, int]:
-    """From a dict, or one of JAX's meshes."""
+def axis_sizes(mesh: Any) -> dict[str, int]:
+    """Returns the validated axis sizes of a mesh that is given as a dict, a JAX `Mesh` or an `AbstractMesh`."""
     sizes = getattr(mesh, "shape", mesh)
     if not isinstance(sizes, Mapping):
         raise BadInput(f'The mesh is {mesh!r}. Give its axes and their sizes, like {{"data": 4, "model": 2}}.')

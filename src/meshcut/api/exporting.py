@@ -1,4 +1,4 @@
-"""`meshcut.export`: the command of the same name, from Python."""
+"""`meshcut.export` writes out a committed step, as the command of the same name does."""
 
 from pathlib import Path
 from typing import Any
@@ -9,9 +9,14 @@ from meshcut.checkpoint.formats.orbax import export_orbax
 
 
 def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orbax: bool = False, **access: Any) -> int:
-    """Writes a committed step as whole arrays, by leaf name, and returns its number. By default it is the latest.
+    """Writes a committed step as whole arrays, named by leaf, and returns the step's number.
 
-    `access` is for a run on several machines' own disks: the other arguments of `checkpoint.read_saved`.
+    Args:
+        run_dir: The run's directory.
+        out: The safetensors file to write, or the directory if `orbax` is set.
+        step: The step to export. By default it is the latest that is committed.
+        orbax: Whether to write an Orbax checkpoint.
+        access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
     path = export_destination(Path(out))
     with checkpoint.read_saved(run_dir, step, **access) as reader:

@@ -1,27 +1,29 @@
-"""`meshcut.jit`: like `jax.jit`, for a mesh of workers."""
+"""`meshcut.jit` runs a plain function, as opposed to a training job, on a mesh of worker processes."""
 
 import weakref
 from collections.abc import Callable, Hashable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self, Unpack
 
 import jax
 import numpy as np
 
-from meshcut.api.arguments import sizes_of
+from meshcut.api.arguments import axis_sizes
+from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.compiler import Options, compile_function
 from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.report.plan import Plan
-from meshcut.target import Target
-from meshcut.units import parse_cap
 
 if TYPE_CHECKING:
     from meshcut.runtime import LocalPool
 
 
-class Partitioned:
-    """Call it like the function. Its workers start at the first call, and stay until `close` or the end of a `with`."""
+class PartitionedFunction:
+    """A function that `meshcut.jit` has wrapped. It is compiled once for each signature of its arguments.
+
+    Its workers start at the first call. They stay until `close`, the end of a `with` block, or garbage collection.
+    """
 
     def __init__(
         self,
@@ -38,7 +40,7 @@ class Partitioned:
         self._loaded: Plan | None = None
 
     def plan(self, *arguments: Any) -> Plan:
-        """Compiles for arrays or `jax.ShapeDtypeStruct`s like these, and runs nothing."""
+        """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
         leaves, structure = jax.tree.flatten(jax.tree.map(shape_of, arguments))
         key = (structure, *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
         if key not in self._plans:
@@ -47,8 +49,8 @@ class Partitioned:
         return self._plans[key]
 
     def __call__(self, *arguments: Any) -> Any:
-        """Whole arrays go in, and whole NumPy arrays come out."""
-        from meshcut.runtime import LocalPool
+        """Splits whole arrays among the workers, runs the function, and returns whole arrays."""
+        from meshcut.runtime import LocalPool  # Planning alone should not pay for this import.
 
         plan = self.plan(*arguments)
         if self._workers is None:
@@ -66,11 +68,12 @@ class Partitioned:
         return jax.tree.unflatten(structure, map(_result, self._workers.call(inputs), shapes))
 
     def close(self) -> None:
+        """Stops the workers. Another call would start new ones."""
         if self._workers:
             self._workers.close()
         self._workers = None
 
-    def __enter__(self) -> "Partitioned":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -78,7 +81,7 @@ class Partitioned:
 
 
 def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:
-    """NumPy has no typed keys and no weak types, so those results are JAX arrays."""
+    """Returns a NumPy array, or a JAX array for a typed key or a weak type, which NumPy cannot represent."""
     if shape.weak_type:
         return weakly_typed(data)
     return from_stored(data, ArrayType(shape.shape, shape.dtype))
@@ -89,11 +92,16 @@ def jit(
     mesh: Mapping[str, int] | jax.sharding.AbstractMesh,
     in_shardings: Any = None,
     out_shardings: Any = None,
-    memory: int | str | None = None,
-    target: Target = Target(),
-    engine: str = "native",
-) -> Partitioned:
-    """Shardings are `PartitionSpec`s, in prefixes of the arguments' and results' pytrees. None leaves the choice open."""  # noqa: E501
-    return Partitioned(
-        function, sizes_of(mesh), in_shardings, out_shardings, Options(parse_cap(memory), target, engine)
-    )
+    **options: Unpack[PlanOptions],
+) -> PartitionedFunction:
+    """Like `jax.jit`, but partitions the function over a mesh of worker processes.
+
+    Args:
+        function: A function of pytrees of arrays, written for one device.
+        mesh: The axis sizes, such as `{"data": 4, "model": 2}`.
+        in_shardings: `PartitionSpec`s for the arguments, as a pytree prefix of their tuple, as for `jax.jit`. None in
+            place of a spec, or `PartitionSpec.UNCONSTRAINED` inside one, leaves the choice to Meshcut.
+        out_shardings: The same for the results.
+        options: The fields of `PlanOptions`, such as `memory="32GB"`.
+    """
+    return PartitionedFunction(function, axis_sizes(mesh), in_shardings, out_shardings, compiler_options(options))

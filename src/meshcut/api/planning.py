@@ -1,14 +1,13 @@
-"""`meshcut.plan`: compile a training job without running it."""
+"""`meshcut.plan` compiles a training job without running it."""
 
 import os
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Unpack
 
-from meshcut.api.arguments import is_file, job_from
-from meshcut.compiler import Options, compile_job
+from meshcut.api.arguments import is_file, resolve_job
+from meshcut.api.plan_options import PlanOptions, compiler_options
+from meshcut.compiler import compile_job
 from meshcut.report.plan import Plan
-from meshcut.target import Target
-from meshcut.units import parse_cap
 
 
 def plan(
@@ -17,14 +16,21 @@ def plan(
     *,
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
-    memory: int | str | None = "job",
-    target: Target = Target(),
-    engine: str = "native",
+    **options: Unpack[PlanOptions],
 ) -> Plan:
-    """`job` is a `meshcut.Job`, or the path of a job file with a `mesh` or a number of `devices`.
+    """Compiles a job from shapes alone, and returns a plan that says what it holds and sends, and why.
 
-    `memory` overrides the job's cap. Raises DoesNotFit, which says what takes the room and what would fit.
+    Args:
+        job: A `meshcut.Job`, or the path of a file that defines `build(mesh, **settings)`.
+        mesh: The axis sizes, such as `{"data": 64, "model": 8}`. A `Job` has its own, which is the default.
+        devices: A number of devices, in place of `mesh`, for a job file. Meshcut then chooses the mesh.
+        settings: The further arguments of a job file's `build`, as strings.
+        options: The fields of `PlanOptions`, such as `memory="32GB"`.
+
+    Raises:
+        BadInput: The job or an argument is not acceptable.
+        DoesNotFit: No plan stays under the memory cap. The message lists the largest arrays, and what would fit.
     """
-    options = Options(parse_cap(memory), target, engine)
-    compiled = compile_job(job_from(job, mesh, devices, settings, options), options)
+    chosen = compiler_options(options)
+    compiled = compile_job(resolve_job(job, mesh, devices, settings, chosen), chosen)
     return Plan(compiled, os.path.basename(job) if is_file(job) else "job")

@@ -1,19 +1,17 @@
-"""`meshcut.train`: the command of the same name, from Python."""
+"""`meshcut.train` runs a training job to its last commit, as the command of the same name does."""
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from meshcut import runtime
-from meshcut.api.arguments import is_file, mesh_for
-from meshcut.compiler import Options
+from meshcut.api.arguments import is_file, resolve_mesh
+from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, option_fields
 from meshcut.frontend import Job
 from meshcut.report.monitor import Monitor
 from meshcut.report.run_metrics import Vitals
 from meshcut.report.trace import tracing_to
 from meshcut.runtime.telemetry.events import Observer
-from meshcut.target import Target
-from meshcut.units import parse_cap
 
 
 def train(
@@ -24,24 +22,32 @@ def train(
     run_dir: str | Path,
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
-    memory: int | str | None = "job",
-    target: Target = Target(),
-    engine: str = "native",
     cluster: runtime.Cluster | None = None,
     observers: Sequence[Observer] | None = None,
     tensorboard: str | Path | None = None,
     metrics_port: str | int | None = None,
     trace: str | Path | None = None,
     trace_steps: tuple[int, int] | None = None,
-    **choices: Any,
+    **options: Any,
 ) -> runtime.TrainResult:
-    """Trains until `steps` is committed in `run_dir`, recovering from failures. Call it again to resume.
+    """Trains until `steps` is committed in `run_dir`, recovering from failures. Calling it again resumes the run.
 
-    The job and its mesh are given as for `meshcut.plan`. Each of the `observers` is called with every event; by default
-    one shows the progress. `choices` are the other fields of `runtime.Training`, such as `seed` and `commit_every`.
+    `job`, `mesh`, `devices` and `settings` are as for `meshcut.plan`.
+
+    Args:
+        steps: The total number of steps, including those that are committed already.
+        run_dir: The directory for commits and events.
+        cluster: This machine's part in a run on several machines. By default everything runs here.
+        observers: Functions that are called with every event. By default the progress is printed instead.
+        tensorboard: A directory in which to write the metrics for TensorBoard.
+        metrics_port: A port, or "HOST:PORT", at which Prometheus can scrape the run.
+        trace: A file in which to write a Perfetto timeline.
+        trace_steps: The first and last steps of that timeline.
+        options: The fields of `PlanOptions`, such as `memory`, and those of `runtime.Training`, such as `seed` and
+            `commit_every`.
     """
-    options = Options(parse_cap(memory), target, engine)
-    sizes = mesh_for(job, mesh, devices, settings, options)
+    for_plan = cast(PlanOptions, {name: options.pop(name) for name in PlanOptions.__annotations__ if name in options})
+    sizes = resolve_mesh(job, mesh, devices, settings, compiler_options(for_plan))
     with Monitor(Vitals(steps), observers is None, tensorboard, metrics_port) as monitor:
         training = runtime.Training(
             job if is_file(job) else Job.like(job, sizes),
@@ -49,9 +55,9 @@ def train(
             steps,
             run_dir,
             settings=settings or {},
-            engine=engine,
-            compiler_options={"memory": options.memory, "target": target},
+            engine=engine_of(for_plan),
+            compiler_options=option_fields(for_plan),
             tracing=None if trace is None else tracing_to(Path(trace), trace_steps, monitor.say),
-            **choices,
+            **options,
         )
         return runtime.train(training, cluster, [monitor, *(observers or ())])

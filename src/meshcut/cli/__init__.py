@@ -1,4 +1,7 @@
-"""The `meshcut` command. Each subcommand imports what it needs when it runs, so that all of them start quickly."""
+"""This package is the `meshcut` command. docs/commands.md describes it.
+
+Only the subcommand that is asked for is imported, and it imports JAX only when it needs it, so all start quickly.
+"""
 
 import functools
 import gc
@@ -31,7 +34,7 @@ COMMANDS = {
     "status": "status",
     "calibrate": "calibrate",
 }
-"""Each is a function of that name, in this module of the package."""
+"""Maps each subcommand to the module of this package that defines a function of the same name."""
 
 
 def _print_version(is_asked_for: bool) -> None:
@@ -47,6 +50,8 @@ def _meshcut(
 
 
 def _with_verbose_flag(command: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns the command with one more flag, -v, which shows the logs."""
+
     @functools.wraps(command)
     def run(verbose: bool, **given: Any) -> Any:
         if verbose:
@@ -61,7 +66,7 @@ def _with_verbose_flag(command: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _shorten_own_warnings() -> None:
-    """Meshcut's warnings name the user's line themselves, so they are shown without the line that raised them."""
+    """Shows Meshcut's own warnings without the line that raised them, because they name the user's line instead."""
     standard = warnings.formatwarning
 
     def format_warning(message: Any, category: type[Warning], *place: Any, **more: Any) -> str:
@@ -72,6 +77,7 @@ def _shorten_own_warnings() -> None:
 
 
 def main() -> None:
+    """Runs the command line. A MeshcutError becomes its message and its exit code, with no traceback."""
     open_standard_streams()
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
@@ -93,4 +99,4 @@ def main() -> None:
             print(json.dumps({"fits": False}))
         sys.exit(error.exit_code)
     finally:
-        gc.freeze()  # Spares the exit a quarter of a second of collecting JAX.
+        gc.freeze()  # Otherwise Python spends a quarter of a second collecting JAX's objects as it exits.

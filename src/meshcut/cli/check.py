@@ -1,4 +1,4 @@
-"""meshcut check"""
+"""Defines the command `meshcut check`, which compares a job on a mesh with the same job on one device."""
 
 import json
 from typing import Annotated
@@ -14,7 +14,7 @@ from meshcut.cli.plan_flags import PlanFlags
 def check(
     given: PlanFlags,
     steps: Annotated[int, typer.Option(min=0, help="How many steps to compare, after init.")] = 1,
-    seed: Annotated[int, typer.Option(help="For init.")] = 0,
+    seed: Annotated[int, typer.Option(help="The seed of the key that init gets.")] = 0,
     virtual: Annotated[
         bool, typer.Option("--virtual", help="Use virtual devices in this process, not workers.")
     ] = False,
@@ -28,7 +28,7 @@ def check(
     from meshcut.sharding import Mesh
 
     options = given.options()
-    if virtual:  # Before the job's file can start JAX.
+    if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
     result = check_job(given.load_job(), steps, seed, options, virtual)
     print_check(result, every_leaf)

@@ -1,4 +1,4 @@
-"""The flags that several commands share."""
+"""Parses the values of flags, and defines the single flags that several commands share. See also plan_flags.py."""
 
 from pathlib import Path
 from typing import Annotated, Any
@@ -15,6 +15,7 @@ JsonOption = Annotated[bool, typer.Option("--json", help="End standard output wi
 
 
 def parse_mesh(text: str) -> dict[str, int]:
+    """Parses the value of --mesh, such as "data=64,model=8", into axis sizes."""
     sizes: dict[str, int] = {}
     for axis in text.split(","):
         name, _, size = (word.strip() for word in axis.partition("="))
@@ -27,12 +28,14 @@ def parse_mesh(text: str) -> dict[str, int]:
 
 
 def parse_settings(settings: list[str] | None) -> dict[str, str]:
+    """Parses the values of --set, such as "size=full", into the keyword arguments of a job's `build`."""
     if bad := next((setting for setting in settings or [] if "=" not in setting[1:]), None):
         raise BadInput(f'--set has "{bad}", which is not a setting. Write it like --set size=full.')
     return {key: value for key, _, value in (setting.partition("=") for setting in settings or [])}
 
 
 def read_links(path: Path | None) -> Target:
+    """Reads the JSON file that --links names. Figures that it leaves out keep their defaults."""
     try:
         given = msgspec.json.decode(read_file(path, "--links") or b"{}", type=dict[str, Any])
         _refuse_unknown_fields(given, msgspec.to_builtins(Target()))
@@ -42,6 +45,7 @@ def read_links(path: Path | None) -> Target:
 
 
 def _refuse_unknown_fields(given: dict[str, Any], known: dict[str, Any]) -> None:
+    """Raises ValueError for a misspelt key at any depth, which msgspec would ignore in a dataclass."""
     for name, value in given.items():
         if name not in known:
             raise ValueError(f'"{name}" is not one of {", ".join(known)}')
@@ -50,6 +54,7 @@ def _refuse_unknown_fields(given: dict[str, Any], known: dict[str, Any]) -> None
 
 
 def read_file(path: Path | None, flag: str) -> bytes | None:
+    """Returns the contents of the file that a flag names, or None if the flag was not given."""
     try:
         return path.read_bytes() if path else None
     except OSError as error:

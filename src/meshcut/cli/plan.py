@@ -1,4 +1,4 @@
-"""meshcut plan"""
+"""Defines the command `meshcut plan`, which compiles a job and reports on its plan."""
 
 import json
 from pathlib import Path

@@ -1,7 +1,7 @@
-"""Every flag that shapes a plan.
+"""Defines every flag that shapes a plan.
 
 `plan`, `check` and `train` all take these from here, so the same flags give the same `plan_hash` in all three.
-To add a flag, add a field to `PlanFlags` and pass it on in `option_fields`.
+To add a flag, add a field to `PlanFlags` and pass it on to the Python API's `PlanOptions`.
 """
 
 from dataclasses import dataclass, replace
@@ -10,10 +10,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from meshcut.api.plan_options import PlanOptions, compiler_options, option_fields
 from meshcut.cli.options import parse_mesh, parse_settings, read_file, read_links
 from meshcut.errors import BadInput
-from meshcut.target import Target
-from meshcut.units import parse_cap
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
@@ -26,7 +25,7 @@ def _flag(name: str, help: str, **more: Any) -> Any:
 
 @dataclass(frozen=True)
 class PlanFlags:
-    """The flags as they were typed. The methods parse them, and import the compiler only if they must."""
+    """The job and the flags that shape its plan, as they were typed. The methods parse them."""
 
     job: Annotated[Path, typer.Argument(metavar="JOB", help="A Python file with build(mesh, **settings).")]
     mesh: Annotated[str | None, _flag("--mesh", "Axis sizes, such as data=64,model=8.")] = None
@@ -41,14 +40,12 @@ class PlanFlags:
     replay: Annotated[Path | None, _flag("--plan", "Replay a plan from `meshcut plan --save`.")] = None
 
     def option_fields(self) -> dict[str, Any]:
-        """Returns the fields of the compiler's options, apart from the engine."""
-        return {"memory": parse_cap(self.memory), "target": self._links(), "replay": read_file(self.replay, "--plan")}
+        """Returns the compiler's options other than the engine, as a dict, without importing the compiler."""
+        return option_fields(self._plan_options())
 
     def options(self) -> "Options":
         """Returns the compiler's options."""
-        from meshcut.compiler import Options
-
-        return Options(engine=self.engine, **self.option_fields())
+        return compiler_options(self._plan_options())
 
     def mesh_sizes(self) -> dict[str, int]:
         """Returns the mesh that --mesh gives, or searches for the best one with --devices."""
@@ -71,12 +68,11 @@ class PlanFlags:
 
         return JobSpec(str(self.job.absolute()), parse_settings(self.settings))
 
-    def _links(self) -> Target:
-        per_machine = self.workers_per_machine
-        if per_machine is None:
-            return read_links(self.links)
-        if per_machine < 1:
-            raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
-        if self.links is None:
-            return Target.for_machines(per_machine)
-        return replace(read_links(self.links), devices_per_machine=per_machine)
+    def _plan_options(self) -> PlanOptions:
+        return PlanOptions(
+            memory=self.memory,
+            workers_per_machine=self.workers_per_machine,
+            target=read_links(self.links) if self.links else None,
+            engine=self.engine,
+            replay=read_file(self.replay, "--plan"),
+        )

@@ -1,4 +1,9 @@
-"""How far a leaf is from the single-device reference, and how far it may be. docs/tolerances.md gives the reasons."""
+"""Judges how far a leaf is from the single-device reference, and how far it may be.
+
+A float leaf passes if both its value and its update are within a relative tolerance, or within a few times the rounding
+noise that was measured on one device. For example, if a weight goes from 1.0 to 1.001 on one device and stays at 1.0 on
+the mesh, its value is off by 0.1% but its update by 100%. docs/tolerances.md gives the reasons for the numbers.
+"""
 
 import math
 from collections.abc import Iterable
@@ -82,7 +87,7 @@ class Expectation:
         return replace(comparison, inconclusive=judge(not_computed, noise).passed)
 
     def _compare_integers(self, got: np.ndarray, noise: float) -> Comparison:
-        """Integers are exact, unless they depend on floats in such a way that rounding changes them on one device."""
+        """Requires equality, unless the integers depend on floats and rounding changes them on one device too."""
         differing = int(np.count_nonzero(got != self.want)) / max(got.size, 1)
         exact = Comparison(self.stage, self.leaf, _describe(got), differing, None)
         if not (noise and differing):
@@ -91,6 +96,7 @@ class Expectation:
         return replace(exact, error=distance(got, self.want) / size, noise=noise / size)
 
     def _compare_floats(self, got: np.ndarray, noise: float) -> Comparison:
+        """Judges the value and the update, and returns the worse. NaNs and infinities must match exactly."""
         rtol = self.default_rtol if self.job_rtol is None else self.job_rtol
         epsilon = float(jnp.finfo(got.dtype).eps)
         described, got, want = _describe(got), widened(got), widened(self.want)
@@ -109,6 +115,7 @@ class Expectation:
         return max(value, update, key=lambda comparison: comparison.severity)
 
     def _relative(self, base: Comparison, errors: np.ndarray, reference: np.ndarray, noise: float) -> Comparison:
+        """Returns `base` with the error and the noise as fractions of the norm of `reference`."""
         size = max(_norm(reference), noise)
         # Ordinary noise is no excuse for missing a tolerance that the job has made tighter than the default.
         is_noisy = NOISE_MARGIN * noise > self.default_rtol * size

@@ -32,7 +32,10 @@ MeshCall = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
 """Calls the compiled function of that name on the mesh. It takes and returns whole arrays, with keys as key data."""
 
 MOST_NOISE_SAMPLES = 16
-"""Some noise comes as rare jumps, such as a value that falls into the next int8 step, so one sample is not enough."""
+"""The most runs on perturbed inputs for one call.
+
+Some noise comes as rare jumps, such as a value that falls into the next int8 step, so one sample is not enough.
+"""
 
 
 def compare_run(job: Job, bundle: Bundle, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:

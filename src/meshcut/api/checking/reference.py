@@ -1,4 +1,4 @@
-"""The job on one device: `jax.jit` of the user's own functions, called on their own pytrees.
+"""Runs a job on one device, by calling `jax.jit` of the user's own functions on their own pytrees.
 
 Nothing here is flattened, retyped or patched, so the reference shares no assumption with Meshcut's compiler.
 """
@@ -53,6 +53,7 @@ class Reference:
         return set(_float_dtypes(self._attempt(lambda jitted: jitted.trace(*arguments)).jaxpr.jaxpr))
 
     def _attempt(self, action: Callable[[Any], Any]) -> Any:
+        """Applies `action` to the jitted function in each way until one works, and drops those that failed."""
         errors = []
         with user_code(f"running {self._name} on one device"):
             for index, (jitted, context) in enumerate(self._ways):

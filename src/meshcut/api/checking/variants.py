@@ -1,4 +1,4 @@
-"""Variants of a user's function for the reference to run, made by replacing equations in its jaxpr."""
+"""Makes variants of a user's function for the reference to run, by replacing equations in its jaxpr."""
 
 from collections.abc import Callable
 from typing import Any
@@ -54,7 +54,7 @@ def _in_float32(equation: JaxprEqn, operands: tuple[jax.Array, ...]) -> jax.Arra
 
 def _rewritten(function: Callable[..., Any], replace: Callable[[JaxprEqn], JaxprEqn]) -> Callable[..., Any]:
     def rewrite(code: Any) -> Any:
-        """Takes a jaxpr, or any parameter of an equation, since those may hold jaxprs."""
+        """Rewrites a jaxpr, or the jaxprs inside an equation's parameters."""
         if isinstance(code, ClosedJaxpr | Jaxpr):
             return with_equations(code, [replace(each.replace(params=rewrite(each.params))) for each in code.eqns])
         if type(code) is dict:
