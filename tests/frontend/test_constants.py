@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.frontend.constants import Known
+from meshcut.frontend.constants import ConstantFolder
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.rules import expand
 
@@ -42,10 +42,10 @@ def arithmetic():
 
 
 def folded(function):
-    graph, known = import_jaxpr(jax.make_jaxpr(function)(), lambda op: None), Known()
+    graph, folder = import_jaxpr(jax.make_jaxpr(function)(), lambda op: None), ConstantFolder()
     for op in graph.ops:
-        known.learn(op)
-    return known.of(graph.results[0])
+        folder.fold(op)
+    return folder.contents(graph.results[0])
 
 
 @pytest.mark.parametrize("functions", [rearrangements, arithmetic])
@@ -56,7 +56,7 @@ def test_folding_agrees_with_jax(functions):
 
 
 def test_an_operation_with_an_unknown_parameter_is_not_folded():
-    (op,), known = import_jaxpr(jax.make_jaxpr(lambda: jnp.add(TABLE, TABLE))(), expand).ops, Known()
+    (op,), folder = import_jaxpr(jax.make_jaxpr(lambda: jnp.add(TABLE, TABLE))(), expand).ops, ConstantFolder()
     op.params = {"saturating": True}
-    known.learn(op)
-    assert known.of(op.results[0]) is None
+    folder.fold(op)
+    assert folder.contents(op.results[0]) is None

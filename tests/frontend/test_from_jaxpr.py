@@ -1,3 +1,5 @@
+"""The importer counts the trips of a `while` loop that a counter limits."""
+
 import jax
 import jax.numpy as jnp
 import pytest

@@ -69,7 +69,7 @@ def test_the_report_is_a_warning_and_is_in_the_plan():
 
 def test_device_put_to_a_sharding_is_a_constraint():
     graph, messages = imported(lambda x: jax.device_put((x, x + 1), (on_two_devices(P("a")), None)))
-    assert [str(op.params["spec"]) for op in graph.ops if op.name == "constrain"] == ["P('a')"]
+    assert [str(op.spec) for op in graph.ops if op.name == "constrain"] == ["P('a')"]
     assert not messages
 
 

@@ -49,6 +49,10 @@ REFUSED = {
         job_of(boxed(0), lambda state, _: {"inner": Box(state["inner"].x, state["inner"].mode + 1)}),
         "at every step",
     ),
+    "static field that sets a loop's length": (
+        job_of(Box(1, 2), lambda box, _: Box(jax.lax.scan(lambda x, _: (x + 1, None), box.x, length=box.mode)[0], 3)),
+        "compute something else",
+    ),
     "weak leaf turns strong": (
         job_of({"total": np.zeros(4, np.int32), "gain": 2}, amplify),
         r'(?s)"gain" is first weakly typed.*test_retracing.py:\d+.*jnp.int32',

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.trace import Function
+from meshcut.frontend.function import TracedFunction
 from meshcut.planner import Constraint
 from meshcut.planner.memory_budget import QUICK
 
@@ -16,7 +16,7 @@ BUDGET_FRACTION = 0.5
 """The part of the cap that an auxiliary function aims for. Its speed hardly matters, so it leaves plenty of slack."""
 
 
-def auxiliary_variant(name: str, function: Function, step: PlannedFunction) -> Variant:
+def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction) -> Variant:
     """Returns an auxiliary function as written, with the state constrained to the step's shardings."""
     mesh = step.problem.mesh
     boundary = function.boundary(mesh)
@@ -28,6 +28,6 @@ def auxiliary_variant(name: str, function: Function, step: PlannedFunction) -> V
     return Variant.as_written(function, mesh, step.target, QUICK, boundary)
 
 
-def plan_auxiliary(name: str, function: Function, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
+def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
     """Chooses strategies for an auxiliary function, with a quick search."""
     return auxiliary_variant(name, function, step).candidate(cap_bytes and BUDGET_FRACTION * cap_bytes)

@@ -11,7 +11,7 @@ from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Lea
 from meshcut.backends.interface import engine_named
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
-from meshcut.frontend.trace import Function
+from meshcut.frontend.function import TracedFunction
 from meshcut.spmd.traffic import traffic
 
 BATCHES_AHEAD = 2
@@ -26,7 +26,7 @@ class Built(NamedTuple):
 
 @dataclass
 class Builder:
-    traced: Mapping[str, Function]
+    traced: Mapping[str, TracedFunction]
     engine: str
     numerics: dict[str, str]
     cap_bytes: int | None

@@ -25,7 +25,8 @@ from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import Job
-from meshcut.frontend.trace import Function, trace_function, trace_job
+from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.sharding import Mesh
 
 
@@ -60,7 +61,7 @@ def compile_function(
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 
-def _compile(functions: dict[str, Function], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
+def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
     engine = engine_named(options.engine)
     numerics = options.numerics or engine.detect_numerics()
     described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}

@@ -9,7 +9,9 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend import JobSpec, load_job
-from meshcut.frontend.trace import Function, axes_named_by, trace_job
+from meshcut.frontend.annotations import axes_named_by
+from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.trace import trace_job
 from meshcut.ir import Constrain
 from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
 from meshcut.planner.solver import Solver
@@ -73,7 +75,7 @@ def _neighbours(mesh: Mesh) -> Iterator[Mesh]:
                 yield Mesh.of(mesh.sizes | {shrinking: size // amount, growing: mesh.sizes[growing] * amount})
 
 
-def _score(step: Function, mesh: Mesh, target: Target, cap_bytes: int | None) -> tuple[float, float]:
+def _score(step: TracedFunction, mesh: Mesh, target: Target, cap_bytes: int | None) -> tuple[float, float]:
     """Returns a key that puts meshes which fit first, and then the faster ones."""
     candidate = Variant.as_written(step, mesh, target, QUICK).candidate(cap_bytes)
     return max(candidate.estimated_bytes, cap_bytes) if cap_bytes else 0, candidate.predicted_s

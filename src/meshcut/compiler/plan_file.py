@@ -13,7 +13,7 @@ from meshcut.compiler.auxiliary import auxiliary_variant
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.trace import Function
+from meshcut.frontend.function import TracedFunction
 from meshcut.passes import PassDoesNotApply, Rewrite
 from meshcut.planner import Problem
 from meshcut.planner.cost import numbered
@@ -127,7 +127,7 @@ class PlanFile(_Versioned, frozen=True):
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
-    def replay(self, functions: Mapping[str, Function], mesh: Mesh) -> dict[str, PlannedFunction]:
+    def replay(self, functions: Mapping[str, TracedFunction], mesh: Mesh) -> dict[str, PlannedFunction]:
         """Lowers the functions as the plan says.
 
         `evaluate` is left out. It does not change the state, so a user may add or edit it in the middle of a run.

@@ -8,7 +8,8 @@ from functools import cached_property, partial
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Executable, Leaf
 from meshcut.backends.interface import Engine, Numerics
-from meshcut.frontend.trace import Annotated, Function
+from meshcut.frontend.annotations import AnnotatedLeaf
+from meshcut.frontend.function import TracedFunction
 from meshcut.ir.keys import stored_sharding, stored_type
 from meshcut.passes import Rewrite, run_passes
 from meshcut.planner import Problem
@@ -24,7 +25,7 @@ from meshcut.target import Target
 class Candidate:
     """One way to run a function: the rewrites of its graph, and a strategy for each node of the result."""
 
-    function: Function
+    function: TracedFunction
     rewrites: tuple[Rewrite, ...]
     problem: Problem
     strategies: list[Strategy]
@@ -79,7 +80,7 @@ def main_name(functions: Mapping[str, object]) -> str:
     return "step" if "step" in functions else "call"
 
 
-def _leaves(annotated: Sequence[Annotated], arrays: Sequence[Array]) -> list[Leaf]:
+def _leaves(annotated: Sequence[AnnotatedLeaf], arrays: Sequence[Array]) -> list[Leaf]:
     return [
         Leaf(
             each.name,

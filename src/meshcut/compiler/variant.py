@@ -4,7 +4,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 from meshcut.compiler.planned_function import Candidate
-from meshcut.frontend.trace import Function
+from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region
 from meshcut.passes import AddReshardPoints, Rewrite, run_passes
 from meshcut.planner import Boundary, Problem
@@ -18,7 +18,7 @@ from meshcut.target import Target
 class Variant:
     """One version of a function's graph. Its problem, its solutions and its children are computed once, on demand."""
 
-    function: Function
+    function: TracedFunction
     boundary: Boundary
     mesh: Mesh
     target: Target
@@ -30,7 +30,11 @@ class Variant:
 
     @staticmethod
     def as_written(
-        function: Function, mesh: Mesh, target: Target, effort: Effort = Effort(), boundary: Boundary | None = None
+        function: TracedFunction,
+        mesh: Mesh,
+        target: Target,
+        effort: Effort = Effort(),
+        boundary: Boundary | None = None,
     ) -> "Variant":
         """Returns the variant with no rewrites. `boundary` replaces the function's own annotations."""
         return Variant(function, boundary or function.boundary(mesh), mesh, target, effort, function.graph)

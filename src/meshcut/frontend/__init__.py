@@ -1,4 +1,15 @@
-"""The user's side: what a job is, and how its file is loaded. job.tracing turns it into graphs."""
+"""The front end turns the user's Python into graphs, and checks that one compiled step can stand for every step.
+
+    job.py, load.py       define a job, and load its file
+    trace.py              traces a job's functions. Start here; it calls the modules below
+    jaxprs.py             makes a function's jaxpr from the types of its arguments
+    from_jaxpr.py         converts a jaxpr to a graph, helped by constants, trip_counts, batched_while and placement
+    annotations.py        attaches the user's shardings to arguments and results
+    retracing.py          refuses a job whose program would change, helped by signatures and equivalence
+    sources.py            finds the user's line behind an equation, and user_code.py the line behind an exception
+
+Only the job and its loading are exported here, because batch loaders need them and none of the compiler.
+"""
 
 from meshcut.frontend.job import Job, named_leaves
 from meshcut.frontend.load import JobSpec, load_job

@@ -1,7 +1,8 @@
-"""Works out the small integers that do not depend on the program's arguments.
+"""Folds constants: it works out the small integer arrays that do not depend on the program's arguments.
 
-JAX turns `x.at[1:-1]` into a scatter, with arithmetic that makes its position. A rule that knows the position can
-exchange just the edges of its blocks, while one that does not must allow for any.
+JAX computes even a fixed position with a few operations. `x.at[-1].set(0)`, for example, adds the length to -1 and
+broadcasts the sum. A sharding rule that knows the position can exchange just the edges of its shards, while one that
+does not must allow for any position. Floats are never folded, so that NumPy's rounding cannot replace XLA's.
 """
 
 from collections.abc import Callable, Sequence
@@ -12,6 +13,7 @@ import numpy as np
 from meshcut.ir.graph import Op, Value
 
 MOST_ELEMENTS = 64
+"""Larger arrays are data and not positions, so they are not folded."""
 
 _ELEMENTWISE: dict[str, Callable[..., Any]] = {
     "add": np.add,
@@ -34,27 +36,32 @@ _UNDERSTOOD_PARAMS = {
 """An operation with any other parameter set is not folded, so a parameter that JAX adds cannot be overlooked."""
 
 
-class Known:
+class ConstantFolder:
+    """Remembers the contents of each value that could be worked out, as the importer meets the operations in order."""
+
     def __init__(self) -> None:
         self._arrays: dict[Value, np.ndarray] = {}
 
-    def of(self, value: Value) -> np.ndarray | None:
+    def contents(self, value: Value) -> np.ndarray | None:
+        """Returns the array that a value always holds, or None if that is unknown or is not a small integer array."""
         return value.constant if value.constant is not None and _is_small_integer(value) else self._arrays.get(value)
 
-    def learn(self, op: Op) -> None:
+    def fold(self, op: Op) -> None:
+        """Works out the operation's result, if all its operands are known. The operation stays in the graph."""
         if len(op.results) != 1 or not _is_small_integer(result := op.results[0]):
             return
-        operands = [array for operand in op.operands if (array := self.of(operand)) is not None]
+        operands = [array for operand in op.operands if (array := self.contents(operand)) is not None]
         if len(operands) == len(op.operands) and (array := _evaluate(op, operands)) is not None:
             self._arrays[result] = np.asarray(array).astype(result.dtype).reshape(result.shape)
 
-    def pass_on(self, operands: Sequence[Value], copies: Sequence[Value]) -> None:
-        for operand, copy in zip(operands, copies, strict=False):
-            if (array := self.of(operand)) is not None:
+    def copy(self, originals: Sequence[Value], copies: Sequence[Value]) -> None:
+        """Records that each of the leading `copies` equals its original, as a loop's invariant parameters do."""
+        for original, copy in zip(originals, copies, strict=False):
+            if (array := self.contents(original)) is not None:
                 self._arrays[copy] = array
 
     def as_constant(self, value: Value) -> Value:
-        """Only scalars, which cost nothing to repeat."""
+        """Returns a constant in place of a scalar whose contents are known, and any other value unchanged."""
         return Value(value.type, constant=self._arrays[value]) if value in self._arrays and not value.rank else value
 
 
@@ -63,6 +70,7 @@ def _is_small_integer(value: Value) -> bool:
 
 
 def _evaluate(op: Op, operands: list[np.ndarray]) -> Any:
+    """Returns the result's elements in row-major order, for the caller to cast and reshape, or None if it cannot."""
     params, shape = op.params, op.results[0].shape
     if {key for key, value in params.items() if value is not None} - _UNDERSTOOD_PARAMS.get(op.name, set()):
         return None
@@ -80,7 +88,9 @@ def _evaluate(op: Op, operands: list[np.ndarray]) -> Any:
             # JAX leaves the result for an index out of range to the backend.
             return np.choose(which, cases) if ((which >= 0) & (which < len(cases))).all() else None
         case "mul":
-            return np.multiply(*(operand.astype(op.results[0].dtype) for operand in operands))  # It may widen.
+            return np.multiply(
+                *(operand.astype(op.results[0].dtype) for operand in operands)
+            )  # The result may be wider.
         case "concatenate":
             return np.concatenate(operands, params["dimension"])
         case "slice":

@@ -16,10 +16,10 @@ from meshcut.passes.dead_code import remove_dead_code
 
 
 class ValueNumbering:
-    """The hashes of one jaxpr's values."""
+    """The hash, or "number", of each value in one jaxpr, and the user's line that first computes it."""
 
     def __init__(self, jaxpr: ClosedJaxpr):
-        graph = import_jaxpr(jaxpr, expander=lambda op: None)
+        graph = import_jaxpr(jaxpr, decomposer=lambda op: None)
         remove_dead_code(graph)
         self._sources: dict[str, Source] = {}
         self._results = self._number_region(graph)
@@ -35,6 +35,7 @@ class ValueNumbering:
         return Source()
 
     def _number_region(self, region: Region) -> list[str]:
+        """Returns the numbers of a region's results. Its parameters are numbered by position and type."""
         numbers = {param: _hash("param", index, param.type) for index, param in enumerate(region.params)}
 
         def read(values: Sequence[Value]) -> list[str]:
@@ -45,6 +46,7 @@ class ValueNumbering:
         return read(region.results)
 
     def _number_results(self, op: Op, operands: list[str]) -> list[str]:
+        """Returns the numbers of an operation's results, given those of its operands."""
         is_cast = op.name == "convert_element_type"
         if isinstance(op, Barrier) or (is_cast and op.operands[0].type == op.results[0].type):
             return operands
@@ -54,5 +56,5 @@ class ValueNumbering:
         return [_hash(number, index, result.type) for index, result in enumerate(op.results)]
 
 
-def _hash(*sub_axes: object) -> str:
-    return hashlib.sha256(repr(sub_axes).encode()).hexdigest()
+def _hash(*parts: object) -> str:
+    return hashlib.sha256(repr(parts).encode()).hexdigest()

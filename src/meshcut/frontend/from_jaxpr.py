@@ -1,17 +1,27 @@
-"""Turns a jaxpr into a Region: calls are inlined, and control flow takes the forms listed in graph.py."""
+"""Converts a jaxpr into Meshcut's graph, a `Region` of operations.
+
+Most equations become an `Op` with the same primitive and parameters. The rest are normalised, so that later stages
+have few cases to handle:
+
+- Calls (`jit`, `custom_vjp`, `jax.checkpoint` and so on) are inlined, since differentiation is already done.
+- `scan`, `while` and `cond` become the typed operations of ir/control_flow.py.
+- Every way to ask for a sharding becomes a `Constrain`.
+- Primitives that return their operand unchanged are dropped.
+- A primitive that has a decomposition is replaced by the simpler operations that it decomposes into.
+"""
 
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import jax
-import jax.numpy as jnp
 import numpy as np
-from jax.extend.core import ClosedJaxpr, Jaxpr, Literal, jaxpr_as_fun
+from jax.extend.core import ClosedJaxpr, Jaxpr, Literal
 from jax.sharding import NamedSharding
 
 from meshcut.errors import BadInput
-from meshcut.frontend.constants import Known
-from meshcut.frontend.placement import ignored_request, is_constraint
+from meshcut.frontend.batched_while import with_scalar_test
+from meshcut.frontend.constants import ConstantFolder
+from meshcut.frontend.placement import ignored_request, is_constraint, platform_branch
 from meshcut.frontend.sources import source_of
 from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
@@ -19,8 +29,8 @@ from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
 from meshcut.jax_compat import compute_type, scan_arity, to_plain_jaxpr, warn_if_untested
 
-Expander = Callable[[Op], Callable[..., Any] | None]
-"""Offers a JAX function that computes an operation from simpler ones."""
+Decomposer = Callable[[Op], Callable[..., Any] | None]
+"""Returns a JAX function that computes an operation from simpler ones, or None to keep the operation as it is."""
 
 CALLS = {
     "jit": "jaxpr",
@@ -46,18 +56,31 @@ IDENTITIES = {
     "shard_alike",
     "xla_metadata_value",
 }
+"""Primitives that return their operands unchanged."""
+
 HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
-STRUCTURED = {"scan", "while", "cond", "remat2", "optimization_barrier", "platform_index", "device_put"}
-SIMPLER_IF_KNOWN = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
+"""Primitives that run Python on the host, which workers cannot do."""
+
+SIMPLER_IF_CONSTANT = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
+"""Primitives that are cheaper to partition or to price if an index, a bound or a predicate is a constant."""
+
 CONSTRAINTS = {"constrain": "sharding", "sharding_constraint": "sharding", "reshard": "dst_sharding"}
+"""Primitives that ask for a sharding, and the parameter that holds it."""
 
 
 def import_jaxpr(
-    jaxpr: ClosedJaxpr, expander: Expander, platform: str = "cpu", warn: Callable[[str], None] = lambda message: None
+    jaxpr: ClosedJaxpr,
+    decomposer: Decomposer,
+    platform: str = "cpu",
+    warn: Callable[[str], None] = lambda message: None,
 ) -> Region:
-    """`platform` chooses the branches of `lax.platform_dependent`. `warn` hears of each request that is ignored."""
+    """Returns the jaxpr as a graph.
+
+    `platform` chooses the branches of `lax.platform_dependent`. `warn` is called with a sentence for each request that
+    is ignored. Raises BadInput for what workers cannot run, such as a host callback.
+    """
     warn_if_untested()
-    return _Importer(expander, Known(), platform, warn).region(to_plain_jaxpr(jaxpr), Source())
+    return _Importer(decomposer, ConstantFolder(), platform, warn).region(to_plain_jaxpr(jaxpr), Source())
 
 
 def _new_value(aval: Any) -> Value:
@@ -73,24 +96,26 @@ def _constant(array: Any, aval: Any) -> Value:
 
 
 class _Importer:
-    def __init__(self, expander: Expander, known: Known, platform: str, warn: Callable[[str], None]):
-        self.expander, self.known, self.platform, self.warn = expander, known, platform, warn
+    """Builds the operations of one region. Each loop body or branch gets an importer of its own.
+
+    The methods that add an operation return the values that stand for its results from then on.
+    """
+
+    def __init__(self, decomposer: Decomposer, folder: ConstantFolder, platform: str, warn: Callable[[str], None]):
+        self.decomposer, self.folder, self.platform, self.warn = decomposer, folder, platform, warn
         self.ops: list[Op] = []
 
-    def region(self, jaxpr: ClosedJaxpr, caller: Source, unchanged: Sequence[Value] = ()) -> Region:
-        """Its leading parameters always equal `unchanged`."""
-        inner = _Importer(self.expander, self.known, self.platform, self.warn)
+    def region(self, jaxpr: ClosedJaxpr, caller: Source, invariant: Sequence[Value] = ()) -> Region:
+        """Converts a jaxpr to a new region, whose leading parameters always equal the outer values `invariant`."""
+        inner = _Importer(self.decomposer, self.folder, self.platform, self.warn)
         params = [_new_value(var.aval) for var in jaxpr.jaxpr.invars]
-        self.known.pass_on(unchanged, params)
+        self.folder.copy(invariant, params)
         return Region(params, inner.ops, inner.inline(jaxpr, params, caller))
 
     def inline(self, code: ClosedJaxpr | Jaxpr, operands: Sequence[Value], caller: Source) -> list[Value]:
+        """Adds a jaxpr's equations to this region, applied to `operands`. `caller` is the line that called it."""
         jaxpr, consts = (code.jaxpr, code.consts) if isinstance(code, ClosedJaxpr) else (code, [])
-        if refs := [var.aval for var, array in zip(jaxpr.constvars, consts, strict=True) if isinstance(array, jax.Ref)]:
-            raise BadInput(
-                f"The program closes over a {refs[0]}, which could change outside of the state and would not be "
-                "saved.\nKeep its value in the state, and return the new one."
-            )
+        _refuse_captured_refs(jaxpr, consts)
         values = dict(zip(jaxpr.invars, operands, strict=True))
         values.update((var, _constant(array, var.aval)) for var, array in zip(jaxpr.constvars, consts, strict=True))
 
@@ -102,48 +127,41 @@ class _Importer:
                 equation.primitive.name,
                 [read(atom) for atom in equation.invars],
                 [_new_value(var.aval) for var in equation.outvars],
-                _local_params(equation),
+                _params_without_shardings(equation),
                 source_of(equation, caller),
                 equation.primitive,
             )
             if request := ignored_request(op, compute_type(equation)):
-                self.warn(f"{self.blame(op)} {request}")
+                self.warn(f"{self.nearest_source(op)} {request}")
             values.update(zip(equation.outvars, self.add(op), strict=True))
         return [read(atom) for atom in jaxpr.outvars]
 
-    def blame(self, op: Op) -> Source:
+    def nearest_source(self, op: Op) -> Source:
         """Returns the operation's line or, if JAX added it and recorded none, the line that made its operand."""
-        makers = (maker for maker in reversed(self.ops) if set(maker.results) & set(op.operands))
-        return op.source if op.source.file else next(makers, op).source
+        producers = (each for each in reversed(self.ops) if set(each.results) & set(op.operands))
+        return op.source if op.source.file else next(producers, op).source
 
     def add(self, op: Op) -> list[Value]:
-        if op.name in SIMPLER_IF_KNOWN:
-            op.operands = [self.known.as_constant(operand) for operand in op.operands]
+        """Adds an operation that was copied from an equation, or whatever should take its place."""
+        if op.name in SIMPLER_IF_CONSTANT:
+            op.operands = [self.folder.as_constant(operand) for operand in op.operands]
         if op.name in CALLS:
-            return self.call(op)
+            return self.add_call(op)
         if op.name in IDENTITIES:
             return op.operands
         if op.name in CONSTRAINTS:
             return [self.constrain(op.operands[0], op.params[CONSTRAINTS[op.name]], op.source)]
         if op.name in STRUCTURED:
-            return getattr(self, f"add_{op.name}")(op)
-        if op.name in HOST_CALLBACKS:
-            raise BadInput(
-                f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
-                "Return the value as a metric, or do this work in the job's batch function."
-            )
-        if op.name == "shard_map":
-            raise BadInput(
-                f"{op.source} uses shard_map, which is code for each of several devices.\n"
-                "Write it for whole arrays on one device, and Meshcut adds the collectives."
-            )
-        if function := self.expander(op):
-            return self.expand(function, op)
-        self.known.learn(op)
+            return STRUCTURED[op.name](self, op)
+        _refuse_if_unsupported(op)
+        if function := self.decomposer(op):
+            return self.decompose(function, op)
+        self.folder.fold(op)
         self.ops.append(op)
         return op.results
 
-    def expand(self, function: Callable[..., Any], op: Op) -> list[Value]:
+    def decompose(self, function: Callable[..., Any], op: Op) -> list[Value]:
+        """Inlines a JAX function in place of an operation. The new operations keep the old one's source line."""
         arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in op.operands]
         first = len(self.ops)
         results = self.inline(jax.make_jaxpr(function)(*arguments), op.operands, op.source)
@@ -151,18 +169,18 @@ class _Importer:
             added.source = op.source
         return results
 
-    def call(self, op: Op) -> list[Value]:
-        """The shardings of an inner `jax.jit` are annotations too."""
+    def add_call(self, op: Op) -> list[Value]:
+        """Inlines a call. The `in_shardings` and `out_shardings` of an inner `jax.jit` become constraints."""
 
-        def annotated(values: list[Value], key: str) -> list[Value]:
+        def constrained(values: list[Value], key: str) -> list[Value]:
             shardings = op.params.get(key) or [None] * len(values)
             return [
                 self.constrain(value, sharding, op.source) if isinstance(sharding, NamedSharding) else value
                 for value, sharding in zip(values, shardings, strict=True)
             ]
 
-        results = self.inline(op.params[CALLS[op.name]], annotated(op.operands, "in_shardings"), op.source)
-        return annotated(results, "out_shardings")
+        results = self.inline(op.params[CALLS[op.name]], constrained(op.operands, "in_shardings"), op.source)
+        return constrained(results, "out_shardings")
 
     def constrain(self, value: Value, sharding: Any, source: Source) -> Value:
         spec = Spec.parse(sharding, value.rank, f"the constraint at {source}")
@@ -175,14 +193,18 @@ class _Importer:
     def add_optimization_barrier(self, op: Op) -> list[Value]:
         return self.emit(Barrier(op.operands, op.results, source=op.source))
 
-    def add_remat2(self, op: Op) -> list[Value]:
+    def add_checkpoint(self, op: Op) -> list[Value]:
+        """Inlines a `jax.checkpoint`. The copy that the backward pass recomputes gets its operands from a barrier.
+
+        Without the barrier, XLA would merge the recomputation with the forward pass that it repeats.
+        """
         operands = op.operands
         if op.params["differentiated"] and op.params["prevent_cse"]:
-            # Without the barrier, the recomputation would be merged with the forward pass that it repeats.
-            held = list(dict.fromkeys(operand for operand in operands if operand.constant is None))
-            passed = self.emit(Barrier.over(held, op.source))
-            self.known.pass_on(held, passed)
-            operands = [dict(zip(held, passed, strict=True)).get(operand, operand) for operand in operands]
+            variables = list(dict.fromkeys(operand for operand in operands if operand.constant is None))
+            copies = self.emit(Barrier.over(variables, op.source))
+            self.folder.copy(variables, copies)
+            behind_barrier = dict(zip(variables, copies, strict=True))
+            operands = [behind_barrier.get(operand, operand) for operand in operands]
         return self.inline(op.params["jaxpr"], operands, op.source)
 
     def add_scan(self, op: Op) -> list[Value]:
@@ -192,70 +214,85 @@ class _Importer:
         return self.emit(Scan(op.operands, op.results, source=op.source, regions=(body,), **params))
 
     def add_while(self, op: Op) -> list[Value]:
+        """Adds a loop whose two regions both take every operand. In a jaxpr each takes only its own constants."""
         if op.params["cond_jaxpr"].out_avals[0].shape:
-            return self.expand(_while_any(op.params), op)
-        for_test, for_body = op.params["cond_nconsts"], op.params["body_nconsts"]
+            return self.decompose(with_scalar_test(op.params), op)
+        test_consts, body_consts = op.params["cond_nconsts"], op.params["body_nconsts"]
+        num_consts = test_consts + body_consts
         test = self.region(op.params["cond_jaxpr"], op.source)
-        body = self.region(op.params["body_jaxpr"], op.source, op.operands[for_test : for_test + for_body])
-        test.params[for_test:for_test] = [Value(param.type) for param in body.params[:for_body]]
-        body.params[:0] = [Value(param.type) for param in test.params[:for_test]]
-        params = {"num_consts": for_test + for_body, "num_carry": len(op.results)}
+        body = self.region(op.params["body_jaxpr"], op.source, op.operands[test_consts:num_consts])
+        test.params[test_consts:test_consts] = [Value(param.type) for param in body.params[:body_consts]]
+        body.params[:0] = [Value(param.type) for param in test.params[:test_consts]]
+        params = {"num_consts": num_consts, "num_carry": len(op.results)}
         loop = While(op.operands, op.results, source=op.source, regions=(test, body), **params)
         if (trips := counted_trips(loop)) is not None:
             loop.counted_trips = max(trips, 1)
         return self.emit(loop)
 
     def add_cond(self, op: Op) -> list[Value]:
+        """Adds a conditional, or just inlines one branch if the choice is known at compile time."""
         index, branches = op.operands[0], op.params["branches"]
         if index.constant is not None:
             chosen = min(max(int(index.constant), 0), len(branches) - 1)
             return self.inline(branches[chosen], op.operands[1:], op.source)
         if platforms := op.params.get("branches_platforms"):
-            return self.inline(branches[self.platform_branch(platforms, op)], op.operands[1:], op.source)
+            return self.inline(
+                branches[platform_branch(platforms, self.platform, op.source)], op.operands[1:], op.source
+            )
         regions = (self.region(branch, op.source, op.operands[1:]) for branch in branches)
         return self.emit(Cond(op.operands, op.results, source=op.source, regions=tuple(regions)))
 
     def add_platform_index(self, op: Op) -> list[Value]:
-        return [_constant(self.platform_branch(op.params["platforms"], op), op.results[0].type)]
-
-    def platform_branch(self, platforms: Sequence[Sequence[str] | None], op: Op) -> int:
-        """Returns the branch that JAX takes on this platform: the one that names it, or else the default."""
-        for index, names in enumerate(platforms):
-            if names is None or self.platform in names:  # The default comes last.
-                return index
-        raise BadInput(
-            f'{op.source} uses platform_dependent with no branch for "{self.platform}". Add one, or a default.'
-        )
+        """Replaces the branch index of a `lax.platform_dependent` with a constant."""
+        return [_constant(platform_branch(op.params["platforms"], self.platform, op.source), op.results[0].type)]
 
     def add_device_put(self, op: Op) -> list[Value]:
+        """Adds a constraint for each operand that is sent to a sharding, and passes the others through."""
         return [
             self.constrain(value, destination, op.source) if is_constraint(destination) else value
             for value, destination in zip(op.operands, op.params["devices"], strict=True)
         ]
 
 
-def _local_params(equation: Any) -> dict[str, Any]:
-    """A sharding that JAX inferred for a result describes the whole array, and would be wrong for a block."""
+STRUCTURED: dict[str, Callable[[_Importer, Op], list[Value]]] = {
+    "scan": _Importer.add_scan,
+    "while": _Importer.add_while,
+    "cond": _Importer.add_cond,
+    "remat2": _Importer.add_checkpoint,
+    "optimization_barrier": _Importer.add_optimization_barrier,
+    "platform_index": _Importer.add_platform_index,
+    "device_put": _Importer.add_device_put,
+}
+"""Primitives that the importer converts one by one, and the method for each."""
+
+
+def _refuse_if_unsupported(op: Op) -> None:
+    if op.name in HOST_CALLBACKS:
+        raise BadInput(
+            f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
+            "Return the value as a metric, or do this work in the job's batch function."
+        )
+    if op.name == "shard_map":
+        raise BadInput(
+            f"{op.source} uses shard_map, which is code for each of several devices.\n"
+            "Write it for whole arrays on one device, and Meshcut adds the collectives."
+        )
+
+
+def _refuse_captured_refs(jaxpr: Jaxpr, consts: Sequence[Any]) -> None:
+    for var, array in zip(jaxpr.constvars, consts, strict=True):
+        if isinstance(array, jax.Ref):
+            raise BadInput(
+                f"The program closes over a {var.aval}, which could change outside of the state and would not be "
+                "saved.\nKeep its value in the state, and return the new one."
+            )
+
+
+def _params_without_shardings(equation: Any) -> dict[str, Any]:
+    """Returns an equation's parameters with JAX's inferred result sharding set to None.
+
+    That sharding describes the whole array, and would be wrong once the primitive is applied to one device's shard.
+    """
     if equation.primitive.name in CONSTRAINTS:
         return equation.params
     return {key: None if key in ("sharding", "out_sharding") else value for key, value in equation.params.items()}
-
-
-def _while_any(params: dict[str, Any]) -> Callable[..., Any]:
-    """`vmap` gives a loop one test for each example. It runs until all are done, and finished ones stand still."""
-    for_test, consts = params["cond_nconsts"], params["cond_nconsts"] + params["body_nconsts"]
-
-    def loop(*operands: Any) -> Any:
-        def running(carries: list[Any]) -> Any:
-            return jaxpr_as_fun(params["cond_jaxpr"])(*operands[:for_test], *carries)[0]
-
-        def advance(carries: list[Any]) -> list[Any]:
-            mask, stepped = running(carries), jaxpr_as_fun(params["body_jaxpr"])(*operands[for_test:consts], *carries)
-            return [
-                jax.lax.select(jax.lax.broadcast_in_dim(mask, old.shape, range(mask.ndim)), new, old)
-                for new, old in zip(stepped, carries, strict=True)
-            ]
-
-        return jax.lax.while_loop(lambda carries: jnp.any(running(carries)), advance, list(operands[consts:]))
-
-    return loop

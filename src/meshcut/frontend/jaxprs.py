@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from functools import wraps
-from typing import Any
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -13,15 +13,23 @@ from jax.extend.core.primitives import convert_element_type_p
 from meshcut.errors import BadInput
 from meshcut.frontend.job import leaf_name
 from meshcut.frontend.user_code import user_code
+from meshcut.ir import ArrayType
 from meshcut.jax_compat import abstract_mesh
 
 logger = logging.getLogger(__name__)
 
 
-def make_jaxpr(
-    function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str
-) -> tuple[ClosedJaxpr, Any]:
-    """Returns the function's jaxpr, and its result as a pytree of `ShapeDtypeStruct`s. Errors call it `name`.
+class Trace(NamedTuple):
+    """A function's jaxpr, with its arguments and its result as pytrees of `ShapeDtypeStruct`s."""
+
+    name: str
+    arguments: Sequence[Any]
+    jaxpr: ClosedJaxpr
+    result: Any
+
+
+def make_jaxpr(function: Callable[..., Any], arguments: Sequence[Any], mesh: Mapping[str, int], name: str) -> Trace:
+    """Traces a function for these `ShapeDtypeStruct`s. If that fails, it raises BadInput and calls the function `name`.
 
     The function is traced with no mesh in context, as it would be on one device, because libraries such as Flax behave
     differently under a mesh. Only if that fails is it traced under `mesh`, which a bare `PartitionSpec` needs.
@@ -37,11 +45,11 @@ def make_jaxpr(
     trace = jax.make_jaxpr(checked, return_shape=True)
     with user_code(f"tracing {name}"):
         try:
-            return trace(*arguments)
+            return Trace(name, arguments, *trace(*arguments))
         except (RuntimeError, ValueError) as error:
             logger.debug("Tracing %s again under a mesh, after: %s", name, error)
             with jax.sharding.use_abstract_mesh(abstract_mesh(mesh)):
-                return trace(*arguments)
+                return Trace(name, arguments, *trace(*arguments))
 
 
 def shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
@@ -56,12 +64,18 @@ def shape_of(leaf: Any) -> jax.ShapeDtypeStruct:
     return jax.ShapeDtypeStruct(aval.shape, aval.dtype, weak_type=aval.weak_type)
 
 
+def type_of(leaf: Any) -> ArrayType:
+    """Returns the shape and dtype of an array or a `ShapeDtypeStruct`, as the graph records them."""
+    return ArrayType(tuple(leaf.shape), leaf.dtype)
+
+
 def weakly_typed(array: np.ndarray) -> jax.Array:
     """Returns the array with a weak type, so that it is promoted as a Python number is."""
     return convert_element_type_p.bind(array, new_dtype=array.dtype, weak_type=True, sharding=None)
 
 
 def _require_arrays(result: Any, name: str) -> None:
+    """Raises BadInput for a leaf of the result that could not be stored, naming its path."""
     for path, leaf in jax.tree.leaves_with_path(result):
         try:
             dtype = jax.typeof(leaf).dtype

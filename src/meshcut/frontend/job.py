@@ -1,4 +1,4 @@
-"""A training job: single-device JAX functions, and shardings for a few of their arrays."""
+"""Defines a training job, and the names by which the leaves of its pytrees are known."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, fields
@@ -15,24 +15,35 @@ _REQUIRED = ("init", "batch", "step")
 
 @dataclass(frozen=True)
 class Job:
+    """A training job: JAX functions that are written for one device, and shardings for a few of their arrays.
+
+    A job means the same as this loop, on any mesh:
+
+        state = jax.jit(init)(jax.random.key(seed))
+        for n in range(steps):
+            state, metrics = jax.jit(step)(state, batch(n))
+    """
+
     mesh: Mapping[str, int]
+    """The size of each mesh axis, such as `{"data": 64, "model": 8}`."""
     init: Callable[[jax.Array], Any]
-    """PRNG key -> state. It is traced, so the state never has to exist on one machine."""
+    """Makes the state from a PRNG key. It is partitioned too, so the state never has to exist on one machine."""
     batch: Callable[[int], Any]
-    """Step number -> pytree of NumPy arrays. A step that is replayed must get the same data."""
+    """Makes a pytree of NumPy arrays from a step number. It must give the same data when a step is replayed."""
     step: Callable[[Any, Any], tuple[Any, Any]]
-    """(state, batch) -> (new state, metrics)."""
+    """Takes the state and a batch, and returns the new state and a pytree of metrics."""
     state_rules: Mapping[str, PartitionSpec] = field(default_factory=dict)
-    """Regular expression over a leaf's path -> sharding. The first match wins; the compiler chooses for the rest."""
+    """Maps regular expressions over leaf paths to shardings. The first match wins; the compiler shards the rest."""
     batch_rules: Mapping[str, PartitionSpec] = field(default_factory=dict)
+    """The same as `state_rules`, for the leaves of a batch."""
     memory_per_device: int | None = None
-    """Bytes, or None for no cap."""
+    """The cap on each device's memory in bytes, or None for no cap."""
     rtol: float | None = None
-    """What `meshcut check` allows each float leaf, in the 2-norm. None takes the default for its dtype."""
+    """The relative error that `meshcut check` allows a float leaf. None takes the default in docs/tolerances.md."""
     evaluate: Callable[[Any, Any], Any] | None = None
-    """(state, batch) -> metrics."""
+    """Takes the state and a batch, and returns metrics without changing the state."""
     eval_batch: Callable[[int], Any] | None = None
-    """Like `batch`, for `evaluate`."""
+    """Makes the batch for `evaluate` from the number of the step that it follows."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -49,7 +60,7 @@ class Job:
 
     @staticmethod
     def like(source: Any, mesh: Mapping[str, int]) -> "Job":
-        """From any object that has a job's attributes."""
+        """Returns a Job on this mesh, copied from any object that has a job's attributes."""
         if missing := [name for name in _REQUIRED if not hasattr(source, name)]:
             raise BadInput(
                 f"build() returned a {type(source).__name__}, which has no `{missing[0]}`. Return a meshcut.Job."
@@ -62,11 +73,12 @@ class Job:
 
 
 def leaf_name(path: Any) -> str:
+    """Returns the name of the leaf at a pytree key path, such as "params/blocks/wq"."""
     return jax.tree_util.keystr(path, simple=True, separator="/")
 
 
 def named_leaves(tree: Any) -> dict[str, Any]:
-    """A pytree's leaves, in order, by paths such as "params/blocks/wq"."""
+    """Returns a pytree's leaves by name, in JAX's order. Raises BadInput if two have the same name."""
     leaves = {}
     for path, leaf in jax.tree.leaves_with_path(tree):
         name = leaf_name(path)

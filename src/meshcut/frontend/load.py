@@ -1,4 +1,4 @@
-"""Loads a job file, as Python would run a script."""
+"""Loads a job file as Python would run a script, with its folder on `sys.path`, and calls its `build` function."""
 
 import importlib.util
 import inspect
@@ -16,13 +16,17 @@ from meshcut.frontend.user_code import user_code
 
 @dataclass(frozen=True)
 class JobSpec:
+    """Names a job file and its settings, which is all that any process needs to build the job for a mesh."""
+
     path: str
     settings: dict[str, str] = field(default_factory=dict)
+    """The keyword arguments of `build` other than `mesh`, as --set gives them."""
     source: bytes | None = None
-    """The file's text, if that is not to be read from the disk."""
+    """Text to run in place of the file's. A run passes the text that it started with, so edits cannot affect it."""
 
 
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
+    """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way."""
     path = Path(spec.path).resolve()
     if spec.source is None and not path.is_file():
         raise BadInput(f"There is no job file at {spec.path}. Give the path of a Python file that defines build(mesh).")
@@ -41,6 +45,7 @@ def _read(path: Path) -> bytes:
 
 @cache
 def _build_function(path: Path, source: bytes) -> Callable[..., Any]:
+    """Runs the file and returns its `build`. It runs once for each text, however many meshes are tried."""
     module_spec = importlib.util.spec_from_file_location(path.stem, path)
     if not module_spec or not module_spec.loader:
         raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")
@@ -56,6 +61,7 @@ def _build_function(path: Path, source: bytes) -> Callable[..., Any]:
 
 
 def _check_settings(build: Callable[..., Any], spec: JobSpec) -> None:
+    """Raises BadInput if `build` cannot take these settings, which is clearer than the TypeError from calling it."""
     signature = inspect.signature(build)
     if "mesh" in spec.settings:
         raise BadInput('"mesh" is not a setting. Give the mesh with --mesh data=4,model=2.')

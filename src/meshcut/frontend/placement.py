@@ -1,22 +1,28 @@
-"""What becomes of requests to put an array or a computation somewhere: `device_put`, offloading and `compute_on`.
+"""Decides what becomes of requests about where things run: `device_put`, offloading, `platform_dependent` and so on.
 
-None of them changes a value. A `device_put` to a sharding over mesh axes is a sharding constraint, as it is in JAX.
-Meshcut cannot honour the others, so it warns: a step that counts on host memory may need much more on the device.
+A `device_put` to a sharding over mesh axes is a sharding constraint, as it is in JAX. Requests for a particular device
+or for host memory change no value, and Meshcut cannot honour them. It warns, because a step that counts on host memory
+may need much more on the device.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import jax
 from jax.sharding import NamedSharding
 
-from meshcut.ir.graph import Op
+from meshcut.errors import BadInput
+from meshcut.ir.graph import Op, Source
 
 _HINTS = {"shard_alike": "shard_alike", "layout_constraint": "with_layout_constraint"}
-"""Primitives that are dropped, and the functions that make them."""
+"""Primitives that give XLA a hint which Meshcut drops, and the names under which users call them."""
 
 
 def is_constraint(destination: Any) -> bool:
-    """Tells whether a `device_put` asks for a sharding. A mesh of one device says nothing, unless axes are named."""
+    """Tells whether the destination of a `device_put` says how to shard the array.
+
+    A replicated sharding on a mesh of one device does not: it only means that the code was written for one device.
+    """
     return isinstance(destination, NamedSharding) and (destination.mesh.size > 1 or any(destination.spec))
 
 
@@ -42,6 +48,17 @@ def ignored_request(op: Op, compute_type: str | None) -> str | None:
     if op.name in _HINTS:
         return f"uses {_HINTS[op.name]}, which is ignored. To choose a split, use with_sharding_constraint."
     return None
+
+
+def platform_branch(platforms: Sequence[Sequence[str] | None], platform: str, source: Source) -> int:
+    """Returns the index of the branch that `lax.platform_dependent` takes on this platform.
+
+    `platforms` lists the platforms of each branch, with None for the default, which comes last.
+    """
+    for index, names in enumerate(platforms):
+        if names is None or platform in names:
+            return index
+    raise BadInput(f'{source} uses platform_dependent with no branch for "{platform}". Add one, or a default.')
 
 
 def _is_host_memory(destination: Any) -> bool:

@@ -20,7 +20,7 @@ import jax
 
 from meshcut.errors import BadInput
 from meshcut.frontend.equivalence import ValueNumbering
-from meshcut.frontend.jaxprs import make_jaxpr, shape_of
+from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.job import Job
 from meshcut.frontend.signatures import Change, describe_change, leaf_types, same_signature
 
@@ -29,28 +29,30 @@ MOST_SIGNATURES = 32
 
 
 class Retracer:
-    """Traces `step` or `evaluate` for other signatures, and compares each trace with that for the first ones."""
+    """Traces `step` or `evaluate` for other signatures, and compares each trace with the one that is compiled."""
 
-    def __init__(self, job: Job, name: str, state: Any, batch: Any):
-        self._job, self._name = job, name
-        self._state, self._batch = state, batch
+    def __init__(self, job: Job, compiled: Trace):
+        self._job, self._compiled = job, compiled
 
     def require_same_program(self, state: Any, batch: Any, cause: str, change: Change) -> Any:
-        """Returns the shapes of the function's result. `cause` and `change` say how these arguments came about."""
-        jaxpr, result = self._trace(state, batch)
-        expected, expected_types = self._first
-        source = expected.difference(ValueNumbering(jaxpr))
-        if source is None and leaf_types(result) == expected_types:
-            return result
+        """Raises BadInput if these arguments give another program, and otherwise returns the shapes of the result.
+
+        `cause` and `change` say how the arguments came to differ, for the message.
+        """
+        name = self._compiled.name
+        trace = _trace(self._job, name, state, batch)
+        source = self._numbering.difference(ValueNumbering(trace.jaxpr))
+        if source is None and leaf_types(trace.result) == leaf_types(self._compiled.result):
+            return trace.result
         place = f" at {source}" if source and source.file else ""
         raise BadInput(
             f"{cause}: {change.description}.\n"
-            f"jax.jit would then trace {self._name} again and compute something else{place}, but Meshcut compiles it "
-            f"once.\n{change.remedy}"
+            f"jax.jit would then trace {name} again and compute something else{place}, but Meshcut compiles it once.\n"
+            f"{change.remedy}"
         )
 
     def follow_state(self, state: Any, batch: Any, known: list[Any]) -> None:
-        """Steps from `state` until its signature is among those `known`, and adds the new ones to that list."""
+        """Traces step after step from `state`, until its signature is among those `known`. New ones join that list."""
         while not any(same_signature(state, each) for each in known):
             cause, change = "step changes the state", describe_change(known[-1], state)
             if len(known) == MOST_SIGNATURES:
@@ -59,22 +61,23 @@ class Retracer:
             state, _ = self.require_same_program(state, batch, cause, change)
 
     @cached_property
-    def _first(self) -> tuple[ValueNumbering, dict[str, Any]]:
-        jaxpr, result = self._trace(self._state, self._batch)
-        return ValueNumbering(jaxpr), leaf_types(result)
-
-    def _trace(self, state: Any, batch: Any) -> tuple[Any, Any]:
-        return make_jaxpr(getattr(self._job, self._name), [state, batch], self._job.mesh, self._name)
+    def _numbering(self) -> ValueNumbering:
+        return ValueNumbering(self._compiled.jaxpr)
 
 
-def require_one_program(job: Job, state: Any, next_state: Any, batch: Any, eval_batch: Any) -> None:
-    """Raises BadInput if what the step does to the state's signature would change `step` or `evaluate`."""
-    states = [state]
-    Retracer(job, "step", state, batch).follow_state(next_state, batch, states)
-    if job.evaluate:
-        evaluate = Retracer(job, "evaluate", state, eval_batch)
-        for later in states[1:]:
-            evaluate.require_same_program(later, eval_batch, "step changes the state", describe_change(state, later))
+def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) -> list[Any]:
+    """Raises BadInput if what the step does to the state's signature would change `step` or `evaluate`.
+
+    The traces are for the initial state and batch 0. Returns every signature that the state takes, the initial first.
+    """
+    initial, batch = step.arguments
+    states = [initial]
+    Retracer(job, step).follow_state(step.result[0], batch, states)
+    if evaluate:
+        retracer, eval_batch = Retracer(job, evaluate), evaluate.arguments[1]
+        for state in states[1:]:
+            retracer.require_same_program(state, eval_batch, "step changes the state", describe_change(initial, state))
+    return states
 
 
 def with_checked_batches(job: Job) -> Job:
@@ -86,47 +89,54 @@ def with_checked_batches(job: Job) -> Job:
 class _CheckedBatches:
     """A job's batch function, which compares the signature of each batch with that of batch 0.
 
+    `name` is the batch function's name in the job, and `consumer` that of the function which takes its batches.
     Batches with other leaves, shapes or dtypes pass through. Whoever copies them into buffers reports those.
     """
 
     def __init__(self, job: Job, consumer: str, name: str):
         self._job, self._consumer, self._name = job, consumer, name
         self._make: Callable[[int], Any] = getattr(job, name)
-        self._first: list[Any] = []
+        self._has_first, self._first = False, None
         self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)
 
     def __call__(self, step: int) -> Any:
-        if not self._first and step != 0:
-            self(0)  # Before this step's batch is made, because a loader may reuse its buffers.
+        if not self._has_first and step != 0:
+            self(0)  # This comes before the step's own batch is made, because a loader may reuse its buffers.
         batch = self._make(step)
         shapes = jax.tree.map(shape_of, batch)
-        self._first = self._first or [shapes]
-        is_known = any(same_signature(shapes, each) for each in (*self._first, *self._accepted))
-        if not is_known and leaf_types(shapes) == leaf_types(self._first[0]):
+        if not self._has_first:
+            self._has_first, self._first = True, shapes
+        is_known = any(same_signature(shapes, each) for each in (self._first, *self._accepted))
+        if not is_known and leaf_types(shapes) == leaf_types(self._first):
             self._require_same_program(shapes, f"{self._name}({step}) differs from {self._name}(0)")
             self._accepted.append(shapes)
         return batch
 
     def _require_same_program(self, batch: Any, cause: str) -> None:
-        job, first_batch, states = self._job, self._first[0], self._states
-        retracer, change = Retracer(job, self._consumer, states[0], first_batch), describe_change(first_batch, batch)
+        """Tries a new signature of the batch with every signature that the state is known to take."""
+        retracer, states, change = self._retracer, self._states, describe_change(self._first, batch)
         known = len(states)
         for state in states[:known]:
             result = retracer.require_same_program(state, batch, cause, change)
             if self._consumer == "step":  # The state may take on the batch's weak types or static fields.
                 retracer.follow_state(result[0], batch, states)
-        if len(states) > known:
+        if len(states) > known:  # Earlier batches were not tried with these new states.
             self._accepted.clear()
             for state in states[known:]:
-                retracer.require_same_program(state, first_batch, cause, change)
+                retracer.require_same_program(state, self._first, cause, change)
+
+    @cached_property
+    def _retracer(self) -> Retracer:
+        return Retracer(self._job, _trace(self._job, self._consumer, self._states[0], self._first))
 
     @cached_property
     def _states(self) -> list[Any]:
-        """The signatures that the state is known to take."""
+        """The signatures that the state is known to take, the initial one first."""
         job = self._job
-        _, state = make_jaxpr(job.init, [jax.eval_shape(jax.random.key, 0)], job.mesh, "init")
-        batch = self._first[0] if self._consumer == "step" else jax.tree.map(shape_of, job.batch(0))
-        _, (next_state, _) = make_jaxpr(job.step, [state, batch], job.mesh, "step")
-        states = [state]
-        Retracer(job, "step", state, batch).follow_state(next_state, batch, states)
-        return states
+        state = make_jaxpr(job.init, [jax.eval_shape(jax.random.key, 0)], job.mesh, "init").result
+        batch = self._first if self._consumer == "step" else jax.tree.map(shape_of, job.batch(0))
+        return require_one_program(job, _trace(job, "step", state, batch))
+
+
+def _trace(job: Job, name: str, state: Any, batch: Any) -> Trace:
+    return make_jaxpr(getattr(job, name), [state, batch], job.mesh, name)

@@ -1,14 +1,16 @@
-"""The signature of a pytree: everything about it that makes `jax.jit` trace a function again.
+"""Compares the signatures of pytrees. `jax.jit` traces a function again whenever its arguments' signature changes.
 
-That is more than shapes and dtypes. It includes the containers, their static fields (`eqx.field(static=True)`), and
-whether each leaf is weakly typed, as a Python number is.
+A signature is more than shapes and dtypes. It includes the containers, their static fields (such as
+`eqx.field(static=True)`), and whether each leaf is weakly typed, as a Python number is.
 """
 
 from typing import Any, NamedTuple
 
 import jax
 
+from meshcut.frontend.jaxprs import type_of
 from meshcut.frontend.job import leaf_name, named_leaves
+from meshcut.ir import ArrayType
 
 MOST_LEAVES_NAMED = 5
 
@@ -20,9 +22,9 @@ class Change(NamedTuple):
     remedy: str
 
 
-def leaf_types(tree: Any) -> dict[str, tuple[tuple[int, ...], Any]]:
+def leaf_types(tree: Any) -> dict[str, ArrayType]:
     """Returns each leaf's shape and dtype, by name."""
-    return {name: (leaf.shape, leaf.dtype) for name, leaf in named_leaves(tree).items()}
+    return {name: type_of(leaf) for name, leaf in named_leaves(tree).items()}
 
 
 def same_signature(one: Any, other: Any) -> bool:
@@ -71,6 +73,7 @@ def _structure(tree: Any) -> Any:
 
 
 def _one_level(node: Any) -> tuple[list[tuple[Any, Any]], Any]:
+    """Returns a container's children with their keys, and the structure of that container alone."""
     return jax.tree.flatten_with_path(node, is_leaf=lambda child: child is not node)
 
 

@@ -1,84 +1,60 @@
-"""Traces the user's functions into graphs, from shapes alone, and attaches their annotations."""
+"""Traces the user's functions into graphs, from shapes alone, so the state never has to exist on one machine."""
 
-import re
+import logging
 import warnings
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
 from functools import wraps
-from typing import Any, NamedTuple
+from typing import Any
 
 import jax
 import numpy as np
-from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.errors import BadInput, IgnoredAnnotation
+from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, replicated
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.frontend.jaxprs import make_jaxpr, shape_of
+from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.job import Job, named_leaves
 from meshcut.frontend.retracing import require_one_program
+from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
-from meshcut.ir import ArrayType, Region, Spec
 from meshcut.ir.printer import fingerprint
 from meshcut.passes import Simplify, run_passes
-from meshcut.planner import Boundary, Constraint
 from meshcut.rules import expand
-from meshcut.sharding import Mesh
 
-_HIGHEST_RANK = 64
-
-
-class Annotated(NamedTuple):
-    """An argument or result, with what the user said about it."""
-
-    name: str
-    type: ArrayType
-    spec: Spec
-    origin: str = ""
-
-    def constraint(self, mesh: Mesh) -> Constraint:
-        return Constraint(self.spec.resolve(mesh, f'"{self.name}"'), self.origin)
+logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
-class Function:
-    graph: Region
-    fingerprint: str
-    inputs: list[Annotated]
-    outputs: list[Annotated]
-    result_shapes: Any
-    carried: int = 0
-    warnings: tuple[str, ...] = ()
-    """What the user asked for that Meshcut ignores."""
+def trace_job(job: Job) -> dict[str, TracedFunction]:
+    """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 
-    def boundary(self, mesh: Mesh) -> Boundary:
-        return Boundary(
-            [each.constraint(mesh) for each in self.inputs],
-            [each.constraint(mesh) for each in self.outputs],
-            self.carried,
-        )
+        init        (key data)      -> state
+        step        (state, batch)  -> (state, metrics)
+        evaluate    (state, batch)  -> metrics               only if the job has one
 
-
-def trace_job(job: Job) -> dict[str, Function]:
-    """The functions that backends/executable.py describes."""
-    key = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
+    Metrics are replicated. Raises BadInput if the job cannot be traced, or could not be run faithfully.
+    """
+    key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
     from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
-    init, state = make_jaxpr(from_key_data, [key], job.mesh, "init")
-    leaves = _by_rules(state, job.state_rules, "state_rules")
-    functions = {"init": _function(init, _replicated({"key": key}), leaves, state)}
+    init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
+    state = init.result
+    state_leaves = by_rules(state, job.state_rules, "state_rules")
+    functions = {"init": _to_graph(init, replicated({"key": key_data}), state_leaves)}
 
     batch = _batch_shapes(job.batch, "batch")
-    step, result = make_jaxpr(job.step, [state, batch], job.mesh, "step")
-    _check_state_is_kept(state, result)
-    inputs = leaves + _by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = _function(step, inputs, leaves + _replicated(result[1]), result, carried=len(leaves))
+    step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
+    _require_same_leaves(state, step.result)
+    inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
+    functions["step"] = _to_graph(step, inputs, state_leaves + replicated(step.result[1]), carried=len(state_leaves))
 
-    eval_batch = None
+    evaluate = None
     if job.evaluate and job.eval_batch:
-        eval_batch = _batch_shapes(job.eval_batch, "eval_batch")
-        evaluate, metrics = make_jaxpr(job.evaluate, [state, eval_batch], job.mesh, "evaluate")
-        inputs = leaves + _by_rules(eval_batch, job.batch_rules, "batch_rules", all_must_match=False)
-        functions["evaluate"] = _function(evaluate, inputs, _replicated(metrics), metrics)
-    require_one_program(job, state, result[0], batch, eval_batch)
+        batch = _batch_shapes(job.eval_batch, "eval_batch")
+        evaluate = make_jaxpr(job.evaluate, [state, batch], job.mesh, "evaluate")
+        inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
+        functions["evaluate"] = _to_graph(evaluate, inputs, replicated(evaluate.result))
+
+    require_one_program(job, step, evaluate)
     return functions
 
 
@@ -88,38 +64,38 @@ def trace_function(
     mesh: Mapping[str, int],
     in_shardings: Any,
     out_shardings: Any,
-) -> Function:
-    """Shardings are prefixes of their pytrees, as for `jax.jit`. None leaves the choice to the compiler."""
+) -> TracedFunction:
+    """Traces a plain function for arguments like these. The shardings are pytree prefixes, as for `jax.jit`."""
     shapes = tuple(jax.tree.map(shape_of, list(arguments)))
-    jaxpr, result = make_jaxpr(function, shapes, mesh, getattr(function, "__name__", "the function"))
+    trace = make_jaxpr(function, shapes, mesh, getattr(function, "__name__", "the function"))
     in_shardings = tuple(in_shardings) if isinstance(in_shardings, list) else in_shardings
-    return _function(
-        jaxpr,
-        _by_prefix(shapes, in_shardings, "in_shardings"),
-        _by_prefix(result, out_shardings, "out_shardings"),
-        result,
-    )
+    inputs = by_prefix(shapes, in_shardings, "in_shardings")
+    return _to_graph(trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"))
 
 
-def _function(
-    jaxpr: Any, inputs: list[Annotated], outputs: list[Annotated], result_shapes: Any, carried: int = 0
-) -> Function:
+def _to_graph(
+    trace: Trace, inputs: list[AnnotatedLeaf], outputs: list[AnnotatedLeaf], carried: int = 0
+) -> TracedFunction:
+    """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
     ignored: list[str] = []
-    graph = import_jaxpr(jaxpr, expand, warn=ignored.append)
+    graph = import_jaxpr(trace.jaxpr, expand, warn=ignored.append)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
-    for param, annotated in zip(graph.params, inputs, strict=True):
-        param.name = annotated.name
+    for param, leaf in zip(graph.params, inputs, strict=True):
+        param.name = leaf.name
     graph = run_passes(graph, [Simplify()])
-    return Function(graph, fingerprint(graph), inputs, outputs, result_shapes, carried, messages)
+    logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
+    return TracedFunction(graph, fingerprint(graph), inputs, outputs, trace.result, carried, messages)
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
+    """Makes batch 0, and returns it as a pytree of `ShapeDtypeStruct`s."""
     with user_code(f"calling {name}(0)"):
         batch = make_batch(0)
     for path, leaf in named_leaves(batch).items():
         dtype = leaf.dtype if hasattr(leaf, "dtype") else np.asarray(leaf).dtype
+        # These kinds are objects, bytes, text, dates and durations.
         if isinstance(dtype, np.dtype) and (dtype.kind in "OSUMm" or not dtype.isnative):
             found = f"an array of {dtype}" if hasattr(leaf, "dtype") else f"a {type(leaf).__name__}"
             raise BadInput(
@@ -128,65 +104,11 @@ def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
     return jax.tree.map(shape_of, batch)
 
 
-def _type_of(leaf: Any) -> ArrayType:
-    return ArrayType(tuple(leaf.shape), leaf.dtype)
-
-
-def _replicated(tree: Any) -> list[Annotated]:
-    return [Annotated(name, _type_of(leaf), Spec.replicated(leaf.ndim)) for name, leaf in named_leaves(tree).items()]
-
-
-def _by_rules(tree: Any, rules: Mapping[str, Any], table: str, all_must_match: bool = True) -> list[Annotated]:
-    leaves = named_leaves(tree)
-    for pattern in rules:
-        try:
-            is_used = any(re.search(pattern, name) for name in leaves)
-        except (re.error, TypeError) as error:
-            raise BadInput(
-                f"The key {pattern!r} of {table} is not a regular expression: {error}. Correct it."
-            ) from None
-        if all_must_match and leaves and not is_used:
-            names = ", ".join(list(leaves)[:12]) + (", ..." if len(leaves) > 12 else "")
-            raise BadInput(
-                f'The rule "{pattern}" of {table} matches no leaf. The leaves are: {names}\nCorrect or remove it.'
-            )
-
-    def annotated(name: str, leaf: Any) -> Annotated:
-        pattern = next((pattern for pattern in rules if re.search(pattern, name)), None)
-        if pattern is None or rules[pattern] is None:
-            return Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
-        spec = Spec.parse(rules[pattern], leaf.ndim, f'"{name}" ({_type_of(leaf)})')
-        return Annotated(name, _type_of(leaf), spec, f'{table}["{pattern}"]')
-
-    return [annotated(name, leaf) for name, leaf in leaves.items()]
-
-
-def _by_prefix(tree: Any, shardings: Any, table: str) -> list[Annotated]:
-    def is_sharding(node: Any) -> bool:
-        return node is None or isinstance(node, PartitionSpec | NamedSharding)
-
-    prefixes, structure = jax.tree.flatten(shardings, is_sharding)
-    try:
-        subtrees = structure.flatten_up_to(tree)  # type: ignore[attr-defined]
-    except ValueError as error:
-        raise BadInput(
-            f"{table} does not match its arrays: {str(error)[:300]}\nGive one sharding, or None, for each."
-        ) from None
-    specs = [sharding for sharding, subtree in zip(prefixes, subtrees, strict=True) for _ in jax.tree.leaves(subtree)]
-
-    def annotated(name: str, leaf: Any, spec: Any) -> Annotated:
-        if spec is None:
-            return Annotated(name, _type_of(leaf), Spec.open(leaf.ndim))
-        origin = f"{table}[{name}]" if name else table
-        return Annotated(name, _type_of(leaf), Spec.parse(spec, leaf.ndim, origin), origin)
-
-    return [annotated(*leaf, spec) for leaf, spec in zip(named_leaves(tree).items(), specs, strict=True)]
-
-
-def _check_state_is_kept(state: Any, result: Any) -> None:
+def _require_same_leaves(state: Any, result: Any) -> None:
+    """Raises BadInput unless the step's result is a pair whose first half has the state's leaves, shapes and dtypes."""
     if not isinstance(result, tuple | list) or len(result) != 2:
         raise BadInput(f"step returned a {type(result).__name__}. Return a pair: (new state, metrics).")
-    before, after = ({name: _type_of(leaf) for name, leaf in named_leaves(tree).items()} for tree in (state, result[0]))
+    before, after = leaf_types(state), leaf_types(result[0])
     for name in (*before, *after):
         if before.get(name) != after.get(name):
             old, new = before.get(name, "nothing"), after.get(name, "nothing")
@@ -196,12 +118,3 @@ def _check_state_is_kept(state: Any, result: Any) -> None:
             )
     if list(before) != list(after):
         raise BadInput("step returns the state's leaves in another order. Use the same containers as init does.")
-
-
-def axes_named_by(job: Job) -> list[str]:
-    """The mesh axes in the job's rules, those of the batch first."""
-    shardings = [
-        sharding for sharding in (*job.batch_rules.values(), *job.state_rules.values()) if sharding is not None
-    ]
-    specs = [Spec.parse(sharding, _HIGHEST_RANK, "a rule") for sharding in shardings]
-    return list(dict.fromkeys(axis for spec in specs for axis in spec.axes))

@@ -8,11 +8,15 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.sources import is_user_file
 
 _MOST_LINES = 8
+"""JAX's messages can run to pages, so only this many lines are kept."""
 
 
 @contextmanager
 def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.jit on one device.") -> Iterator[None]:
-    """`doing` completes the sentence "While ...": "tracing the step"."""
+    """Raises any exception in the block again as BadInput, with the user's last three frames and the `remedy`.
+
+    `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
+    """
     try:
         yield
     except MeshcutError:

@@ -1,0 +1,36 @@
+"""Defines the front end's product: a function as a graph, with the user's shardings for its arguments and results."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from meshcut.frontend.annotations import AnnotatedLeaf
+from meshcut.ir import Region
+from meshcut.planner import Boundary
+from meshcut.sharding import Mesh
+
+
+@dataclass(frozen=True)
+class TracedFunction:
+    """One of the user's functions, traced and simplified. It is still a program for one device."""
+
+    graph: Region
+    fingerprint: str
+    """A hash of the graph that ignores source lines. The compile cache and a resumed run know the program by it."""
+    inputs: list[AnnotatedLeaf]
+    """One entry for each of the graph's parameters."""
+    outputs: list[AnnotatedLeaf]
+    """One entry for each of the graph's results."""
+    result_shapes: Any
+    """What the function returns, as a pytree of `ShapeDtypeStruct`s, for putting flat results back together."""
+    carried: int = 0
+    """How many leading outputs are fed back as the leading inputs, as a step's state is. They keep their shardings."""
+    warnings: tuple[str, ...] = ()
+    """A sentence for each request of the user's that Meshcut ignores, such as offloading to host memory."""
+
+    def boundary(self, mesh: Mesh) -> Boundary:
+        """Returns the constraints on the inputs and outputs, as the planner takes them."""
+        return Boundary(
+            [leaf.constraint(mesh) for leaf in self.inputs],
+            [leaf.constraint(mesh) for leaf in self.outputs],
+            self.carried,
+        )
