@@ -28,7 +28,7 @@ LAYOUTS = {
     "layered-spare": Layout(machines=3, spares=1, job="layered"),
     "stall-shared": Layout(machines=3, spares=1, stall_limit_s=15),
     "stall-local": Layout(machines=3, spares=1, local_disks=True, stall_limit_s=15),
-    "shuffling-local": Layout(machines=3, local_disks=True, disk_bytes=2**29, job="shuffling", mtu=60_000),
+    "shuffling-local": Layout(machines=3, local_disks=True, disk_bytes=2**30, job="shuffling", mtu=60_000),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]

@@ -8,7 +8,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec as P
 
-WORKERS, BLOCK_WORDS = 12, 1 << 16
+WORKERS, BLOCK_WORDS = 12, 1 << 18
 
 
 def build(mesh, pace_s="0.2"):
