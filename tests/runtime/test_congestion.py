@@ -2,14 +2,14 @@
 
 import socket
 
-from meshcut.runtime.congestion import CALM_PERIODS, RateCap, Traffic, _read_counters
+from meshcut.runtime.os.congestion import CALM_PERIODS, RateCap, Traffic, _read_counters
 
 MB = 10**6
 
 
-def period(bytes_per_s: float, loss: float = 0.0, queue_s: float = 0.0) -> Traffic:
+def period(bytes_per_s: float, loss: float = 0.0, queue_s: float = 0.0, is_near_timeout: bool = False) -> Traffic:
     sent = bytes_per_s / (1 - loss)
-    return Traffic(int(sent), int(sent * loss), int(bytes_per_s), 1.0, queue_s)
+    return Traffic(int(sent), int(sent * loss), int(bytes_per_s), 1.0, queue_s, is_near_timeout)
 
 
 def cap_after(*periods: Traffic) -> float | None:
@@ -19,27 +19,29 @@ def cap_after(*periods: Traffic) -> float | None:
     return cap.bytes_per_s
 
 
-def test_healthy_links_one_burst_of_losses_and_loss_without_a_queue_are_left_to_tcp():
-    healthy, burst = period(100 * MB, 0.01, 0.03), period(100 * MB, 0.3, 0.03)
-    assert cap_after(*[healthy] * 50) is None
-    assert cap_after(*[healthy, healthy, burst] * 20) is None
-    assert cap_after(*[period(MB, 0.3, 0.001)] * 50) is None
+def test_loss_is_left_to_tcp_if_it_endangers_no_timeout_or_comes_without_a_queue():
+    assert cap_after(*[period(MB, 0.3, 0.1)] * 50) is None
+    assert cap_after(*[period(MB, 0.3, 0.001, is_near_timeout=True)] * 50) is None
+
+
+def test_one_near_miss_does_not_slow_a_lossy_link_for_good():
+    assert cap_after(period(MB, 0.3, 0.1, is_near_timeout=True), *[period(MB, 0.3, 0.1)] * 40) is None
 
 
 def test_an_overflowing_or_a_long_queue_caps_the_rate_below_what_is_delivered():
-    for overload in (period(MB, 0.3, 0.1), period(MB, 0.0, 2.0)):
+    for overload in (period(MB, 0.3, 0.1, is_near_timeout=True), period(MB, 0.0, 2.0)):
         assert MB / 2 < cap_after(overload, overload) < MB
 
 
 def test_loss_that_sending_less_does_not_cure_costs_at_most_two_thirds_of_the_rate():
     cap = RateCap()
     for _ in range(100):
-        cap.update(period(cap.bytes_per_s or 30 * MB, 0.2, 0.05))
+        cap.update(period(cap.bytes_per_s or 30 * MB, 0.2, 0.05, is_near_timeout=True))
     assert cap.bytes_per_s == 10 * MB
 
 
 def test_the_cap_outlasts_idle_periods_and_is_removed_once_the_link_has_recovered():
-    overload = [period(MB, 0.3, 0.1)] * 2
+    overload = [period(MB, 0.3, 0.1, is_near_timeout=True)] * 2
     assert cap_after(*overload, *[Traffic()] * 100) == cap_after(*overload)
     assert cap_after(*overload, *[period(MB)] * CALM_PERIODS) is None
 

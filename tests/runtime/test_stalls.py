@@ -14,7 +14,7 @@ import pytest
 
 from checker.lab import shim, threads
 from meshcut.checkpoint import Disk
-from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
+from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from tests.runtime.commands import ABORT_BOUND_S, RANKS, eventually, train
 
 pytestmark = pytest.mark.processes

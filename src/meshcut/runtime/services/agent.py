@@ -15,10 +15,10 @@ from meshcut import checkpoint as store
 from meshcut import rpc
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
-from meshcut.runtime.disk_watch import DiskTimer
 from meshcut.runtime.input.ring import batches_ahead
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import listen_somewhere, network_towards
+from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Agent

@@ -10,7 +10,7 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.runtime.config import EventLines
-from meshcut.runtime.congestion import CongestionGuard
+from meshcut.runtime.os.congestion import CongestionGuard
 from meshcut.runtime.os.supervisor import Done
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
 from meshcut.runtime.protocol.messages import Timing

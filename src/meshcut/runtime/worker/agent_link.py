@@ -13,9 +13,9 @@ from typing import TypeVar
 
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.congestion import CongestionGuard
-from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.congestion import CongestionGuard
+from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import Cause, Failed, Fault, FromChild, Heartbeat, Join, Load, ToWorker
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease

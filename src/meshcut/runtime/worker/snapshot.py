@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
 from meshcut.checkpoint.shards import digest
 from meshcut.rpc import Secret
-from meshcut.runtime.disk_watch import WriterWatchdog
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.telemetry.timeline import Recorder
 

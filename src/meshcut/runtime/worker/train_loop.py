@@ -14,9 +14,9 @@ from meshcut import checkpoint as store
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import Metrics, to_message

@@ -21,10 +21,10 @@ from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
 from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
+from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
 from meshcut.runtime.protocol.nans import explain_stop
-from meshcut.runtime.protocol.stragglers import Stragglers
 from meshcut.runtime.protocol.wait_notice import WaitNotice
 
 LOG_PATIENCE_S = 60.0

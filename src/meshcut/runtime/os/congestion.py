@@ -5,9 +5,10 @@ dozens of connections with large segments can overflow a slow link's queue for g
 lost. And on a link with a deep queue it sees no loss until packets wait for seconds. Either way, heartbeats share the
 link with the data, and a machine that is only slow looks dead (journal/slow-links.md).
 
-So each process watches the kernel's statistics of its connections to each other host. While they show an overloaded
-link, it caps the connections' pacing rate just below what they deliver. It raises the cap when the overload has passed,
-and then removes it. On a healthy link it changes nothing.
+So each process watches the kernel's statistics of its connections to each other host. Once a connection has come
+close to a timeout, and while the link stays overloaded, it caps the connections' pacing rate just below what they
+deliver. It raises the cap when the overload has passed, and then removes it. Pacing costs throughput, so loss that
+endangers no timeout is left to TCP.
 """
 
 import contextlib
@@ -25,6 +26,10 @@ MIN_QUEUE_S = 0.02
 """Loss with less queueing delay than this is not caused by our traffic, so sending less would not cure it."""
 MAX_QUEUE_S = 0.5
 """The queueing delay above which a link counts as overloaded without any loss."""
+NEAR_TIMEOUT_S = 1.0
+"""A connection whose retransmissions have backed off this far is on its way to the five seconds that end a lease."""
+ALERT_PERIODS = 20
+"""For this many periods of traffic after such a near miss, overload lowers the cap."""
 BULK_BYTES = 8 << 10
 """A connection that sends less in one period carries only control messages, and says little about the link."""
 MIN_BYTES_PER_S = 64 << 10
@@ -33,7 +38,7 @@ CALM_PERIODS = 20
 
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED = 2**64 - 1
-_TCP_INFO = struct.Struct("=68xI48xQ20xI16xQQ16xQQ")
+_TCP_INFO = struct.Struct("=2xB5xI56xI48xQ20xI16xQQ16xQQ")
 """The fields of Linux's `struct tcp_info` that `_read_counters` names. The kernel only ever appends to it."""
 
 
@@ -47,6 +52,8 @@ class Traffic(NamedTuple):
     """The time for which they had something to send and the receiver had room, summed over the connections."""
     queue_s: float = 0.0
     """By how much the round trip now exceeds the shortest ever seen, on the worst connection."""
+    is_near_timeout: bool = False
+    """Whether some connection is now losing the same segment again and again."""
 
     def since(self, earlier: "Traffic") -> "Traffic":
         """Returns the traffic between an earlier reading of the same connection and this one."""
@@ -56,6 +63,7 @@ class Traffic(NamedTuple):
             self.delivered_bytes - earlier.delivered_bytes,
             self.busy_s - earlier.busy_s,
             self.queue_s,
+            self.is_near_timeout,
         )
 
     @staticmethod
@@ -67,6 +75,7 @@ class Traffic(NamedTuple):
             sum(part.delivered_bytes for part in parts),
             sum(part.busy_s for part in parts),
             max((part.queue_s for part in parts), default=0.0),
+            any(part.is_near_timeout for part in parts),
         )
 
     @property
@@ -83,23 +92,25 @@ class RateCap:
         self.bytes_per_s: float | None = None
         """The cap, or None if TCP is left alone."""
         self._floor = 0.0
-        self._calm_periods = CALM_PERIODS
+        self._calm_periods = 0
+        self._alert_periods = 0
 
     def update(self, traffic: Traffic) -> None:
         """Takes account of one period's traffic."""
-        if traffic.delivered_bytes <= 0 or traffic.busy_s <= 0:
+        if traffic.is_near_timeout or traffic.queue_s >= MAX_QUEUE_S:
+            self._alert_periods = ALERT_PERIODS
+        if traffic.delivered_bytes < BULK_BYTES or traffic.busy_s <= 0:
             return  # The link is idle or cut, and neither says how fast it is.
-        if not traffic.is_overload:
+        if self._alert_periods and traffic.is_overload:
+            self._decrease(traffic.delivered_bytes / traffic.busy_s)
+        elif self.bytes_per_s:
             self._calm_periods += 1
             growth = 1 + 0.05 * self._calm_periods
-            is_needed = self.bytes_per_s and self._calm_periods < CALM_PERIODS
-            self.bytes_per_s = self.bytes_per_s * growth if self.bytes_per_s and is_needed else None
-            return
-        is_repeated, self._calm_periods = self._calm_periods < 2, 0
-        if is_repeated or self.bytes_per_s:  # One burst of losses is normal when a collective begins.
-            self._decrease(traffic.delivered_bytes / traffic.busy_s)
+            self.bytes_per_s = self.bytes_per_s * growth if self._calm_periods < CALM_PERIODS else None
+        self._alert_periods = max(self._alert_periods - 1, 0)
 
     def _decrease(self, goodput: float) -> None:
+        self._calm_periods = 0
         # The floor follows only what the link itself allowed. If it followed the cap, random loss would drive it to 0.
         if self.bytes_per_s is None or goodput < self.bytes_per_s / 2:
             self._floor = max(goodput / 3, MIN_BYTES_PER_S)
@@ -121,7 +132,8 @@ class CongestionGuard:
         for inode, host, connection in _connections():
             with contextlib.suppress(OSError):
                 self._counters[inode] = counters = _read_counters(connection)
-                if (period := counters.since(earlier.get(inode, Traffic()))).sent_bytes >= BULK_BYTES:
+                period = counters.since(earlier.get(inode, Traffic()))
+                if period.sent_bytes >= BULK_BYTES or period.is_near_timeout:
                     periods[host].append(period)
         were_capped = {host for host, cap in self._caps.items() if cap.bytes_per_s}
         for host, parts in periods.items():
@@ -153,6 +165,7 @@ def _connections() -> Iterator[tuple[int, str, socket.socket]]:
 def _read_counters(connection: socket.socket) -> Traffic:
     """Kernels before 4.19 do not count the bytes sent, so their connections look idle and are left alone."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
-    rtt_us, acked_bytes, min_rtt_us, busy_us, receiver_full_us, sent_bytes, resent_bytes = _TCP_INFO.unpack(info)
+    timeouts, rto_us, rtt_us, acked, min_rtt_us, busy_us, receiver_full_us, sent, resent = _TCP_INFO.unpack(info)
     queue_s = max(rtt_us - min_rtt_us, 0) / 1e6
-    return Traffic(sent_bytes, resent_bytes, acked_bytes, (busy_us - receiver_full_us) / 1e6, queue_s)
+    is_backing_off = timeouts >= 2 and rto_us >= NEAR_TIMEOUT_S * 1e6
+    return Traffic(sent, resent, acked, (busy_us - receiver_full_us) / 1e6, queue_s, is_backing_off)
