@@ -7,8 +7,9 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd import EtcdCluster
-from meshcut.checkpoint.etcd_members import Members, make_certificates
+from meshcut.checkpoint.etcd.certificates import make_certificates
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.members import Members
 from meshcut.rpc import Address
 
 
@@ -51,7 +52,7 @@ class TrialCluster(contextlib.AbstractContextManager):
 
     def wait_for(self, *indices):
         for index in indices:
-            EtcdCluster(self.settings(index), patience_s=120).call("/kv/range", {"key": "AA=="})
+            EtcdCluster(self.settings(index), retry_for_s=120).call("/kv/range", {"key": "AA=="})
 
     def kill(self, *indices):
         for index in indices:

@@ -11,7 +11,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint.etcd import EtcdCluster
+from meshcut.checkpoint.etcd.client import EtcdCluster
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import flip_byte, meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
@@ -143,7 +143,7 @@ def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped
 
     def log_at(index):
         etcd = checkpoint.Etcd.of([members[index]], "run", tls)
-        EtcdCluster(etcd, patience_s=120).call("/kv/range", {"key": "AA=="})
+        EtcdCluster(etcd, retry_for_s=120).call("/kv/range", {"key": "AA=="})
         return checkpoint.open_log(tmp_path / "run", etcd)
 
     with member(0, "--new"), member(1, "--new"):
@@ -158,7 +158,7 @@ def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped
 def test_a_member_that_finds_itself_removed_rejoins(tmp_path):
     first = free_ports(6)
     members = [f"127.0.0.1:{first + port}" for port in (0, 2, 4)]
-    others, third = (EtcdCluster(checkpoint.Etcd.of(some, ""), patience_s=120) for some in (members[:2], members[2:]))
+    others, third = (EtcdCluster(checkpoint.Etcd.of(some, ""), retry_for_s=120) for some in (members[:2], members[2:]))
 
     def third_ids():
         listed = others.call("/cluster/member/list", {}).members
@@ -189,7 +189,7 @@ def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the
             )
 
         endpoints = stack.enter_context(background("etcd", tmp_path / "etcd", "--members", members))
-        EtcdCluster(checkpoint.Etcd.of(endpoints.split(","), ""), patience_s=120).call("/kv/range", {"key": "AA=="})
+        EtcdCluster(checkpoint.Etcd.of(endpoints.split(","), ""), retry_for_s=120).call("/kv/range", {"key": "AA=="})
         machines = [agent("a"), agent("b")]
         options = ("--listen", address, "--workers", 0, "--etcd", endpoints, "--keep", 0, "--commit-every", 10)
         run = stack.enter_context(train(tmp_path / "run", *common, *options, "--set", f"hurry={hurry}"))

@@ -4,15 +4,26 @@ import socket
 
 import pytest
 
-from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import (
+    CopyService,
+    Damaged,
+    Machine,
+    Placement,
+    Save,
+    SaveFailed,
+    Schema,
+    Shards,
+    Unreachable,
+    read_saved,
+)
 from meshcut.checkpoint.replication import peers
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
 
 SECRET = rpc.Secret.generate()
 MESH = Mesh.of({"x": 4})
-SCHEMA = store.Schema.of(MESH, [leaf(MESH, "w", (700, 1001), "float32", None, "x"), leaf(MESH, "n", (), "int32")])
+SCHEMA = Schema.of(MESH, [leaf(MESH, "w", (700, 1001), "float32", None, "x"), leaf(MESH, "n", (), "int32")])
 
 
 class Machines:
@@ -21,20 +32,20 @@ class Machines:
     async def start(self, root, copies=2):
         self.log_dir = root / "coordinator"
         self.log = start_run(self.log_dir, SCHEMA)
-        self.shards = [store.Shards(root / f"m{index}") for index in range(4)]
+        self.shards = [Shards(root / f"m{index}") for index in range(4)]
         self.services = [await self.serve(index) for index in range(4)]
         self.place(copies)
         return self
 
     async def serve(self, index):
-        return await store.CopyService.start(self.shards[index], SECRET, f"m{index}", rpc.Address())
+        return await CopyService.start(self.shards[index], SECRET, f"m{index}", rpc.Address())
 
     def place(self, copies=2):
-        machines = (store.Machine(s.name, s.address, (rank,)) for rank, s in enumerate(self.services))
-        self.log.record_placement(store.Placement(tuple(machines), copies))
+        machines = (Machine(s.name, s.address, (rank,)) for rank, s in enumerate(self.services))
+        self.log.record_placement(Placement(tuple(machines), copies))
 
     async def commit(self, step):
-        save, state, checksums = store.Save(self.log.generation, step), state_at(SCHEMA, step), []
+        save, state, checksums = Save(self.log.generation, step), state_at(SCHEMA, step), []
         for rank, (shards, service) in enumerate(zip(self.shards, self.services, strict=True)):
             checksums.append(shards.write(SCHEMA, save, rank, blocks_of(SCHEMA, state, rank)))
             await service.replicate(self.log.placement, save, {rank: checksums[-1]})
@@ -70,20 +81,20 @@ async def test_each_shard_is_on_as_many_machines_as_asked(machines, _):
     machines.place(copies=3)
     assert machines.holders(await machines.commit(2), 3) == [0, 1, 3]
     machines.place(copies=5)
-    with pytest.raises(store.SaveFailed, match="on 4 of 5 machines"):
+    with pytest.raises(SaveFailed, match="on 4 of 5 machines"):
         await machines.commit(3)
 
 
 @on_machines
 async def test_a_failing_disk_is_passed_over_and_a_bad_original_is_not_copied(machines, _):
-    save = store.Save(1, 1)
+    save = Save(1, 1)
     checksum = machines.shards[0].write(SCHEMA, save, 0, blocks_of(SCHEMA, state_at(SCHEMA, 1), 0))
     machines.shards[1]._disk = FragileDisk(fail_at=4, failure=OSError)
     await machines.services[0].replicate(machines.log.placement, save, {0: checksum})
     assert machines.holders(save, 0) == [0, 2]
 
     flip_byte(machines.shards[0].path(save, 0), -5)
-    with pytest.raises(store.SaveFailed, match="fails its checksum"):
+    with pytest.raises(SaveFailed, match="fails its checksum"):
         await machines.services[0].replicate(machines.log.placement, save, {0: checksum})
     assert machines.shards[2].path(save, 0).read_bytes() != machines.shards[0].path(save, 0).read_bytes()
 
@@ -118,12 +129,12 @@ async def test_a_shard_is_called_damaged_only_when_every_machine_has_answered(ma
     save = await machines.commit(1)
     machines.shards[1].path(save, 1).unlink()
     machines.services[2].close()
-    with pytest.raises(store.Unreachable, match=r"shard 1: .*m2 does not answer"):
+    with pytest.raises(Unreachable, match=r"shard 1: .*m2 does not answer"):
         await machines.read_on(0)
     shutil.rmtree(machines.shards[2].run_dir)
     machines.services[2] = await machines.serve(2)
     machines.place()
-    with pytest.raises(store.Damaged, match=r"shard 1: .*the copy on m2 is missing"):
+    with pytest.raises(Damaged, match=r"shard 1: .*the copy on m2 is missing"):
         await machines.read_on(0)
     assert "shard 1 of step 1" in (await machines.services[2].heal(machines.log.checkpoint()))[0]
 
@@ -140,7 +151,7 @@ async def test_a_silent_machine_is_passed_over(machines, monkeypatch):
 @on_machines
 async def test_an_export_pins_its_commit_on_every_machine(machines, _):
     first = await machines.commit(1)
-    reading = store.read_saved(machines.log_dir, secret=SECRET)
+    reading = read_saved(machines.log_dir, secret=SECRET)
     reader = await asyncio.to_thread(reading.__enter__)
     await machines.commit(2)
     last = await machines.commit(3)

@@ -13,7 +13,7 @@ from tests.checkpoint.support import MESH, blocks_of, leaf, state_at
 
 def digest_of(schema: checkpoint.Schema, state: dict[str, np.ndarray]) -> str:
     blocks = (blocks_of(schema, state, rank, padding=rank) for rank in range(schema.mesh.size))
-    return digest.spell(digest.add(digest.share(schema, rank, own) for rank, own in enumerate(blocks)))
+    return digest.to_text(digest.combine(digest.partial_digest(schema, rank, own) for rank, own in enumerate(blocks)))
 
 
 @pytest.mark.parametrize("dtype", ["bool", "bfloat16", "float32", "int64", "complex128"])

@@ -1,13 +1,14 @@
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
 
 from meshcut import checkpoint
-from meshcut.checkpoint import etcd
-from meshcut.checkpoint.etcd_wal import log_end
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.wal import log_end
 from meshcut.errors import BadInput
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import assert_holds_step, save_step, small_schema, start_run
@@ -40,7 +41,7 @@ def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path):
         checkpoint.remember_etcd(run_dir, cluster.settings())
         with checkpoint.read_saved(run_dir) as reader:
             assert_holds_step(reader)
-        stranger = etcd.EtcdCluster(replace(cluster.settings(), cert_file=None, key_file=None), patience_s=0)
+        stranger = EtcdCluster(replace(cluster.settings(), cert_file=None, key_file=None), retry_for_s=0)
         with pytest.raises(checkpoint.LogUnavailable):
             stranger.call("/kv/range", {"key": "AA=="})
 
@@ -72,7 +73,7 @@ def test_a_minority_neither_writes_nor_answers(cluster, tmp_path):
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_member_that_lost_data_rejoins_as_new_and_catches_up(cluster, tmp_path, disk):
     def member_ids():
-        listed = etcd.EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {})
+        listed = EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {})
         return {member.id for member in listed.members}
 
     log, before = start_run(tmp_path, small_schema(), etcd=cluster.settings(1, 2)), member_ids()
@@ -128,6 +129,28 @@ def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls)
         assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1, 2]] * 3
 
 
+def test_etcd_by_itself_would_lose_that_commit(cluster, tmp_path):
+    """This is why members compare their logs. If a newer etcd fails this test, log_comparison.py can go."""
+    commit_what_only_member_1_keeps(cluster, tmp_path)
+    for index in (0, 2):
+        command = cluster.members.command(cluster.members.addresses[index], cluster.data_dir(index))
+        cluster.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    cluster.wait_for(0, 2)
+    assert 2 not in steps(tmp_path, cluster.settings(0, 2))
+
+
+def test_members_that_cannot_read_their_logs_say_so_and_keep_their_data(cluster):
+    def interrupt(message):
+        raise InterruptedError(message)
+
+    cluster.kill(0, 1, 2)
+    (file,) = cluster.data_dir(0).glob("member/wal/*.wal")
+    file.write_bytes(b"another format")
+    with pytest.raises(InterruptedError, match="write-ahead log cannot be read"):
+        cluster.start(0, say=interrupt)
+    assert file.read_bytes() == b"another format"
+
+
 def test_a_member_keeps_its_disk_until_the_others_have_committed_without_it(cluster):
     """They may lose their majority just after answering, and one of them may not have caught up."""
 
@@ -155,7 +178,7 @@ def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, t
 
 def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
     start_run(tmp_path, small_schema(), etcd=cluster.settings(0)).commit(1, CHECKSUMS)
-    member = etcd.EtcdCluster(cluster.settings(0))._members[0][1]
+    member = EtcdCluster(cluster.settings(0))._members[0][1]
     status = member.post(member.get_url("/maintenance/status"), json={})
     cluster.kill(0, 1, 2)
     term, position = log_end(cluster.data_dir(0))

@@ -9,10 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint import etcd
+from meshcut.checkpoint import etcd, remembered_etcd
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.replication import peers
-from meshcut.checkpoint.run_dir import remembered_etcd
 from meshcut.cli.status import status
 from meshcut.errors import BadInput, MeshcutError
 from tests.checkpoint.support import small_schema, write_step

@@ -10,7 +10,21 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from meshcut import checkpoint as store
+from meshcut.checkpoint import (
+    Commit,
+    Damaged,
+    Disk,
+    Fenced,
+    LogUnavailable,
+    Save,
+    SaveFailed,
+    Schema,
+    Shards,
+    is_live,
+    lock_run,
+    open_log,
+    read_saved,
+)
 from meshcut.checkpoint.log import entries, files
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.errors import BadInput
@@ -34,52 +48,52 @@ def steps(log):
 
 
 def entry_path(run_dir, index):
-    return Path(FileLog(run_dir / "log", store.Disk()).place(index))
+    return Path(FileLog(run_dir / "log", Disk()).place(index))
 
 
 def run_with_steps(run_dir, count, keep):
     """Entry 0 is the generation, 1 the run, and step n is entry n + 1."""
-    log, shards = start_run(run_dir, small_schema()), store.Shards(run_dir)
+    log, shards = start_run(run_dir, small_schema()), Shards(run_dir)
     for step in range(1, count + 1):
         save_step(log, shards, step, keep)
     return log, shards
 
 
 def test_opening_creates_nothing(tmp_path):
-    log = store.open_log(tmp_path / "new")
+    log = open_log(tmp_path / "new")
     assert (log.run, log.latest, log.generation, log.checkpoint(), os.listdir(tmp_path)) == (None, None, 0, None, [])
 
 
 @pytest.mark.parametrize(("keep", "kept"), [(1, [5]), (2, [4, 5]), (3, [3, 4, 5]), (None, [1, 2, 3, 4, 5])])
 def test_retention(tmp_path, keep, kept):
     _, shards = run_with_steps(tmp_path, 5, keep)
-    assert steps(store.open_log(tmp_path)) == [save.step for save in shards.saves()] == kept
+    assert steps(open_log(tmp_path)) == [save.step for save in shards.saves()] == kept
 
 
 def test_a_replaced_leader_can_write_nothing(tmp_path):
     old = start_run(tmp_path, small_schema())
-    new = store.open_log(tmp_path)
+    new = open_log(tmp_path)
     old.commit(1, CHECKSUMS)
     assert new.begin_generation("new") == 2
     assert new.latest.step == 1
     for write in (lambda: old.commit(2, CHECKSUMS), lambda: old.begin_generation("old")) * 2:
-        with pytest.raises(store.Fenced, match="led by new"):
+        with pytest.raises(Fenced, match="led by new"):
             write()
     old.refresh()
-    with pytest.raises(store.Fenced):
+    with pytest.raises(Fenced):
         old.commit(2, CHECKSUMS)
-    assert steps(store.open_log(tmp_path)) == [1]
+    assert steps(open_log(tmp_path)) == [1]
 
 
 def test_one_of_many_standbys_wins(tmp_path):
     start_run(tmp_path, small_schema())
 
     def take_over(log):
-        with contextlib.suppress(store.Fenced):
+        with contextlib.suppress(Fenced):
             return log.begin_generation("standby")
 
     with ThreadPoolExecutor(8) as threads:
-        generations = list(threads.map(take_over, [store.open_log(tmp_path) for _ in range(8)]))
+        generations = list(threads.map(take_over, [open_log(tmp_path) for _ in range(8)]))
     assert (generations.count(2), generations.count(None)) == (1, 7)
 
 
@@ -93,14 +107,14 @@ def test_an_unknown_outcome_is_settled_by_the_next_write(tmp_path, monkeypatch, 
     def time_out(*args):
         if lands:
             create(*args)
-        raise store.LogUnavailable
+        raise LogUnavailable
 
-    with monkeypatch.context() as patch, pytest.raises(store.LogUnavailable):
+    with monkeypatch.context() as patch, pytest.raises(LogUnavailable):
         patch.setattr(FileLog, "create", time_out)
         log.commit(2, CHECKSUMS)
-    assert not log.retained.is_garbage(store.Save(1, 2))
+    assert not log.retained.is_garbage(Save(1, 2))
     log.commit(next_step, CHECKSUMS)
-    assert steps(log) == steps(store.open_log(tmp_path)) == [2 if lands and next_step == 3 else 1, next_step]
+    assert steps(log) == steps(open_log(tmp_path)) == [2 if lands and next_step == 3 else 1, next_step]
 
 
 def test_going_back_is_recorded_and_frees_the_later_steps(tmp_path):
@@ -109,11 +123,11 @@ def test_going_back_is_recorded_and_frees_the_later_steps(tmp_path):
         log.begin_generation("leader", back_to_step=1)
     log.begin_generation("leader", back_to_step=2)
     shards.collect(log.retained)
-    assert steps(store.open_log(tmp_path)) == [save.step for save in shards.saves()] == [2]
+    assert steps(open_log(tmp_path)) == [save.step for save in shards.saves()] == [2]
     save_step(log, shards, 3)
-    assert [commit.save for commit in store.open_log(tmp_path).commits] == [(1, 2), (2, 3)]
+    assert [commit.save for commit in open_log(tmp_path).commits] == [(1, 2), (2, 3)]
     log.begin_generation("leader", back_to_step=0)
-    assert store.open_log(tmp_path).latest is None
+    assert open_log(tmp_path).latest is None
 
 
 @pytest.mark.parametrize("damage", ["flip", "empty", "copy"])
@@ -124,55 +138,55 @@ def test_a_damaged_last_entry_is_named_and_passed_only_on_request(tmp_path, dama
         flip_byte(path, 60)
     else:
         path.write_bytes(entry_path(tmp_path, 3).read_bytes() if damage == "copy" else b"")
-    with pytest.raises(store.Damaged, match=str(path)):
-        store.open_log(tmp_path)
-    with store.read_saved(tmp_path, step=2) as reader:
+    with pytest.raises(Damaged, match=str(path)):
+        open_log(tmp_path)
+    with read_saved(tmp_path, step=2) as reader:
         assert_holds_step(reader)
-    assert store.open_log(tmp_path, skip_damaged=True).begin_generation("leader", back_to_step=2) == 3
-    assert store.open_log(tmp_path).latest.step == 2
+    assert open_log(tmp_path, skip_damaged=True).begin_generation("leader", back_to_step=2) == 3
+    assert open_log(tmp_path).latest.step == 2
 
 
 def test_a_missing_commit_behind_an_intact_entry_is_named(tmp_path):
     log, _ = run_with_steps(tmp_path, 3, keep=2)
     log.begin_generation("leader")
     entry_path(tmp_path, 4).unlink()
-    with pytest.raises(store.Damaged, match=r"entry 4, .* is missing"):
-        store.open_log(tmp_path).checkpoint()
+    with pytest.raises(Damaged, match=r"entry 4, .* is missing"):
+        open_log(tmp_path).checkpoint()
 
 
 def test_a_log_that_has_lost_its_newest_entries_is_named_and_passed_only_on_request(tmp_path):
-    log, shards = start_run(tmp_path, small_schema()), store.Shards(tmp_path)
+    log, shards = start_run(tmp_path, small_schema()), Shards(tmp_path)
     for step in (1, 2, 3):
         save_step(log, shards, step, keep=None)
     for entry in sorted(tmp_path.glob("log/*/*"))[-2:]:
         entry.unlink()
-    with pytest.raises(store.Damaged, match=r"000000004\.json, is missing"):
-        store.open_log(tmp_path)
-    store.open_log(tmp_path, skip_damaged=True).begin_generation("user", back_to_step=1)
-    assert store.open_log(tmp_path).latest.step == 1
+    with pytest.raises(Damaged, match=r"000000004\.json, is missing"):
+        open_log(tmp_path)
+    open_log(tmp_path, skip_damaged=True).begin_generation("user", back_to_step=1)
+    assert open_log(tmp_path).latest.step == 1
 
 
 def test_a_stray_file_far_beyond_the_end_of_the_log_is_an_error_and_no_hang(tmp_path):
     start_run(tmp_path, small_schema())
     (tmp_path / "log/999999").mkdir()
     (tmp_path / "log/999999/999999999.json").touch()
-    with pytest.raises(store.Damaged):
-        store.open_log(tmp_path, skip_damaged=True)
+    with pytest.raises(Damaged):
+        open_log(tmp_path, skip_damaged=True)
 
 
 def test_a_damaged_older_entry_does_not_stop_the_run(tmp_path):
     run_with_steps(tmp_path, 3, keep=3)
     flip_byte(entry_path(tmp_path, 3), 60)
     log = start_run(tmp_path, small_schema())
-    save_step(log, store.Shards(tmp_path), 4, keep=3)
+    save_step(log, Shards(tmp_path), 4, keep=3)
     assert log.checkpoint().commit.step == 4
 
 
 def test_a_lost_log_is_not_mistaken_for_a_new_run(tmp_path):
     run_with_steps(tmp_path, 1, keep=2)
     shutil.rmtree(tmp_path / "log")
-    with pytest.raises(store.Damaged, match="lost entries"):
-        store.open_log(tmp_path)
+    with pytest.raises(Damaged, match="lost entries"):
+        open_log(tmp_path)
 
 
 def test_opening_reads_a_few_entries_however_long_the_log(monkeypatch):
@@ -182,19 +196,19 @@ def test_opening_reads_a_few_entries_however_long_the_log(monkeypatch):
         log.commit(step, CHECKSUMS)
     read, indices = FileLog.read, []
     monkeypatch.setattr(FileLog, "read", lambda self, index: indices.append(index) or read(self, index))
-    assert store.open_log("/run", disk=disk).checkpoint().commit.step == 2499
+    assert open_log("/run", disk=disk).checkpoint().commit.step == 2499
     assert indices == [2501, 1]
 
 
 def test_a_commit_of_512_ranks_is_small_and_a_large_plan_is_cut_up(tmp_path):
     run = run_of(small_schema(Mesh.of({"data": 64, "model": 8})), plan_file=os.urandom(2_000_000))
-    log = store.open_log(tmp_path)
+    log = open_log(tmp_path)
     log.begin_generation("leader")
     log.record_run(run)
     log.commit(1, [2**64 - 1] * 512)
     sizes = [path.stat().st_size for path in sorted(tmp_path.glob("log/*/*"))]
     assert max(sizes) < 1_000_000 and sizes[-1] < 6000
-    assert store.open_log(tmp_path).run == run
+    assert open_log(tmp_path).run == run
 
 
 def test_each_commit_keeps_the_mesh_that_wrote_it(tmp_path):
@@ -202,14 +216,14 @@ def test_each_commit_keeps_the_mesh_that_wrote_it(tmp_path):
     log.record_run(run_of(small_schema(Mesh.of({"data": 3, "model": 1}))))
     save_step(log, shards, 2)
     for step, size in [(1, 4), (2, 3)]:
-        with store.read_saved(tmp_path, step) as reader:
+        with read_saved(tmp_path, step) as reader:
             assert reader.schema.mesh.size == size
             assert_holds_step(reader)
 
 
 def test_differences_say_what_changed():
     old = run_of(small_schema())
-    fewer = store.Schema.of(old.schema.mesh, old.schema.leaves[:2])
+    fewer = Schema.of(old.schema.mesh, old.schema.leaves[:2])
     assert old.differences(old) == {}
     assert old.differences(replace(old, seed=3, numerics={"isa": "avx512"}, schema=fewer)) == {
         "seed": "was 0, is now 3",
@@ -219,9 +233,9 @@ def test_differences_say_what_changed():
 
 
 def test_a_commit_is_not_collected_while_it_is_read(tmp_path):
-    with store.lock_run(tmp_path):
+    with lock_run(tmp_path):
         log, shards = run_with_steps(tmp_path, 1, keep=1)
-        with store.read_saved(tmp_path) as reader:
+        with read_saved(tmp_path) as reader:
             for step in (2, 3, 4):
                 save_step(log, shards, step, keep=1)
             assert [save.step for save in shards.saves()] == [1, 4]
@@ -241,26 +255,26 @@ def test_a_stale_collector_removes_nothing_that_is_needed(tmp_path):
 
 
 def test_a_live_directory_is_locked(tmp_path):
-    with store.lock_run(tmp_path, shared=True), store.lock_run(tmp_path, shared=True):
-        assert store.is_live(tmp_path)
-        with pytest.raises(BadInput, match="in use"), store.lock_run(tmp_path):
+    with lock_run(tmp_path, shared=True), lock_run(tmp_path, shared=True):
+        assert is_live(tmp_path)
+        with pytest.raises(BadInput, match="in use"), lock_run(tmp_path):
             pass
-    assert not store.is_live(tmp_path)
+    assert not is_live(tmp_path)
 
 
 def train(disk, confirmed):
-    log, shards = start_run("/a/run", small_schema(), disk=disk), store.Shards("/a/run", disk)
+    log, shards = start_run("/a/run", small_schema(), disk=disk), Shards("/a/run", disk)
     first = log.latest.step + 1 if log.latest else 1
     for step in range(first, first + 3):
-        with contextlib.suppress(store.SaveFailed, store.LogUnavailable):
+        with contextlib.suppress(SaveFailed, LogUnavailable):
             confirmed.append(save_step(log, shards, step, keep=1).step)
 
 
 def assert_nothing_is_lost(disk, confirmed):
-    checkpoint = store.open_log("/a/run", disk=disk).checkpoint()
+    checkpoint = open_log("/a/run", disk=disk).checkpoint()
     assert (checkpoint.commit.step if checkpoint else 0) >= max(confirmed, default=0)
     if checkpoint:
-        with store.Shards("/a/run", disk).reader(checkpoint) as reader:
+        with Shards("/a/run", disk).reader(checkpoint) as reader:
             assert_holds_step(reader)
 
 
@@ -273,7 +287,7 @@ def test_no_confirmed_step_is_lost_to_a_failure_at_any_write_or_sync(monkeypatch
     chance = random.Random(0)
     for fail_at in range(1, undisturbed.changes + 2):
         disk, confirmed = FragileDisk(fail_at, failure), []
-        with contextlib.suppress(PowerLoss, store.LogUnavailable):
+        with contextlib.suppress(PowerLoss, LogUnavailable):
             train(disk, confirmed)
         disk.restart(lambda: chance.random() < survival)
         assert_nothing_is_lost(disk, confirmed)
@@ -286,7 +300,7 @@ def test_no_confirmed_step_is_lost_to_a_failure_at_any_write_or_sync(monkeypatch
 
 @given(st.integers(0, 200), st.integers(0, 9), st.binary(max_size=9), st.booleans())
 def test_any_bytes_are_the_entry_or_an_error(start, length, noise, reseal):
-    entry = entries.Entry(entries.FORMAT, 7, "writer", 0, entries.Head(1), store.Commit(1, 2, bytes(16)))
+    entry = entries.Entry(entries.FORMAT, 7, "writer", 0, entries.Head(1), Commit(1, 2, bytes(16)))
     data = bytearray(entries.encode(entry))
     data[start : start + length] = noise
     with contextlib.suppress(ValueError):
@@ -302,6 +316,6 @@ def test_a_new_directory_of_entries_makes_the_entry_before_it_durable(monkeypatc
     with monkeypatch.context() as patch:
         patch.setattr(disk, "sync_directory", lambda _: None)
         log.commit(1, CHECKSUMS)
-    store.open_log("/run", disk=disk).begin_generation("successor")
+    open_log("/run", disk=disk).begin_generation("successor")
     disk.restart(lambda: False)
-    assert store.open_log("/run", disk=disk).latest.step == 1
+    assert open_log("/run", disk=disk).latest.step == 1

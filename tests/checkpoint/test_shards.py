@@ -8,8 +8,8 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshcut import checkpoint as store
-from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint import SCRATCH_BYTES, Checkpoint, Commit, Damaged, Save, SavedLeaf, Schema, Shards, digest
+from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes, schema, shard_file
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, Sharding
@@ -24,12 +24,12 @@ from tests.checkpoint.support import (
     write_step,
 )
 
-SAVE = store.Save(1, 5)
+SAVE = Save(1, 5)
 DTYPES = ["float32", "bfloat16", "bool", "int8", "uint32", "complex128", "float8_e4m3fn", "int64"]
 
 
 def saved(shards, saved_schema):
-    return store.Checkpoint(store.Commit.of(SAVE, write_step(shards, saved_schema, SAVE)), saved_schema)
+    return Checkpoint(Commit.of(SAVE, write_step(shards, saved_schema, SAVE)), saved_schema)
 
 
 @st.composite
@@ -41,8 +41,8 @@ def schemas(draw, arrays):
         for part in draw(st.permutations(mesh.sub_axes)):
             if (dim := draw(st.integers(-1, len(shape) - 1))) >= 0:
                 dims[dim] += (part,)
-        leaves.append(store.SavedLeaf(f"leaf{index}", shape, dtype, Sharding(tuple(dims))))
-    return store.Schema.of(mesh, leaves)
+        leaves.append(SavedLeaf(f"leaf{index}", shape, dtype, Sharding(tuple(dims))))
+    return Schema.of(mesh, leaves)
 
 
 ARRAYS = st.lists(st.tuples(st.lists(st.integers(0, 11), max_size=3).map(tuple), st.sampled_from(DTYPES)), max_size=4)
@@ -52,13 +52,13 @@ ARRAYS = st.lists(st.tuples(st.lists(st.integers(0, 11), max_size=3).map(tuple),
 @given(ARRAYS.flatmap(lambda arrays: st.tuples(schemas(arrays), schemas(arrays))))
 def test_any_sharding_is_saved_exactly_once_and_restored_under_any_other(pair):
     old, new = pair
-    with mock.patch.object(schema, "MIN_SHARE_BYTES", 16), mock.patch.object(shard_file, "SLAB_BYTES", 64):
+    with mock.patch.object(schema, "MIN_PORTION_BYTES", 16), mock.patch.object(shard_file, "SLAB_BYTES", 64):
         for array in old.leaves:
             times = np.zeros(array.shape, int)
             for piece in filter(None, (old.piece(array, rank) for rank in range(old.mesh.size))):
                 boxes.view(times, boxes.whole(array.shape), piece.box)[...] += 1
             assert (times == 1).all()
-        shards = store.Shards("/run", FragileDisk())
+        shards = Shards("/run", FragileDisk())
         checkpoint = saved(shards, old)
         state = state_at(old, SAVE.step)
         for rank in range(new.mesh.size):
@@ -73,23 +73,23 @@ def test_replicas_share_the_writing_evenly():
     mesh = Mesh.of({"data": 64, "model": 8})
     leaves = [leaf(mesh, f"w{i}", (3, 5120, 20480), "float32", None, None, "model") for i in range(9)]
     leaves += [leaf(mesh, f"norm{i}", (5120,), "float32") for i in range(96)]
-    big = store.Schema.of(mesh, leaves)
+    big = Schema.of(mesh, leaves)
     sizes = [sum(boxes.volume(piece.box) for piece in big.pieces_of(rank)) for rank in range(mesh.size)]
     assert max(sizes) < 1.06 * np.mean(sizes)
     assert sum(any("norm" in piece.name for piece in big.pieces_of(rank)) for rank in range(mesh.size)) == 2
 
 
 def test_checksums_follow_the_values_but_not_padding_step_or_generation(tmp_path):
-    shards, small = store.Shards(tmp_path), small_schema()
+    shards, small = Shards(tmp_path), small_schema()
 
     def checksums(save, padding=0):
         return write_step(shards, small, save, padding)
 
-    assert checksums(store.Save(1, 5)) == checksums(store.Save(2, 5), padding=7) != checksums(store.Save(1, 6))
+    assert checksums(Save(1, 5)) == checksums(Save(2, 5), padding=7) != checksums(Save(1, 6))
 
 
 def test_the_safetensors_library_reads_a_shard(tmp_path):
-    shards = store.Shards(tmp_path)
+    shards = Shards(tmp_path)
     checkpoint = saved(shards, small_schema())
     tensors = safetensors.numpy.load_file(shards.path(SAVE, 3))
     assert tensors["params/w[5:9,4:7]"].tobytes() == state_at(checkpoint.schema, 5)["params/w"][5:, 4:].tobytes()
@@ -97,21 +97,21 @@ def test_the_safetensors_library_reads_a_shard(tmp_path):
 
 def test_saving_and_restoring_padded_blocks_stay_within_the_scratch_bound(tmp_path):
     mesh = Mesh.of({"x": 2})
-    uneven = store.Schema.of(mesh, [leaf(mesh, "w", (2000, 4001), "float32", None, "x")])
-    shards = store.Shards(tmp_path)
+    uneven = Schema.of(mesh, [leaf(mesh, "w", (2000, 4001), "float32", None, "x")])
+    shards = Shards(tmp_path)
     checkpoint = saved(shards, uneven)
     blocks = blocks_of(uneven, state_at(uneven, SAVE.step), 1)
     tracemalloc.start()
     shards.write(uneven, SAVE, 1, blocks)
-    store.digest.share(uneven, 1, blocks)
+    digest.partial_digest(uneven, 1, blocks)
     shards.restore(checkpoint, uneven, 1, blocks)
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert peak_bytes < store.SCRATCH_BYTES
+    assert peak_bytes < SCRATCH_BYTES
 
 
 def test_a_box_needs_only_the_shards_that_hold_it(tmp_path):
-    shards = store.Shards(tmp_path)
+    shards = Shards(tmp_path)
     checkpoint = saved(shards, small_schema())
     for rank in (0, 1, 2):
         shards.path(SAVE, rank).unlink()
@@ -122,14 +122,14 @@ def test_a_box_needs_only_the_shards_that_hold_it(tmp_path):
 
 
 def test_every_bad_shard_is_named_with_its_fault(tmp_path):
-    shards = store.Shards(tmp_path)
+    shards = Shards(tmp_path)
     checkpoint = saved(shards, small_schema())
-    write_step(shards, checkpoint.schema, store.Save(1, 6))
+    write_step(shards, checkpoint.schema, Save(1, 6))
     shards.path(SAVE, 0).unlink()
     flip_byte(shards.path(SAVE, 1), -1)
     shards.path(SAVE, 2).write_bytes(shards.path(SAVE, 2).read_bytes()[:-3])
-    shards.path(store.Save(1, 6), 3).replace(shards.path(SAVE, 3))
-    with pytest.raises(store.Damaged) as damage, shards.reader(checkpoint) as reader:
+    shards.path(Save(1, 6), 3).replace(shards.path(SAVE, 3))
+    with pytest.raises(Damaged) as damage, shards.reader(checkpoint) as reader:
         reader.verify()
     faults = ["is missing", "fails its checksum in params/b[4:7]", "has ", "is damaged, or is not the shard"]
     for rank, fault in enumerate(faults):
@@ -137,30 +137,30 @@ def test_every_bad_shard_is_named_with_its_fault(tmp_path):
 
 
 def test_a_leaf_that_changed_type_is_refused(tmp_path):
-    shards = store.Shards(tmp_path)
+    shards = Shards(tmp_path)
     with shards.reader(saved(shards, small_schema())) as reader, pytest.raises(BadInput, match=r"saved as int32\[\]"):
-        reader.read_block(store.SavedLeaf("count", (), "float32", Sharding(())), 0, np.empty((), "float32"))
+        reader.read_block(SavedLeaf("count", (), "float32", Sharding(())), 0, np.empty((), "float32"))
 
 
 @settings(max_examples=300, deadline=None)
 @given(st.integers(0, 500), st.integers(0, 9), st.binary(max_size=9))
 def test_any_change_to_a_shard_is_detected(start, length, noise):
     disk = FragileDisk()
-    shards = store.Shards("/run", disk)
+    shards = Shards("/run", disk)
     checkpoint = saved(shards, small_schema())
     data = disk._node(shards.path(SAVE, 0)).now
     before = bytes(data)
     data[start : start + length] = noise
     with (
         shards.reader(checkpoint) as reader,
-        contextlib.nullcontext() if data == before else pytest.raises(store.Damaged),
+        contextlib.nullcontext() if data == before else pytest.raises(Damaged),
     ):
         assert_holds_step(reader)
 
 
 @given(st.integers(0, 120), st.integers(0, 9), st.binary(max_size=9))
 def test_any_header_decodes_or_is_a_value_error(start, length, noise):
-    text = bytearray(tensor_format.encode_header([("w", "float32", (2, 3))], {"a": "b"})[8:])
+    text = bytearray(safetensors_header.encode_header([("w", "float32", (2, 3))], {"a": "b"})[8:])
     text[start : start + length] = noise
     with contextlib.suppress(ValueError):
-        tensor_format.decode_header(text)
+        safetensors_header.decode_header(text)

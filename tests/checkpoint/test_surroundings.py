@@ -9,8 +9,21 @@ import struct
 import pytest
 from safetensors.numpy import load_file
 
-from meshcut import checkpoint as store
 from meshcut.api.exporting import export
+from meshcut.checkpoint import (
+    Disk,
+    Etcd,
+    Schema,
+    Shards,
+    Unreachable,
+    is_live,
+    lock_run,
+    open_log,
+    open_weights,
+    read_saved,
+    refuse_if_live,
+    remember_etcd,
+)
 from meshcut.cli.etcd import etcd_settings
 from meshcut.errors import BadInput
 from tests.checkpoint.support import MESH, assert_holds_step, leaf, save_step, small_schema, start_run
@@ -18,11 +31,11 @@ from tests.checkpoint.support import MESH, assert_holds_step, leaf, save_step, s
 
 def saved_run(run_dir, schema=None):
     log = start_run(run_dir, schema or small_schema())
-    save_step(log, store.Shards(run_dir), 1)
+    save_step(log, Shards(run_dir), 1)
     return log
 
 
-class FlakyDisk(store.Disk):
+class FlakyDisk(Disk):
     """Calls numbered in `failing` fail with ESTALE, or with `flips` return a wrong bit."""
 
     def __init__(self, failing=(), flips=False):
@@ -46,7 +59,7 @@ class FlakyDisk(store.Disk):
 
 
 def read_latest(run_dir, log_disk, shard_disk):
-    with store.Shards(run_dir, shard_disk).reader(store.open_log(run_dir, disk=log_disk).checkpoint()) as reader:
+    with Shards(run_dir, shard_disk).reader(open_log(run_dir, disk=log_disk).checkpoint()) as reader:
         assert_holds_step(reader)
 
 
@@ -67,14 +80,14 @@ def test_a_bit_that_flips_in_one_read_of_a_shard_is_not_damage(tmp_path):
 
 def test_reads_that_go_on_failing_are_not_called_damage(tmp_path):
     saved_run(tmp_path)
-    with pytest.raises(store.Unreachable, match="Stale file handle"):
+    with pytest.raises(Unreachable, match="Stale file handle"):
         read_latest(tmp_path, None, FlakyDisk(range(10**6)))
 
 
 @pytest.mark.parametrize(("directory", "lock"), [(0o755, 0o600), (0o775, 0o660), (0o1777, 0o600)])
 def test_only_those_who_can_write_to_a_run_can_open_its_lock(tmp_path, directory, lock):
     tmp_path.chmod(directory)
-    with store.lock_run(tmp_path):
+    with lock_run(tmp_path):
         assert stat.S_IMODE((tmp_path / "lock").stat().st_mode) == lock
 
 
@@ -83,18 +96,18 @@ def test_a_read_lock_on_an_old_readable_lock_file_blocks_neither_training_nor_co
     (tmp_path / "lock").chmod(0o644)
     with open(tmp_path / "lock") as stranger:
         fcntl.fcntl(stranger, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0))
-        store.refuse_if_live(tmp_path)
-        with store.lock_run(tmp_path):
+        refuse_if_live(tmp_path)
+        with lock_run(tmp_path):
             log = saved_run(tmp_path)
-            save_step(log, store.Shards(tmp_path), 2, keep=1)
-            assert [save.step for save in store.Shards(tmp_path).saves()] == [2]
-            assert store.is_live(tmp_path)
+            save_step(log, Shards(tmp_path), 2, keep=1)
+            assert [save.step for save in Shards(tmp_path).saves()] == [2]
+            assert is_live(tmp_path)
 
 
 def test_an_export_that_cannot_pin_its_commit_does_not_call_it_damaged(tmp_path):
     log = saved_run(tmp_path)  # There is no lock file to open, as for a user who may only read.
-    with pytest.raises(store.Unreachable, match="was retired while"), store.read_saved(tmp_path) as reader:
-        save_step(log, store.Shards(tmp_path), 2, keep=1)
+    with pytest.raises(Unreachable, match="was retired while"), read_saved(tmp_path) as reader:
+        save_step(log, Shards(tmp_path), 2, keep=1)
         reader.verify()
 
 
@@ -114,7 +127,7 @@ def test_an_export_replaces_no_special_file_and_no_file_of_any_run(tmp_path):
 
 
 def test_an_export_writes_through_a_symbolic_link(tmp_path):
-    saved_run(tmp_path / "run", store.Schema.of(MESH, [leaf(MESH, "x", (3,), "int32")]))
+    saved_run(tmp_path / "run", Schema.of(MESH, [leaf(MESH, "x", (3,), "int32")]))
     (tmp_path / "latest").symlink_to(tmp_path / "target")
     export(tmp_path / "run", tmp_path / "latest")
     assert (tmp_path / "latest").is_symlink() and load_file(tmp_path / "target").keys() == {"x"}
@@ -125,7 +138,7 @@ def test_an_export_writes_through_a_symbolic_link(tmp_path):
     [(["__metadata__"], False), (["_METADATA"], True), ([".."], True), (["a/b", "a.b"], True), (["a", "a/b"], True)],
 )
 def test_an_export_refuses_leaf_names_that_its_format_cannot_hold(tmp_path, names, orbax):
-    saved_run(tmp_path / "run", store.Schema.of(MESH, [leaf(MESH, name, (3,), "int32") for name in names]))
+    saved_run(tmp_path / "run", Schema.of(MESH, [leaf(MESH, name, (3,), "int32") for name in names]))
     with pytest.raises(BadInput, match="leaf"):
         export(tmp_path / "run", tmp_path / "out", orbax=orbax)
     assert os.listdir(tmp_path) == ["run"]
@@ -136,7 +149,7 @@ def test_reading_orbax_runs_no_code_from_the_current_directory(tmp_path, monkeyp
     export(tmp_path / "run", tmp_path / "orbax", orbax=True)
     (tmp_path / "msgspec.py").write_text("raise SystemExit")
     monkeypatch.chdir(tmp_path)
-    with store.open_weights("run/../orbax") as weights:
+    with open_weights("run/../orbax") as weights:
         assert "count" in weights.names
 
 
@@ -145,5 +158,5 @@ def test_directories_of_one_name_have_their_own_logs_in_etcd_and_remember_them(t
         return etcd_settings(tmp_path / run_dir, "host:2379", "", None).name
 
     assert name("a/run") != name("b/run")
-    store.remember_etcd(tmp_path / "a/run", store.Etcd(("old:2379",), "1000-run"))
+    remember_etcd(tmp_path / "a/run", Etcd(("old:2379",), "1000-run"))
     assert name("a/run") == "1000-run"

@@ -18,7 +18,7 @@ from hypothesis import strategies as st
 from meshcut import checkpoint as store
 from meshcut import rpc
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.formats import orbax, tensor_format
+from meshcut.checkpoint.formats import orbax, safetensors_header
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.shards import shard_file
 from meshcut.cli.options import read_links
@@ -252,7 +252,7 @@ def test_a_shard_header_that_only_claims_to_be_large_gets_little_memory(tmp_path
         patch.setattr(shard_file, "SCRATCH_BYTES", 100)
         shard_file.ShardFile(shards.local_copy(save, 0), checksum).verify()
     with shards.path(save, 0).open("r+b") as file:
-        file.write(tensor_format.LENGTH.pack(1 << 24))
+        file.write(safetensors_header.LENGTH.pack(1 << 24))
     with allocating_under(store.SCRATCH_BYTES), pytest.raises(BadCopy):
         shard_file.ShardFile(shards.local_copy(save, 0), checksum)
 

@@ -18,7 +18,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.launch.result import Tally
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, STEPS, eventually, train
@@ -49,7 +49,7 @@ def end_of(trace_slice: dict) -> int:
 
 
 def test_goodput_leaves_out_the_start_pauses_and_steps_that_were_lost():
-    vitals = Vitals(last_step=100, started_at=1000.0)
+    vitals = RunMetrics(last_step=100, started_at=1000.0)
 
     def run_steps(steps: range, first_ends_at: float) -> None:
         for index, step in enumerate(steps):

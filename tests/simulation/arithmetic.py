@@ -52,7 +52,9 @@ def digest(ranks: int, step: int) -> str:
     """As one device that held the whole state would report it."""
     mesh = Mesh.of({"data": 1})
     whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
-    return checkpoint.digest.spell(checkpoint.digest.share(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)]))
+    return checkpoint.digest.to_text(
+        checkpoint.digest.partial_digest(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)])
+    )
 
 
 @dataclass

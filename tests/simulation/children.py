@@ -261,7 +261,7 @@ class WorkerProcess(ChildProcess):
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
         except store.SaveFailed as failure:
             error = str(failure)
-        share = store.digest.share(self.world.schema, rank, [self._snapshot])
+        share = store.digest.partial_digest(self.world.schema, rank, [self._snapshot])
         self._saving = False
         self.tell(m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, digest_share=share)))
         self.thread.unpark()

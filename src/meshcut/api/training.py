@@ -9,7 +9,7 @@ from meshcut.api.arguments import is_file, resolve_mesh
 from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, option_fields
 from meshcut.frontend import Job
 from meshcut.report.monitor import Monitor
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.runtime.telemetry.events import Observer
 
@@ -48,7 +48,7 @@ def train(
     """
     for_plan = cast(PlanOptions, {name: options.pop(name) for name in PlanOptions.__annotations__ if name in options})
     sizes = resolve_mesh(job, mesh, devices, settings, compiler_options(for_plan))
-    with Monitor(Vitals(steps), observers is None, tensorboard, metrics_port) as monitor:
+    with Monitor(RunMetrics(steps), observers is None, tensorboard, metrics_port) as monitor:
         training = runtime.Training(
             job if is_file(job) else Job.like(job, sizes),
             sizes,

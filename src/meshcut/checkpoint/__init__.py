@@ -1,14 +1,14 @@
 """Saved state: shard files, and the one log that says which of them count. See docs/storage.md."""
 
 from meshcut.checkpoint.disk import Disk, UncachedDisk
-from meshcut.checkpoint.etcd import Etcd
+from meshcut.checkpoint.etcd_settings import Etcd, default_etcd_name, remember_etcd, remembered_etcd
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
 from meshcut.checkpoint.formats.weights import check_weights, open_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
 from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import Checkpoint, Commit, Invocation, Machine, Nan, Placement, Retained, Run, Save
 from meshcut.checkpoint.replication.copies import CopyService
-from meshcut.checkpoint.run_dir import default_etcd_name, open_log, read_saved, remember_etcd
+from meshcut.checkpoint.run_dir import open_log, read_saved
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf, Schema
@@ -50,4 +50,5 @@ __all__ = [
     "read_saved",
     "refuse_if_live",
     "remember_etcd",
+    "remembered_etcd",
 ]

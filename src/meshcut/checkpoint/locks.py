@@ -76,7 +76,7 @@ def refuse_if_live(run_dir: str | Path) -> None:
         raise _in_use(run_dir)
 
 
-class Pin:
+class SavePin:
     """A reader's claim on saves: on all of them until it is narrowed to one, and on that one until it is closed.
 
     A reader pins, reads the log, then narrows. The garbage collector reads the log, then looks for pins. So either the
@@ -117,7 +117,7 @@ def allow_pins(run_dir: Path) -> None:
 
 
 def is_pinned(run_dir: Path, save: Save) -> bool:
-    """Returns whether a reader holds a `Pin` on the save."""
+    """Returns whether a reader holds a `SavePin` on the save."""
     return _is_locked(run_dir, _byte(save))
 
 

@@ -2,17 +2,15 @@
 
 import contextlib
 import functools
-import os
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-import msgspec
-
-from meshcut.checkpoint.disk import Disk, publish, read_whole
-from meshcut.checkpoint.etcd import Etcd, EtcdLog
+from meshcut.checkpoint.disk import Disk
+from meshcut.checkpoint.etcd_settings import Etcd, remembered_etcd
 from meshcut.checkpoint.failures import Damaged, LogUnavailable, Unreachable
-from meshcut.checkpoint.locks import Pin
+from meshcut.checkpoint.locks import SavePin
+from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement
@@ -21,8 +19,6 @@ from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
-
-_ETCD_FILE = "etcd.json"
 
 
 def open_log(
@@ -38,41 +34,20 @@ def open_log(
         saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
     except OSError as error:
         raise LogUnavailable(f"Cannot read {run_dir}: {error.strerror}. Check the disk and the permissions.") from None
-    log = CommitLog(EtcdLog(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
+    log = CommitLog(_etcd_log(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
     if saves and saves[-1].generation > log.generation:
         raise Damaged(
-            f"{run_dir} has shards from generation {saves[-1].generation}, but the commit log ends at generation {log.generation}: "  # noqa: E501
-            "it has lost entries, or is another run's. Restore the log, or use a new run directory."
+            f"{run_dir} has shards from generation {saves[-1].generation}, but the commit log ends at generation "
+            f"{log.generation}: it has lost entries, or is another run's. Restore the log, or use a new run directory."
         )
     log.refresh(known_length)
     return log
 
 
-def default_etcd_name(run_dir: str | Path) -> str:
-    """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
-    with contextlib.suppress(Damaged):
-        if remembered := remembered_etcd(run_dir):
-            return remembered.name
-    return f"{os.getuid()}-{os.path.abspath(run_dir)}"
+def _etcd_log(etcd: Etcd) -> EntryStore:
+    from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra, which most runs do without.
 
-
-def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
-    """Lets later commands on this directory find the log without being told."""
-    disk = Disk()
-    disk.make_directory(Path(run_dir))
-    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
-
-
-def remembered_etcd(run_dir: str | Path) -> Etcd | None:
-    path = Path(run_dir) / _ETCD_FILE
-    try:
-        return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)
-    except (FileNotFoundError, NotADirectoryError):
-        return None
-    except OSError as error:
-        raise LogUnavailable(f"Cannot read {path}: {error.strerror}. Try again, or give --etcd.") from None
-    except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        raise Damaged(f"Cannot read {path}: {error}. Say where the log is with --etcd.") from None
+    return EtcdLog(etcd)
 
 
 @contextlib.contextmanager
@@ -89,7 +64,7 @@ def read_saved(
     A run on local disks needs the `secret`, and is read from its agents, or from `servers` once it has ended.
     """
     with contextlib.ExitStack() as stack:
-        pin = stack.enter_context(contextlib.closing(Pin(run_dir)))
+        pin = stack.enter_context(contextlib.closing(SavePin(run_dir)))
         log = open_log(run_dir, etcd, skip_damaged=step is not None)
         placement = Placement(tuple(Machine(str(at), at, ()) for at in servers)) if servers else log.placement
         peers = None

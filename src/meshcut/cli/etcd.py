@@ -1,26 +1,15 @@
 """`meshcut etcd`, and the options with which other commands reach etcd."""
 
-import ctypes
-import signal
-import subprocess
-import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from meshcut.checkpoint import Etcd, default_etcd_name
-from meshcut.checkpoint.etcd_members import Members, make_certificates
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput
 from meshcut.rpc import LOOPBACK, Address
 
-MOST_FAILURES_IN_A_ROW = 5
-STEADY_S = 30.0
-"""A member that fails after running for this long starts a new row."""
-
-_FAILED = "etcd has failed, for the reason above. If its ports are taken, choose other --members."
 _PANEL = "Machines with only local disks"
-_PR_SET_PDEATHSIG = 1
 
 EtcdEndpoints = Annotated[
     str, typer.Option("--etcd", metavar="URL,...", help="Keep the commit log in this etcd.", rich_help_panel=_PANEL)
@@ -54,6 +43,10 @@ def etcd(
     make_tls: Annotated[bool, typer.Option("--make-tls", help="Only create the --tls directory.")] = False,
 ) -> None:
     """Run etcd for the commit log: a trial cluster on this machine, or one member of a real one."""
+    from meshcut.checkpoint.etcd import supervisor  # These need the extra, and the options above do not.
+    from meshcut.checkpoint.etcd.certificates import make_certificates
+    from meshcut.checkpoint.etcd.members import Members
+
     cluster = Members(tuple(map(Address.parse, members.split(","))), tls)
     if make_tls:
         if tls is None:
@@ -67,34 +60,6 @@ def etcd(
     if tls is None and any(address.host not in (LOOPBACK, "localhost") for address in cluster.addresses):
         typer.echo("Without --tls, anyone who can reach these ports can rewrite the commit log.", err=True)
     if me:
-        _keep_member(cluster, Address.parse(me), data_dir, new)
-    elif not _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses]):
-        raise MeshcutError(_FAILED)
-
-
-def _keep_member(cluster: Members, me: Address, data_dir: Path, new: bool) -> None:
-    """etcd ends without an error only on finding that it is no longer a member.
-
-    It fails if its disk is old and a leader, just woken, remembers more of it. That leader soon steps down.
-    """
-    failures = 0
-    while failures < MOST_FAILURES_IN_A_ROW:
-        command, began_at = cluster.prepare(me, data_dir, new, typer.echo), time.monotonic()
-        if _run_all([command]):
-            cluster.distrust(data_dir)
-        else:
-            failures = 1 if time.monotonic() - began_at > STEADY_S else failures + 1
-            typer.echo("etcd has failed, and is started again.", err=True)
-            time.sleep(1)
-        new = new and not (data_dir / "member").exists()
-    raise MeshcutError(_FAILED)
-
-
-def _run_all(commands: list[list[str]]) -> bool:
-    """Returns whether all ended without an error."""
-
-    def end_with_parent() -> None:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-
-    running = [subprocess.Popen(command, preexec_fn=end_with_parent) for command in commands]
-    return not any([member.wait() for member in running])
+        supervisor.run_member(cluster, Address.parse(me), data_dir, new, typer.echo)
+    else:
+        supervisor.run_trial_cluster(cluster, data_dir)

@@ -8,8 +8,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from meshcut.cli import etcd as disks
-from meshcut.cli import options as flags
+from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
+from meshcut.cli.options import JsonOption
 from meshcut.errors import MeshcutError
 from meshcut.runtime.telemetry.status import RunStatus, run_status
 from meshcut.sharding import Mesh
@@ -20,13 +20,13 @@ STATES = {True: "running", False: "not running", None: "unknown, since you may o
 
 def status(
     run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory.")],
-    as_json: flags.JsonOption = False,
-    etcd: disks.EtcdEndpoints = "",
-    etcd_name: disks.EtcdName = "",
-    etcd_tls: disks.EtcdTls = None,
+    as_json: JsonOption = False,
+    etcd: EtcdEndpoints = "",
+    etcd_name: EtcdName = "",
+    etcd_tls: EtcdTls = None,
 ) -> None:
     """Show a run's step, last commit, goodput, failures and slowest worker."""
-    found = run_status(run_dir, disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
+    found = run_status(run_dir, etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
     if as_json:
         print(msgspec.json.encode(found).decode())
     else:

@@ -18,7 +18,7 @@ from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
 from meshcut.report.monitor import Monitor
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
 from meshcut.runtime.launch.request import CHANGES
@@ -131,7 +131,7 @@ def train(
         bundle = runtime.preview(training, cluster, print)
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
-    vitals = Vitals(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
+    vitals = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
     with Monitor(vitals, tensorboard=tensorboard, metrics_port=metrics_port) as monitor:
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)

@@ -12,8 +12,8 @@ from rich.spinner import Spinner
 from rich.table import Table
 from rich.text import Text
 
-from meshcut.report.progress import METRICS_SHOWN, describe_metrics, health, news
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.progress import METRICS_SHOWN, describe_metrics, notice_for, status_figures
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.telemetry.events import Event
 
 BAR_WIDTH = 36
@@ -21,7 +21,7 @@ LEVELS = "▁▂▃▄▅▆▇█"
 STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow", "slow": "yellow"}
 
 
-class Curve:
+class Sparkline:
     """One metric over a whole run, in a fixed number of points: when it is full, neighbours are merged."""
 
     def __init__(self) -> None:
@@ -49,12 +49,12 @@ class Curve:
 class Dashboard:
     """It is drawn from another thread, under the `lock` that is held while events are observed."""
 
-    def __init__(self, vitals: Vitals, lock: threading.Lock) -> None:
-        self._vitals = vitals
+    def __init__(self, run: RunMetrics, lock: threading.Lock) -> None:
+        self._run = run
         self._lock = lock
-        self._curve = Curve()
+        self._sparkline = Sparkline()
         self._spinner = Spinner("dots", "Compiling")
-        self._news: list[Text] = []
+        self._notices: list[Text] = []
         self._console = Console(stderr=True, highlight=False)
         self._live = Live(console=self._console, redirect_stdout=False, auto_refresh=False)
         self._closed = threading.Event()
@@ -63,18 +63,18 @@ class Dashboard:
         self._drawing.start()
 
     def __call__(self, event: Event) -> None:
-        if line := news(event, self._vitals):
-            self._news.append(Text(line, STYLES.get(event["event"], "")))
+        if line := notice_for(event, self._run):
+            self._notices.append(Text(line, STYLES.get(event["event"], "")))
         if event["event"] == "compiled":
             self._spinner.update(text="Starting workers")
-        if event["event"] == "step" and self._vitals.metrics:
-            self._curve.add(event["step"], next(iter(self._vitals.metrics.values())))
+        if event["event"] == "step" and self._run.metrics:
+            self._sparkline.add(event["step"], next(iter(self._run.metrics.values())))
 
     def close(self) -> None:
         self._closed.set()
         self._drawing.join()
         self._draw()
-        if self._vitals.stepped_at is None:
+        if self._run.stepped_at is None:
             self._live.update(Text(), refresh=True)
         self._live.stop()
 
@@ -84,19 +84,19 @@ class Dashboard:
 
     def _draw(self) -> None:
         with self._lock:
-            lines, self._news, view = self._news, [], self._view()
+            lines, self._notices, view = self._notices, [], self._view()
         for line in lines:
             self._console.print(line)
         self._live.update(view, refresh=True)
 
     def _view(self) -> RenderableType:
-        vitals = self._vitals
-        if vitals.stepped_at is None:
+        run = self._run
+        if run.stepped_at is None:
             return self._spinner
-        left = f"  {datetime.timedelta(seconds=round(vitals.remaining_s))} left" if vitals.remaining_s else ""
+        left = f"  {datetime.timedelta(seconds=round(run.remaining_s))} left" if run.remaining_s else ""
         grid = Table.grid(padding=(0, 2))
-        bar = ProgressBar(vitals.last_step, vitals.step or 0, BAR_WIDTH)
-        grid.add_row(bar, Text(f"step {vitals.step}/{vitals.last_step}{left}"))
-        grid.add_row(Text(str(self._curve), "cyan"), Text(describe_metrics(vitals.metrics, METRICS_SHOWN), "bold"))
-        now = vitals.stepped_at if self._closed.is_set() else time.time()
-        return Group(grid, Text("  ".join(health(vitals, now)), "dim"))
+        bar = ProgressBar(run.last_step, run.step or 0, BAR_WIDTH)
+        grid.add_row(bar, Text(f"step {run.step}/{run.last_step}{left}"))
+        grid.add_row(Text(str(self._sparkline), "cyan"), Text(describe_metrics(run.metrics, METRICS_SHOWN), "bold"))
+        now = run.stepped_at if self._closed.is_set() else time.time()
+        return Group(grid, Text("  ".join(status_figures(run, now)), "dim"))

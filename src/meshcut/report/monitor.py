@@ -9,7 +9,7 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.report.progress import PlainProgress
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
 from meshcut.rpc import Address
 from meshcut.runtime.telemetry.events import Event, Observer
@@ -18,25 +18,25 @@ from meshcut.runtime.telemetry.events import Event, Observer
 class Monitor(contextlib.ExitStack):
     def __init__(
         self,
-        vitals: Vitals,
+        run: RunMetrics,
         progress: bool = True,
         tensorboard: str | Path | None = None,
         metrics_port: str | int | None = None,
     ) -> None:
         super().__init__()
         self._lock = threading.Lock()
-        self._observers: list[Observer] = [vitals]
+        self._observers: list[Observer] = [run]
         with contextlib.ExitStack() as views:
             if tensorboard is not None:
-                self._add(views, TensorBoard(vitals, Path(tensorboard)))
+                self._add(views, TensorBoard(run, Path(tensorboard)))
             if metrics_port is not None:
-                views.callback(self._open_port(vitals, str(metrics_port)).close)
+                views.callback(self._open_port(run, str(metrics_port)).close)
             if progress and sys.stderr.isatty():
                 from meshcut.report.dashboard import Dashboard
 
-                self._add(views, Dashboard(vitals, self._lock))
+                self._add(views, Dashboard(run, self._lock))
             elif progress:
-                self._add(views, PlainProgress(vitals))
+                self._add(views, PlainProgress(run))
             self.push(views.pop_all())
 
     def __call__(self, event: Event) -> None:
@@ -56,9 +56,9 @@ class Monitor(contextlib.ExitStack):
         views.callback(view.close)
         self._observers.append(view)
 
-    def _open_port(self, vitals: Vitals, text: str) -> Any:
+    def _open_port(self, run: RunMetrics, text: str) -> Any:
         try:
             from meshcut.report.prometheus import MetricsPort
         except ImportError:
             raise BadInput("--metrics-port needs prometheus-client. Run: pip install 'meshcut[monitoring]'") from None
-        return MetricsPort(vitals, self._lock, Address.parse(text if ":" in text else f":{text}"))
+        return MetricsPort(run, self._lock, Address.parse(text if ":" in text else f":{text}"))

@@ -3,7 +3,7 @@
 import sys
 from typing import TextIO
 
-from meshcut.report.run_metrics import Vitals, scalars
+from meshcut.report.run_metrics import RunMetrics, scalars
 from meshcut.runtime.telemetry.events import Event
 from meshcut.units import describe_bytes
 
@@ -12,26 +12,26 @@ METRICS_SHOWN = 3
 
 
 class PlainProgress:
-    def __init__(self, vitals: Vitals, stream: TextIO | None = None) -> None:
-        self._vitals = vitals
+    def __init__(self, run: RunMetrics, stream: TextIO | None = None) -> None:
+        self._run = run
         self._stream = stream or sys.stderr
         self._shown_at = float("-inf")
 
     def __call__(self, event: Event) -> None:
-        vitals = self._vitals
-        if line := news(event, vitals):
+        run = self._run
+        if line := notice_for(event, run):
             print(line, file=self._stream, flush=True)
-        is_due = abs(event["time"] - self._shown_at) >= LINE_EVERY_S or event.get("step") == vitals.last_step
-        if event["event"] == "step" and vitals.leads and is_due:
+        is_due = abs(event["time"] - self._shown_at) >= LINE_EVERY_S or event.get("step") == run.last_step
+        if event["event"] == "step" and run.leads and is_due:
             self._shown_at = event["time"]
-            parts = [f"step {vitals.step}/{vitals.last_step}", describe_metrics(vitals.metrics, METRICS_SHOWN)]
-            print("  ".join(filter(None, [*parts, *health(vitals, event["time"])])), file=self._stream, flush=True)
+            parts = [f"step {run.step}/{run.last_step}", describe_metrics(run.metrics, METRICS_SHOWN)]
+            print("  ".join(filter(None, [*parts, *status_figures(run, event["time"])])), file=self._stream, flush=True)
 
     def close(self) -> None:
         pass
 
 
-def news(event: Event, vitals: Vitals) -> str | None:
+def notice_for(event: Event, run: RunMetrics) -> str | None:
     """A line for what should stay on the screen."""
     match event["event"]:
         case "compiled":
@@ -42,9 +42,9 @@ def news(event: Event, vitals: Vitals) -> str | None:
             return f"Waiting: {event['reason']}"
         case "slow":
             return f"{event['host']} is holding up the run: {event['reason']}"
-        case "leading" if vitals.has_standbys:
+        case "leading" if run.has_standbys:
             return f"The coordinator on {event['host']} leads."
-        case _ if not vitals.leads:
+        case _ if not run.leads:
             return None
         case "eval":
             return f"step {event['step']}  evaluation: {describe_metrics(scalars(event['metrics']))}"
@@ -63,15 +63,15 @@ def describe_metrics(metrics: dict[str, float], most: int | None = None) -> str:
     return "  ".join(f"{name} {value:.4g}" for name, value in list(metrics.items())[:most])
 
 
-def health(vitals: Vitals, now: float) -> list[str]:
+def status_figures(run: RunMetrics, now: float) -> list[str]:
     parts = []
-    if step_s := vitals.step_s:
+    if step_s := run.step_s:
         parts.append(f"{step_s:.3g} s a step" if step_s >= 1 else f"{step_s * 1e3:.3g} ms a step")
-    if examples_per_s := vitals.examples_per_s:
+    if examples_per_s := run.examples_per_s:
         parts.append(f"{examples_per_s:,.{0 if examples_per_s >= 100 else 1}f} examples/s")
-    if (goodput := vitals.goodput(now)) is not None:
+    if (goodput := run.goodput(now)) is not None:
         parts.append(f"goodput {goodput:.0%}")
-    parts.append("no commit yet" if vitals.committed is None else f"committed {vitals.committed}")
-    if count := vitals.failures.total():
+    parts.append("no commit yet" if run.committed is None else f"committed {run.committed}")
+    if count := run.failures.total():
         parts.append(f"{count} failure{'s' * (count > 1)}")
     return parts

@@ -11,15 +11,15 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from meshcut.errors import BadInput
-from meshcut.report.run_metrics import Vitals
+from meshcut.report.run_metrics import RunMetrics
 from meshcut.rpc import Address
 
 
 class MetricsPort(Collector):
     """Anyone may connect, so it serves one connection at a time: strangers can delay a scrape, and nothing else."""
 
-    def __init__(self, vitals: Vitals, lock: threading.Lock, address: Address) -> None:
-        self._vitals = vitals
+    def __init__(self, run: RunMetrics, lock: threading.Lock, address: Address) -> None:
+        self._run = run
         self._lock = lock
         registry = CollectorRegistry()
         registry.register(self)
@@ -31,7 +31,7 @@ class MetricsPort(Collector):
 
     def collect(self) -> list[Metric]:
         with self._lock:
-            return list(_families(self._vitals))
+            return list(_families(self._run))
 
     def close(self) -> None:
         stopping = threading.Thread(target=self._server.shutdown, daemon=True)
@@ -40,28 +40,28 @@ class MetricsPort(Collector):
         self._server.server_close()
 
 
-def _families(vitals: Vitals) -> Iterator[Metric]:
+def _families(run: RunMetrics) -> Iterator[Metric]:
     gauges = [
-        ("step", vitals.step, "The last step that every worker finished"),
-        ("target_step", vitals.last_step, "The step at which the run ends"),
-        ("committed_step", vitals.committed, "The latest commit"),
-        ("step_seconds", vitals.step_s, "The median of recent steps"),
-        ("last_step_timestamp_seconds", vitals.stepped_at, "When the last step ended"),
-        ("examples_per_second", vitals.examples_per_s, "By the batch's first dimension"),
-        ("goodput_ratio", vitals.goodput(time.time()), "The share of the time that went into steps which were kept"),
-        ("waiting", vitals.waiting is not None, "1 while the run waits for machines, its log or a batch"),
-        ("leading", vitals.leads, "0 while this coordinator stands by"),
+        ("step", run.step, "The last step that every worker finished"),
+        ("target_step", run.last_step, "The step at which the run ends"),
+        ("committed_step", run.committed, "The latest commit"),
+        ("step_seconds", run.step_s, "The median of recent steps"),
+        ("last_step_timestamp_seconds", run.stepped_at, "When the last step ended"),
+        ("examples_per_second", run.examples_per_s, "By the batch's first dimension"),
+        ("goodput_ratio", run.goodput(time.time()), "The share of the time that went into steps which were kept"),
+        ("waiting", run.waiting is not None, "1 while the run waits for machines, its log or a batch"),
+        ("leading", run.leads, "0 while this coordinator stands by"),
     ]
     yield from (
         GaugeMetricFamily(f"meshcut_{name}", text, float(value)) for name, value, text in gauges if value is not None
     )
-    yield CounterMetricFamily("meshcut_failed_saves", "Saves that were abandoned", vitals.failed_saves)
+    yield CounterMetricFamily("meshcut_failed_saves", "Saves that were abandoned", run.failed_saves)
     failures = CounterMetricFamily("meshcut_failures", "Aborted steps", labels=["cause"])
-    for cause, count in vitals.failures.items():
+    for cause, count in run.failures.items():
         failures.add_metric([cause], count)
     yield failures
     metrics = GaugeMetricFamily("meshcut_job_metric", "The job's own scalar metrics", labels=["function", "name"])
-    for function, values in (("step", vitals.metrics), ("evaluate", vitals.evaluation)):
+    for function, values in (("step", run.metrics), ("evaluate", run.evaluation)):
         for name, value in values.items():
             metrics.add_metric([function, name], value)
     yield metrics

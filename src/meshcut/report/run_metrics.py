@@ -11,7 +11,7 @@ RECENT_STEPS = 50
 NOT_FINITE = ("nan", "inf", "-inf")
 
 
-class Vitals:
+class RunMetrics:
     """A coordinator that has standbys names its `machine`, and its views show the run only while it leads."""
 
     def __init__(self, last_step: int, started_at: float | None = None, machine: str | None = None) -> None:

@@ -16,7 +16,7 @@ from meshcut.errors import BadInput
 from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
 from meshcut.units import describe_bytes
 
-STRAGGLING = 1.1
+STRAGGLER_RATIO = 1.1
 """A worker that is busy for this many times the median is worth naming."""
 SHORTEST_GAP_S = 1e-6
 
@@ -35,7 +35,7 @@ class Straggler(NamedTuple):
 
     @property
     def stands_out(self) -> bool:
-        return self.busy_s >= STRAGGLING * self.typical_busy_s
+        return self.busy_s >= STRAGGLER_RATIO * self.typical_busy_s
 
     def __str__(self) -> str:
         figures = (
@@ -171,8 +171,8 @@ def _describe(bucket: Bucket) -> tuple[str, dict[str, Any]]:
     sizes = [math.prod(move.transfer.destination_shape) * np.dtype(move.dtype).itemsize for move in bucket.moves]
     largest = bucket.moves[sizes.index(max(sizes))]
     transfer = largest.transfer
-    route = (
+    shardings = (
         f"{largest.dtype}{transfer.source.describe(transfer.shape)} -> {transfer.destination.describe(transfer.shape)}"
     )
     name = " + ".join(kind if count == 1 else f"{count} x {kind}" for kind, count in kinds.most_common())
-    return name, {"results": describe_bytes(sum(sizes)), "largest": route}
+    return name, {"results": describe_bytes(sum(sizes)), "largest": shardings}

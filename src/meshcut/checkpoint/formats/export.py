@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from meshcut.checkpoint.disk import Bytes, Disk, publish
-from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
@@ -51,19 +51,19 @@ def export_safetensors(reader: Reader, path: Path) -> None:
     """The file appears only if every byte of it was verified. Equal states give equal files, on any mesh."""
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
-    if tensor_format.METADATA_KEY in reader.schema.by_name:
+    if safetensors_header.METADATA_KEY in reader.schema.by_name:
         raise BadInput(
-            f"The state has a leaf named {tensor_format.METADATA_KEY}, which is a name that safetensors reserves. "
+            f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
             "Export with --orbax, or rename the leaf in the job."
         )
     leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # Keeps every array aligned.
     metadata = {"step": str(reader.commit.step)}
     for leaf in leaves:
-        if leaf.dtype not in tensor_format.DTYPE_CODES:
-            metadata[tensor_format.dtype_key(leaf.name)] = leaf.dtype
+        if leaf.dtype not in safetensors_header.DTYPE_CODES:
+            metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype
 
     def content() -> Iterator[Bytes]:
-        yield tensor_format.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+        yield safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
         for leaf in leaves:
             for _, window in windows(reader, leaf):
                 yield boxes.raw_bytes(window)

@@ -39,7 +39,7 @@ def export_orbax(reader: Reader, path: Path) -> None:
     if empty := [leaf.name for leaf in reader.schema.leaves if 0 in leaf.shape]:
         raise BadInput(f"Orbax cannot hold {empty[0]}, which has no elements. Export to safetensors instead.")
     _check_names([leaf.name for leaf in reader.schema.leaves])
-    from meshcut.checkpoint.orbax_arrays import save_commit
+    from meshcut.checkpoint.formats.orbax_arrays import save_commit
 
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
         draft = Path(scratch).resolve() / "draft"
@@ -93,7 +93,7 @@ def serve() -> None:
     """The helper: lists the arrays, then answers each (name, box) with the box's slabs."""
     for limit in (resource.RLIMIT_DATA, resource.RLIMIT_AS):
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # The worker's limit is not for us.
-    from meshcut.checkpoint.orbax_arrays import open_arrays
+    from meshcut.checkpoint.formats.orbax_arrays import open_arrays
 
     directory, channel = Path(sys.argv[1]), BlockingChannel(socket.socket(fileno=0), tuple[str, Box])
     with contextlib.suppress(ChannelClosed):

@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from meshcut.checkpoint.disk import Disk
-from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.orbax import OrbaxArray, open_orbax
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards import boxes
@@ -20,7 +20,7 @@ from meshcut.checkpoint.shards.shard_file import SLAB_BYTES
 from meshcut.errors import BadInput
 from meshcut.sharding import Box
 
-_DTYPES = {code: dtype for dtype, code in tensor_format.DTYPE_CODES.items()}
+_DTYPES = {code: dtype for dtype, code in safetensors_header.DTYPE_CODES.items()}
 
 
 class StoredArray(Protocol):
@@ -128,10 +128,10 @@ def _arrays_in(path: Path) -> dict[str, FileArray]:
     def read() -> dict[str, FileArray]:
         with open(path, "rb") as file:
             size = os.fstat(file.fileno()).st_size
-            length = int.from_bytes(file.read(tensor_format.LENGTH.size), "little")
-            if length > min(size, tensor_format.MAX_HEADER_BYTES):
+            length = int.from_bytes(file.read(safetensors_header.LENGTH.size), "little")
+            if length > min(size, safetensors_header.MAX_HEADER_BYTES):
                 raise ValueError("it has no header")
-            tensors, metadata = tensor_format.decode_header(file.read(length))
+            tensors, metadata = safetensors_header.decode_header(file.read(length))
             start = file.tell()
         return {name: _placed(path, size, start, name, tensor, metadata) for name, tensor in tensors.items()}
 
@@ -142,10 +142,10 @@ def _arrays_in(path: Path) -> dict[str, FileArray]:
 
 
 def _placed(
-    path: Path, size: int, data_start: int, name: str, tensor: tensor_format.Tensor, metadata: dict[str, str]
+    path: Path, size: int, data_start: int, name: str, tensor: safetensors_header.Tensor, metadata: dict[str, str]
 ) -> FileArray:
     dtype, shape = _DTYPES.get(tensor.dtype), tensor.shape
-    if exported_as := metadata.get(tensor_format.dtype_key(name)):
+    if exported_as := metadata.get(safetensors_header.dtype_key(name)):
         dtype, shape = exported_as if exported_as in np.sctypeDict else None, shape[:-1]
     if dtype is None:
         raise ValueError(f"{name} has the unknown dtype {exported_as or tensor.dtype}")

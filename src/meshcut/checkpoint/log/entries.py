@@ -10,7 +10,7 @@ from meshcut.checkpoint.records import Commit, Nan, Placement, Save
 FORMAT = 1
 
 
-class Backend(Protocol):
+class EntryStore(Protocol):
     """Numbered values that are written once and never deleted. Everything here may raise LogUnavailable."""
 
     def create(self, index: int, data: bytes) -> bool:
@@ -25,7 +25,7 @@ class Backend(Protocol):
         """Where a person would find the entry."""
 
 
-class Generation(msgspec.Struct, frozen=True, tag="epoch", omit_defaults=True):
+class NewGeneration(msgspec.Struct, frozen=True, tag="epoch", omit_defaults=True):
     leader: str
     reason: str = ""
     back_to_step: int | None = None
@@ -55,7 +55,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The entry and the save of each commit that was the last before a NaN, oldest first."""
 
 
-Body = Generation | RunPart | Placement | Commit | Nan
+Body = NewGeneration | RunPart | Placement | Commit | Nan
 
 
 class Entry(msgspec.Struct, frozen=True):

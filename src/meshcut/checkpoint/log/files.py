@@ -44,7 +44,7 @@ class FileLog:
                 if re.fullmatch(r"[0-9]{6}", name):
                     files = self._disk.names(self._root / name)
                     if indices := [int(file[:9]) for file in files if re.fullmatch(r"[0-9]{9}\.json", file)]:
-                        self._settle(self._root / name)
+                        self._sync_last_entry(self._root / name)
                         return max(indices)
         except OSError as error:
             raise self._unavailable(error) from None
@@ -64,7 +64,7 @@ class FileLog:
             self._disk.sync_directory(self._path(index - 1).parent)
         self._prepared = directory
 
-    def _settle(self, directory: Path) -> None:
+    def _sync_last_entry(self, directory: Path) -> None:
         """A reader acts on what it sees, and the last entry's writer may not have synced it yet."""
         try:
             self._disk.sync_directory(directory)

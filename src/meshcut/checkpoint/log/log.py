@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
 from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.log.entries import Backend, Body, Entry, Generation, Head, RunPart
+from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, RunPart
 from meshcut.checkpoint.records import Checkpoint, Commit, Nan, Placement, Retained, Run, Save
 from meshcut.errors import BadInput
 
@@ -35,8 +35,8 @@ class CommitLog:
     `skip_damaged` is for a user who has named a step to go back to: it looks past damaged entries.
     """
 
-    def __init__(self, backend: Backend, *, skip_damaged: bool = False) -> None:
-        self._backend = backend
+    def __init__(self, entry_store: EntryStore, *, skip_damaged: bool = False) -> None:
+        self._entry_store = entry_store
         self._skip_damaged = skip_damaged
         self._writer = secrets.token_hex(8)
         self._attempts = itertools.count()
@@ -49,7 +49,7 @@ class CommitLog:
 
     def refresh(self, known_length: int = 0) -> None:
         """A log cannot tell that its newest entries are gone. Whoever has seen it longer can."""
-        length = max(self._backend.last() + 1, known_length)
+        length = max(self._entry_store.last() + 1, known_length)
         if length > self._length:
             self._head = self._head_before(length, self._skip_damaged)
             self._length = length
@@ -71,7 +71,7 @@ class CommitLog:
     def started_at(self) -> float | None:
         """The Unix time at which the run was first started, if the log's first entry is intact and records it."""
         with contextlib.suppress(Damaged):
-            if self._length and (time_ms := self._body(0, Generation).time_ms):
+            if self._length and (time_ms := self._body(0, NewGeneration).time_ms):
                 return time_ms / 1000
         return None
 
@@ -116,7 +116,7 @@ class CommitLog:
             head = replace(self._head, generation=self.generation + 1, leader=leader)
             if back_to_step is not None:
                 head = self._rolled_back(head, back_to_step)
-            return head, Generation(leader, reason, back_to_step, int(time.time() * 1000))
+            return head, NewGeneration(leader, reason, back_to_step, int(time.time() * 1000))
 
         self._append(entry, overtake=True)
         self._own_generation = self.generation
@@ -173,7 +173,7 @@ class CommitLog:
         while True:
             ours = Entry(entries.FORMAT, self._length, self._writer, next(self._attempts), *make())
             data = entries.encode(ours)
-            winner = ours if self._backend.create(ours.index, data) else self._winner(ours.index)
+            winner = ours if self._entry_store.create(ours.index, data) else self._winner(ours.index)
             if winner.writer != self._writer and (not overtake or winner.head.generation != self.generation):
                 raise self._fenced(winner.head)
             self._head, self._length = winner.head, winner.index + 1
@@ -182,8 +182,8 @@ class CommitLog:
                 return
 
     def _winner(self, index: int) -> Entry:
-        if self._backend.read(index) is None:
-            raise LogUnavailable(f"{self._backend.place(index)} exists, but cannot be read yet.")
+        if self._entry_store.read(index) is None:
+            raise LogUnavailable(f"{self._entry_store.place(index)} exists, but cannot be read yet.")
         return self._entry(index)
 
     def _fenced(self, head: Head) -> Fenced:
@@ -265,7 +265,7 @@ class CommitLog:
                 self._runs[index] = msgspec.msgpack.decode(zlib.decompress(data), type=Run)
             except (zlib.error, msgspec.DecodeError) as error:
                 raise Damaged(
-                    f"Cannot read the run's record, {self._backend.place(index)}: {error}. "
+                    f"Cannot read the run's record, {self._entry_store.place(index)}: {error}. "
                     "Use the version of Meshcut that wrote it."
                 ) from None
         return self._runs[index]
@@ -273,7 +273,7 @@ class CommitLog:
     def _entry(self, index: int) -> Entry:
         if index in self._entries:
             return self._entries[index]
-        data = self._backend.read(index)
+        data = self._entry_store.read(index)
         try:
             if data is None:
                 raise ValueError("is missing")
@@ -288,7 +288,7 @@ class CommitLog:
 
     def _damaged(self, index: int, problem: str) -> Damaged:
         return Damaged(
-            f"The commit log is damaged: entry {index}, {self._backend.place(index)}, {problem}. Restore it "
+            f"The commit log is damaged: entry {index}, {self._entry_store.place(index)}, {problem}. Restore it "
             "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
         )
 

@@ -20,8 +20,8 @@ from meshcut.checkpoint.replication.peers import (
     Done,
     GetBytes,
     GetSize,
-    Hold,
     Peers,
+    PinSaves,
     Pull,
     Refusal,
     RemoteCopy,
@@ -71,7 +71,7 @@ class CopyService:
         """Returns once each of these local shards is synced on enough machines, or raises SaveFailed."""
         here = next(machine for machine in placement.machines if machine.name == self.name)
         pulls = [Pull(save, rank, checksum, here) for rank, checksum in checksums.items() if checksum != NO_FILE]
-        problems = await asyncio.gather(*(self._spread(placement, pull) for pull in pulls))
+        problems = await asyncio.gather(*(self._replicate_shard(placement, pull) for pull in pulls))
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
 
@@ -80,21 +80,21 @@ class CopyService:
         placement, save = checkpoint.current, checkpoint.commit.save
         assert placement is not None
 
-        def mend(rank: int, checksum: int) -> str:
+        def repair(rank: int, checksum: int) -> str:
             with contextlib.closing(Peers(self._secret)) as others:
                 sources = (copy for copy in others.copies(checkpoint, rank) if copy.machine.name != self.name)
                 problem = self._ensure_copy(save, rank, checksum, sources)
             return problem and f"shard {rank} of step {save.step}: {problem}"
 
         loop = asyncio.get_running_loop()
-        mending = [
-            loop.run_in_executor(self._pulling, mend, rank, checksum)
+        repairs = [
+            loop.run_in_executor(self._pulling, repair, rank, checksum)
             for rank, checksum in checkpoint.commit.shards.items()
             if any(machine.name == self.name for machine in placement.holders(rank))
         ]
-        return [problem for problem in await asyncio.gather(*mending) if problem]
+        return [problem for problem in await asyncio.gather(*repairs) if problem]
 
-    async def _spread(self, placement: Placement, pull: Pull) -> str:
+    async def _replicate_shard(self, placement: Placement, pull: Pull) -> str:
         """A machine that cannot take its copy, with a full disk for instance, is passed over for the next."""
         others = (machine for machine in placement.ring(pull.rank) if machine.name != self.name)
         problems = []
@@ -134,8 +134,8 @@ class CopyService:
                             await self._send_bytes(channel, request)
                         case Pull():
                             await self._pull(channel, request)
-                        case Hold(save):
-                            pin = pin or stack.enter_context(contextlib.closing(locks.Pin(self._shards.run_dir)))
+                        case PinSaves(save):
+                            pin = pin or stack.enter_context(contextlib.closing(locks.SavePin(self._shards.run_dir)))
                             if save:
                                 pin.narrow(save)
                             channel.send(Done())

@@ -45,7 +45,7 @@ class Pull(msgspec.Struct, tag=True):
     source: Machine
 
 
-class Hold(msgspec.Struct, tag=True):
+class PinSaves(msgspec.Struct, tag=True):
     """Pins every save, or narrows the pin to one, until the connection ends. Answered by Done."""
 
     save: Save | None
@@ -72,7 +72,7 @@ class Refusal(msgspec.Struct, tag=True):
     is_transient: bool = False
 
 
-Request = GetSize | GetBytes | Pull | Hold
+Request = GetSize | GetBytes | Pull | PinSaves
 Reply = Size | Chunk | Working | Done | Refusal
 
 
@@ -97,11 +97,11 @@ class Peers:
             yield RemoteCopy(self, machine, checkpoint.commit.save, rank)
 
     def hold(self, machines: Sequence[Machine], save: Save | None) -> None:
-        """Takes or narrows a `locks.Pin` on each machine that answers. It lasts as long as the connection."""
+        """Takes or narrows a `locks.SavePin` on each machine that answers. It lasts as long as the connection."""
 
         def ask(machine: Machine) -> None:
             with contextlib.suppress(ChannelClosed), self.talk(machine) as channel:
-                channel.send(Hold(save))
+                channel.send(PinSaves(save))
                 expect(channel.receive(), Done)
 
         with ThreadPoolExecutor(32) as threads:

@@ -20,16 +20,16 @@ MAX_WEIGHTS = 1 << 14
 _MODULUS = 1 << 64
 
 
-def share(schema: Schema, rank: int, blocks: Sequence[np.ndarray]) -> int:
+def partial_digest(schema: Schema, rank: int, blocks: Sequence[np.ndarray]) -> int:
     """Of the elements that this rank saves of its padded blocks."""
-    return add(_of_piece(piece, array) for piece, array in schema.cut(rank, blocks))
+    return combine(_of_piece(piece, array) for piece, array in schema.cut(rank, blocks))
 
 
-def add(shares: Iterable[int]) -> int:
-    return sum(shares) % _MODULUS
+def combine(partial_digests: Iterable[int]) -> int:
+    return sum(partial_digests) % _MODULUS
 
 
-def spell(total: int) -> str:
+def to_text(total: int) -> str:
     return hashlib.blake2b(total.to_bytes(8, "little"), digest_size=8).hexdigest()
 
 

@@ -23,7 +23,7 @@ OPEN_SHARDS = 8
 _SHARDS_NAMED = 8
 
 
-class Want(NamedTuple):
+class _Request(NamedTuple):
     name: str
     box: Box
     out: np.ndarray
@@ -44,7 +44,7 @@ class Reader:
         self._open: dict[int, ShardFile] = {}
 
     def read(self, name: str, box: Box, out: np.ndarray) -> None:
-        self._read([Want(name, box, out)])
+        self._read([_Request(name, box, out)])
 
     def read_whole(self, name: str) -> np.ndarray:
         leaf = self._leaf(name)
@@ -57,7 +57,7 @@ class Reader:
 
     def read_blocks(self, leaves: Sequence[LeafLike], rank: int, out: Sequence[np.ndarray]) -> None:
         """Opens each shard once, however many leaves it serves. Padding is left as it was."""
-        wants = []
+        requests = []
         for leaf, block in zip(leaves, out, strict=True):
             saved = self._leaf(leaf.name)
             if (saved.dtype, saved.shape) != (leaf.dtype, leaf.shape):
@@ -65,8 +65,8 @@ class Reader:
                     f"{leaf.name} was saved as {saved.type}, and is now {leaf.dtype}{list(leaf.shape)}. "
                     "Undo that change, or start a new run directory."
                 )
-            wants.append(Want(leaf.name, leaf.sharding.box(leaf.shape, rank), block))
-        self._read(wants)
+            requests.append(_Request(leaf.name, leaf.sharding.box(leaf.shape, rank), block))
+        self._read(requests)
 
     def verify(self) -> None:
         """Checks that every shard has a copy that is intact to the last byte."""
@@ -77,17 +77,17 @@ class Reader:
             raise BadInput(f"Step {self.commit.step} has no leaf {name!r}. Start a new run directory to add one.")
         return self.schema.by_name[name]
 
-    def _read(self, wants: Sequence[Want]) -> None:
-        work: dict[int, list[tuple[Piece, Want]]] = defaultdict(list)
-        for want in wants:
-            leaf = self._leaf(want.name)
-            _check_fits(leaf, want)
-            for piece in self.schema.pieces_in(leaf, want.box):
-                work[piece.rank].append((piece, want))
+    def _read(self, requests: Sequence[_Request]) -> None:
+        work: dict[int, list[tuple[Piece, _Request]]] = defaultdict(list)
+        for request in requests:
+            leaf = self._leaf(request.name)
+            _check_fits(leaf, request)
+            for piece in self.schema.pieces_in(leaf, request.box):
+                work[piece.rank].append((piece, request))
 
         def fill(rank: int, shard: ShardFile) -> None:
-            for piece, want in work[rank]:
-                shard.read(piece, want.box, want.out)
+            for piece, request in work[rank]:
+                shard.read(piece, request.box, request.out)
 
         self._use_shards(work, fill)
 
@@ -107,7 +107,7 @@ class Reader:
                 time.sleep(delay_s)
                 lost = {rank: faults for rank, faults in lost.items() if rank not in again} | attempt(again)
         if lost:
-            raise _loss(self.commit.step, lost)
+            raise _error_for(self.commit.step, lost)
 
     def _use_a_copy(self, rank: int, use: Callable[[ShardFile], None]) -> dict[str, Exception]:
         """Returns what was wrong with each copy, or nothing if one of them did."""
@@ -132,15 +132,15 @@ class Reader:
         return faults
 
 
-def _check_fits(leaf: SavedLeaf, want: Want) -> None:
-    fits = want.out.dtype == leaf.dtype and want.out.ndim == len(want.box) == len(leaf.shape)
+def _check_fits(leaf: SavedLeaf, request: _Request) -> None:
+    fits = request.out.dtype == leaf.dtype and request.out.ndim == len(request.box) == len(leaf.shape)
     if not fits or not all(
         0 <= start <= stop <= size and stop - start <= room
-        for (start, stop), size, room in zip(want.box, leaf.shape, want.out.shape, strict=True)
+        for (start, stop), size, room in zip(request.box, leaf.shape, request.out.shape, strict=True)
     ):
         raise ValueError(
-            f"Cannot read {leaf.name}{boxes.describe(want.box)} of {leaf.type} "
-            f"into {want.out.dtype}{list(want.out.shape)}."
+            f"Cannot read {leaf.name}{boxes.describe(request.box)} of {leaf.type} "
+            f"into {request.out.dtype}{list(request.out.shape)}."
         )
 
 
@@ -148,19 +148,19 @@ def _any_unreadable(faults: dict[str, Exception]) -> bool:
     return any(isinstance(fault, UnreadableCopy) for fault in faults.values())
 
 
-def _loss(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
+def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
     """Data is called damaged only when every copy that might exist has been read, or found missing."""
 
-    def is_hopeless(rank: int) -> bool:
+    def is_damaged(rank: int) -> bool:
         return all(isinstance(fault, BadCopy) for fault in lost[rank].values()) and not _any_unreadable(lost[rank])
 
     lines = []
-    for rank in sorted(lost, key=lambda rank: (not is_hopeless(rank), rank))[:_SHARDS_NAMED]:
+    for rank in sorted(lost, key=lambda rank: (not is_damaged(rank), rank))[:_SHARDS_NAMED]:
         faults = [f"{at} {fault}" if isinstance(fault, BadCopy) else str(fault) for at, fault in lost[rank].items()]
         lines.append(f"  shard {rank}: {'; '.join(faults[:5])}{'; ...' if len(faults) > 5 else ''}\n")
     if len(lost) > _SHARDS_NAMED:
         lines.append(f"  and {len(lost) - _SHARDS_NAMED} more\n")
-    if any(map(is_hopeless, lost)):
+    if any(map(is_damaged, lost)):
         return Damaged(
             f"The commit of step {step} is damaged:\n{''.join(lines)}"
             "Restore those files from a backup, or name an earlier step: `meshcut status` lists them."

@@ -1,6 +1,6 @@
 """What a state consists of, and which rank saves each element of it.
 
-The devices that replicate a set of blocks lay those blocks end to end and take equal, contiguous shares.
+The devices that replicate a set of blocks lay those blocks end to end and take equal, contiguous portions.
 So each element is written once, the writing is balanced, and small leaves end up together in few files.
 Readers repeat this arithmetic instead of consulting an index, which makes it part of the format.
 """
@@ -19,9 +19,9 @@ import numpy as np
 from meshcut.checkpoint.shards import boxes
 from meshcut.sharding import Box, Mesh, Sharding, SubAxes, block_index, ceil_div, num_shards
 
-MIN_SHARE_BYTES = 1 << 20
+MIN_PORTION_BYTES = 1 << 20
 """Less than this is not worth another replica's file and sync."""
-MIN_ROWS_PER_SHARE = 8
+MIN_ROWS_PER_PORTION = 8
 """A block is shared out along its first dimension that is long enough to cut about evenly."""
 
 
@@ -71,7 +71,7 @@ class Piece(NamedTuple):
         return self.leaf.name + boxes.describe(self.box)
 
 
-class _Shares(NamedTuple):
+class _Portions(NamedTuple):
     replica_sub_axes: SubAxes
     by_replica: dict[int, Box]
     """In the coordinates of a padded block."""
@@ -96,12 +96,12 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         return {leaf.name: leaf.type for leaf in self.leaves}
 
     def piece(self, leaf: SavedLeaf, rank: int) -> Piece | None:
-        replica_sub_axes, by_replica = self._shares[leaf.name]
-        share = by_replica.get(block_index(replica_sub_axes, rank))
-        if share is None:
+        replica_sub_axes, by_replica = self._portions[leaf.name]
+        portion = by_replica.get(block_index(replica_sub_axes, rank))
+        if portion is None:
             return None
         block = leaf.sharding.box(leaf.shape, rank)
-        placed = tuple((base + start, base + stop) for (base, _), (start, stop) in zip(block, share, strict=True))
+        placed = tuple((base + start, base + stop) for (base, _), (start, stop) in zip(block, portion, strict=True))
         box = boxes.overlap(placed, block)
         return None if box is None else Piece(leaf, rank, box)
 
@@ -121,7 +121,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         """Those that overlap the box. The cost follows their number, not the size of the mesh."""
         if not boxes.volume(box):
             return
-        replica_sub_axes, by_replica = self._shares[leaf.name]
+        replica_sub_axes, by_replica = self._portions[leaf.name]
         choices = [[_device_offset(replica_sub_axes, replica) for replica in by_replica]]
         for sub_axes, size, (start, stop) in zip(leaf.sharding.dims, leaf.block_shape, box, strict=True):
             choices.append([_device_offset(sub_axes, index) for index in range(start // size, ceil_div(stop, size))])
@@ -141,7 +141,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         return places
 
     @cached_property
-    def _shares(self) -> dict[str, _Shares]:
+    def _portions(self) -> dict[str, _Portions]:
         groups = [
             tuple(sub_axis for sub_axis in self.mesh.sub_axes if sub_axis not in leaf.sharding.split_sub_axes)
             for leaf in self.leaves
@@ -151,34 +151,34 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         for leaf, group in zip(self.leaves, groups, strict=True):
             starts.append(total_bytes[group])
             total_bytes[group] += leaf.block_bytes
-        shares = {}
+        portions = {}
         for leaf, group, start in zip(self.leaves, groups, starts, strict=True):
-            share_bytes = max(MIN_SHARE_BYTES, ceil_div(total_bytes[group], num_shards(group)))
-            shares[leaf.name] = _Shares(group, _share_out(leaf, start, share_bytes))
-        return shares
+            portion_bytes = max(MIN_PORTION_BYTES, ceil_div(total_bytes[group], num_shards(group)))
+            portions[leaf.name] = _Portions(group, _divide_block(leaf, start, portion_bytes))
+        return portions
 
 
-def _share_out(leaf: SavedLeaf, start_byte: int, share_bytes: int) -> dict[int, Box]:
-    """Each row goes to the replica in whose share it starts."""
+def _divide_block(leaf: SavedLeaf, start_byte: int, portion_bytes: int) -> dict[int, Box]:
+    """Each row goes to the replica in whose portion it starts."""
     shape, block = leaf.block_shape, boxes.whole(leaf.block_shape)
     if not leaf.block_bytes:
         return {}
     if not shape:
-        return {start_byte // share_bytes: block}
-    enough_rows = min(max(shape), MIN_ROWS_PER_SHARE * ceil_div(leaf.block_bytes, share_bytes))
+        return {start_byte // portion_bytes: block}
+    enough_rows = min(max(shape), MIN_ROWS_PER_PORTION * ceil_div(leaf.block_bytes, portion_bytes))
     dim = next(dim for dim, size in enumerate(shape) if size >= enough_rows)
     row_bytes = leaf.block_bytes // shape[dim]
-    shares, row = {}, 0
+    portions, row = {}, 0
     while row < shape[dim]:
-        replica = (start_byte + row * row_bytes) // share_bytes
-        stop = min(shape[dim], ceil_div((replica + 1) * share_bytes - start_byte, row_bytes))
-        shares[replica] = (*block[:dim], (row, stop), *block[dim + 1 :])
+        replica = (start_byte + row * row_bytes) // portion_bytes
+        stop = min(shape[dim], ceil_div((replica + 1) * portion_bytes - start_byte, row_bytes))
+        portions[replica] = (*block[:dim], (row, stop), *block[dim + 1 :])
         row = stop
-    return shares
+    return portions
 
 
 def _device_offset(sub_axes: SubAxes, index: int) -> int:
-    """The lowest device whose `block_index` along these parts is `index`."""
+    """The lowest device whose `block_index` along these sub_axes is `index`."""
     offset = 0
     for sub_axis in reversed(sub_axes):
         index, coordinate = divmod(index, sub_axis.size)

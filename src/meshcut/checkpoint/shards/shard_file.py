@@ -13,7 +13,7 @@ import xxhash
 
 from meshcut.checkpoint.disk import Bytes
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.formats import tensor_format
+from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import Piece
 from meshcut.sharding import Box
@@ -54,7 +54,7 @@ def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, 
         piece.name: "".join(map(xxhash.xxh3_64_hexdigest, data(piece, array)))
         for piece, array in zip(pieces, arrays, strict=True)
     }
-    header = tensor_format.encode_header(
+    header = safetensors_header.encode_header(
         ((piece.name, piece.leaf.dtype, boxes.extents(piece.box)) for piece in pieces), checksums
     )
     return _header_checksum(header), content()
@@ -69,7 +69,7 @@ class ShardFile:
         self._size = source.size()
         header = _read_header(source, self._size, checksum)
         self._data_start = len(header)
-        self._tensors, self._checksums = tensor_format.decode_header(header[tensor_format.LENGTH.size :])
+        self._tensors, self._checksums = safetensors_header.decode_header(header[safetensors_header.LENGTH.size :])
         expected = self._data_start + max(tensor.data_offsets[1] for tensor in self._tensors.values())
         if self._size != expected:
             raise BadCopy(f"has {self._size} bytes, not {expected}")
@@ -132,10 +132,10 @@ class _Slab(NamedTuple):
 
 
 def _read_header(source: Source, size: int, checksum: int) -> bytearray:
-    prefix = bytearray(tensor_format.LENGTH.size)
+    prefix = bytearray(safetensors_header.LENGTH.size)
     source.read_into(0, memoryview(prefix))
-    length = len(prefix) + tensor_format.LENGTH.unpack(prefix)[0]
-    if length > min(size, tensor_format.MAX_HEADER_BYTES):
+    length = len(prefix) + safetensors_header.LENGTH.unpack(prefix)[0]
+    if length > min(size, safetensors_header.MAX_HEADER_BYTES):
         raise BadCopy("has a damaged header")
     if length > SCRATCH_BYTES and not _begins_with_header(source, length, checksum):
         raise BadCopy("has a damaged header")

@@ -15,7 +15,7 @@ import msgspec
 from meshcut import checkpoint as store
 from meshcut import rpc
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint.run_dir import remembered_etcd
+from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, CoordinatorSetup, JobSource
 from meshcut.runtime.launch.request import Cluster, Training

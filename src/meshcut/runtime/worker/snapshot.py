@@ -67,7 +67,7 @@ class Snapshot:
             try:
                 with self._recorder.span("write", save.step):
                     checksum = self._shards.write(self._schema, save, rank, self.blocks)
-                    share = digest.share(self._schema, rank, self.blocks)
+                    share = digest.partial_digest(self._schema, rank, self.blocks)
                 report = replace(report, checksums={rank: checksum}, digest_share=share)
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"

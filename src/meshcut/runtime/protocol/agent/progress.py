@@ -30,7 +30,7 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
         process_bytes=max(report.process_bytes for report in reports),
         busiest=max(report.busiest for report in reports),
         least_busy_s=min(report.least_busy_s for report in reports),
-        digest_share=digest.add(report.digest_share for report in reports),
+        digest_share=digest.combine(report.digest_share for report in reports),
     )
 
 

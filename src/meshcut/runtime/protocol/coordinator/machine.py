@@ -366,7 +366,7 @@ class Coordinator:
         if not report.error:
             self._last_save, self._cadence.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
-            self._scribe.ask(s.WriteCommit(report.step, checksums, digest.spell(report.digest_share)))
+            self._scribe.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.digest_share)))
             return
         self._record("save_failed", step=report.step, reason=report.error)
         self._abandoned = Save(attempt.generation, report.step)

@@ -2,39 +2,20 @@
 
 import base64
 import time
-from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
 import msgspec
+from etcd3gw.client import Etcd3Client
+from etcd3gw.exceptions import Etcd3Exception
 
+from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
 
 REQUEST_TIMEOUT_S = 2.0
-PATIENCE_S = 8.0
+RETRY_FOR_S = 8.0
 """Long enough to pass over a silent member and sit through an election."""
-
-
-class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
-    endpoints: tuple[str, ...]
-    """Such as "http://host1:2379". Name every member."""
-    name: str
-    """Tells this run's log from others in the same cluster."""
-    ca_file: str | None = None
-    cert_file: str | None = None
-    key_file: str | None = None
-
-    @staticmethod
-    def of(endpoints: Iterable[str], name: str, tls_dir: Path | None = None) -> "Etcd":
-        """`tls_dir` holds ca.pem, and cert.pem with key.pem if etcd asks clients for a certificate."""
-        if tls_dir is None:
-            return Etcd(tuple(endpoints), name)
-        files = [tls_dir.absolute() / file for file in ("ca.pem", "cert.pem", "key.pem")]
-        if not files[0].exists():
-            raise BadInput(f"There is no {files[0]}. Put there the certificate of etcd's authority.")
-        return Etcd(tuple(endpoints), name, *(str(file) if file.exists() else None for file in files))
 
 
 class _Stored(msgspec.Struct):
@@ -62,17 +43,15 @@ class Reply(msgspec.Struct):
 class EtcdCluster:
     """Sends each request to the member that last answered, and to the others when that one fails."""
 
-    def __init__(self, etcd: Etcd, patience_s: float = PATIENCE_S) -> None:
-        self._patience_s = patience_s
+    def __init__(self, etcd: Etcd, retry_for_s: float = RETRY_FOR_S) -> None:
+        self._retry_for_s = retry_for_s
         if not etcd.endpoints:
             raise BadInput("No etcd endpoint was given. Name each member, such as --etcd http://host1:2379,...")
         self._members = [(endpoint, _client(endpoint, etcd)) for endpoint in etcd.endpoints]
 
     def call(self, path: str, request: dict[str, Any]) -> Reply:
         """The request may be carried out more than once."""
-        from etcd3gw.exceptions import Etcd3Exception
-
-        deadline = time.monotonic() + self._patience_s
+        deadline = time.monotonic() + self._retry_for_s
         while True:
             problems = []
             for _ in self._members:
@@ -125,9 +104,7 @@ class EtcdLog:
         )
 
 
-def _client(endpoint: str, etcd: Etcd) -> Any:
-    from etcd3gw.client import Etcd3Client  # Slow to import, and most runs have no use for it.
-
+def _client(endpoint: str, etcd: Etcd) -> Etcd3Client:
     try:
         url = urlsplit(endpoint if "//" in endpoint else f"{'https' if etcd.ca_file else 'http'}://{endpoint}")
         if url.scheme not in ("http", "https") or not url.hostname:

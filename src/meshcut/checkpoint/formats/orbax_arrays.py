@@ -1,6 +1,6 @@
 """Saves and opens Orbax checkpoints through orbax-checkpoint, without ever holding a whole array.
 
-Orbax's own handlers want each array whole in memory, or on JAX devices. Its extension point is the `TypeHandler`, so
+Orbax's own handlers request each array whole in memory, or on JAX devices. Its extension point is the `TypeHandler`, so
 these two move the arrays a window at a time, and Orbax is left to write and parse everything else.
 """
 

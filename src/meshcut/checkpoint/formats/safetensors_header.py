@@ -1,6 +1,6 @@
 """The safetensors header: a length, then JSON that places each tensor in the bytes that follow.
 
-The safetensors library wants all tensors in memory to write them, and maps the whole file to read it.
+The safetensors library requests all tensors in memory to write them, and maps the whole file to read it.
 Workers have a memory bound, so we stream, and the tests hold our files to the library.
 """
 

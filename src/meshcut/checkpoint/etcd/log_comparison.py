@@ -14,8 +14,9 @@ from pathlib import Path
 
 import msgspec
 
-from meshcut.checkpoint.etcd import REQUEST_TIMEOUT_S, Etcd, EtcdCluster
-from meshcut.checkpoint.etcd_wal import LogEnd
+from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
+from meshcut.checkpoint.etcd.wal import LogEnd
+from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
@@ -24,7 +25,7 @@ _PATH = "/meshcut/log-end"
 
 
 @contextlib.contextmanager
-def announcing(end: LogEnd, address: Address, tls_dir: Path | None) -> Iterator[None]:
+def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iterator[None]:
     """Answers the others on the port that etcd will take, so an answer also shows that this member is not voting."""
 
     class Answer(http.server.BaseHTTPRequestHandler):
@@ -61,10 +62,10 @@ def announcing(end: LogEnd, address: Address, tls_dir: Path | None) -> Iterator[
             server.shutdown()
 
 
-def ask(endpoint: str, tls_dir: Path | None) -> LogEnd | None:
+def ask_log_end(endpoint: str, tls_dir: Path | None) -> LogEnd | None:
     """None unless that member is waiting too."""
     try:
-        reply = EtcdCluster(Etcd.of([endpoint], "", tls_dir), patience_s=0).call(_PATH, {})
+        reply = EtcdCluster(Etcd.of([endpoint], "", tls_dir), retry_for_s=0).call(_PATH, {})
         return LogEnd(*(int(reply.header[field]) for field in LogEnd._fields))
     except (LogUnavailable, KeyError):
         return None

@@ -7,23 +7,21 @@ One that finds no majority takes part in a roll call.
 
 import base64
 import contextlib
-import datetime
-import ipaddress
 import itertools
-import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 from meshcut.checkpoint.disk import Disk, publish
-from meshcut.checkpoint.etcd import Etcd, EtcdCluster
-from meshcut.checkpoint.etcd_roll_call import announcing, ask
-from meshcut.checkpoint.etcd_wal import NO_LOG, LogEnd, log_end
+from meshcut.checkpoint.etcd.certificates import is_ip
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.log_comparison import ask_log_end, serving_log_end
+from meshcut.checkpoint.etcd.wal import NO_LOG, LogEnd, is_unreadable, log_end
+from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 
 QUOTA_BYTES = 8 << 30
@@ -31,6 +29,10 @@ QUOTA_BYTES = 8 << 30
 
 _PROBE_KEY = base64.b64encode(b"meshcut-probe").decode()
 _NO_DATA = "This member has no data, and waits for the others. To found a cluster, give all of them --new."
+_UNREADABLE = (
+    "This member's write-ahead log cannot be read, so its disk counts as empty. If every member says so, this etcd "
+    "writes a format that Meshcut does not know, and no data has been touched: start etcd itself on all of them."
+)
 _MAYBE_OLD = (
     "There is no majority, and this member's disk might be old, so it waits for the others. "
     "Start every member that is down; one whose machine is gone, on an empty disk."
@@ -52,16 +54,18 @@ class Members:
         others = tuple(self._url(address) for address in self.addresses if address != me)
         if not others:
             return self.command(me, data_dir)
-        cluster = EtcdCluster(Etcd.of(others, "", self.tls_dir), patience_s=0)
+        cluster = EtcdCluster(Etcd.of(others, "", self.tls_dir), retry_for_s=0)
+        if is_unreadable(data_dir):
+            say(_UNREADABLE)
         while True:
-            trusted = not self._left(data_dir).exists()
+            trusted = not self._rejoin_marker(data_dir).exists()
             end = log_end(data_dir) if trusted else NO_LOG
-            founder = new and trusted and not (data_dir / "member").exists()
-            with announcing(end, _bind(me), self.tls_dir):
+            is_founder = new and trusted and not (data_dir / "member").exists()
+            with serving_log_end(end, _listen_address(me), self.tls_dir):
                 for attempt in itertools.count():
                     if _has_majority(cluster):
                         break
-                    if founder or self._outranks_a_minority(me, end):
+                    if is_founder or self._is_ahead_of_a_minority(me, end):
                         return self.command(me, data_dir)
                     if attempt == 0:
                         say(_NO_DATA if end == NO_LOG else _MAYBE_OLD)
@@ -69,17 +73,17 @@ class Members:
             with contextlib.suppress(LogUnavailable):
                 return self._rejoin(cluster, me, data_dir, new, say)
 
-    def distrust(self, data_dir: Path) -> None:
+    def mark_for_rejoin(self, data_dir: Path) -> None:
         """From now on, even after a power cut, this member starts only by rejoining."""
         disk = Disk()
         disk.make_directory(data_dir)
-        publish(disk, self._left(data_dir), [], replace=True)
+        publish(disk, self._rejoin_marker(data_dir), [], replace=True)
 
     def command(self, me: Address, data_dir: Path, state: str = "new") -> list[str]:
         program = shutil.which("etcd")
         if program is None:
             raise MeshcutError("etcd is not installed. On Debian, run: apt install etcd-server")
-        bind = _bind(me)
+        bind = _listen_address(me)
         flags = {
             "name": _name(me),
             "data-dir": data_dir,
@@ -102,8 +106,8 @@ class Members:
                 flags[f"{prefix}key-file"] = self.tls_dir / "key.pem"
         return [program, *(f"--{flag}={value}" for flag, value in flags.items())]
 
-    def _outranks_a_minority(self, me: Address, end: LogEnd) -> bool:
-        others = {address: ask(self._url(address), self.tls_dir) for address in self.addresses if address != me}
+    def _is_ahead_of_a_minority(self, me: Address, end: LogEnd) -> bool:
+        others = {address: ask_log_end(self._url(address), self.tls_dir) for address in self.addresses if address != me}
         behind = sum(theirs is not None and (theirs, address) < (end, me) for address, theirs in others.items())
         return end != NO_LOG and behind >= (len(self.addresses) - 1) // 2
 
@@ -112,12 +116,12 @@ class Members:
     ) -> list[str]:
         listed = cluster.call("/cluster/member/list", {}).members
         former = next((member for member in listed if self._peer_url(me) in member.peer_urls), None)
-        if new and former and not former.client_urls and not self._left(data_dir).exists():
+        if new and former and not former.client_urls and not self._rejoin_marker(data_dir).exists():
             return self.command(me, data_dir)  # The last of the founders, which has never run.
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
         # Until the others have committed something without it, this disk may hold the only good copy of an entry.
         cluster.call("/kv/put", {"key": _PROBE_KEY})
-        self.distrust(data_dir)
+        self.mark_for_rejoin(data_dir)
         if former:
             cluster.call("/cluster/member/remove", {"ID": former.id})
         shutil.rmtree(data_dir / "member", ignore_errors=True)
@@ -125,13 +129,13 @@ class Members:
         for _ in range(20):  # etcd refuses until the others have been connected for five seconds.
             with contextlib.suppress(LogUnavailable):
                 cluster.call("/cluster/member/add", {"peerURLs": [self._peer_url(me)]})
-                self._left(data_dir).unlink()
+                self._rejoin_marker(data_dir).unlink()
                 Disk().sync_directory(data_dir)
                 return self.command(me, data_dir, "existing")
             time.sleep(0.5)
         raise LogUnavailable("etcd would not add this member.")
 
-    def _left(self, data_dir: Path) -> Path:
+    def _rejoin_marker(self, data_dir: Path) -> Path:
         """Marks a rejoining that was begun, after which the old identity may be gone."""
         return data_dir / "rejoining"
 
@@ -142,51 +146,6 @@ class Members:
         return self._url(address._replace(port=address.port + 1))
 
 
-def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
-    """An authority whose key is thrown away, and one certificate for every member and client."""
-    from cryptography import x509
-    from cryptography.hazmat.primitives import hashes
-    from cryptography.hazmat.primitives.asymmetric import ec
-    from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
-
-    authority, key = ec.generate_private_key(ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
-
-    def name(text: str) -> x509.Name:
-        return x509.Name([x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, text)])
-
-    def certificate(subject: str, public_key: Any, *extensions: Any) -> bytes:
-        builder = x509.CertificateBuilder(
-            issuer_name=name("meshcut etcd authority"),
-            subject_name=name(subject),
-            public_key=public_key,
-            serial_number=x509.random_serial_number(),
-            not_valid_before=datetime.datetime(2000, 1, 1),
-            not_valid_after=datetime.datetime(2100, 1, 1),
-        ).add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
-        for extension in extensions:
-            builder = builder.add_extension(extension, not isinstance(extension, x509.AuthorityKeyIdentifier))
-        return builder.sign(authority, hashes.SHA256()).public_bytes(Encoding.PEM)
-
-    signs_certificates = x509.KeyUsage(False, False, False, False, False, True, False, False, False)
-    # etcd's own JSON gateway connects to it over loopback.
-    names = [x509.IPAddress(ipaddress.ip_address(h)) if _is_ip(h) else x509.DNSName(h) for h in {*hosts, "127.0.0.1"}]
-    issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.public_key())
-    try:
-        os.makedirs(tls_dir, mode=0o700)
-    except OSError as error:
-        raise BadInput(f"Cannot create {tls_dir}: {error.strerror}. Name a new directory.") from None
-    (tls_dir / "ca.pem").write_bytes(
-        certificate(
-            "meshcut etcd authority", authority.public_key(), x509.BasicConstraints(True, 0), signs_certificates
-        )
-    )
-    (tls_dir / "cert.pem").write_bytes(
-        certificate("meshcut etcd", key.public_key(), x509.SubjectAlternativeName(names), issuer)
-    )
-    (tls_dir / "key.pem").touch(mode=0o600)
-    (tls_dir / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-
-
 def _has_majority(cluster: EtcdCluster) -> bool:
     try:
         cluster.call("/kv/range", {"key": _PROBE_KEY})  # Answered only by a majority.
@@ -195,17 +154,9 @@ def _has_majority(cluster: EtcdCluster) -> bool:
     return True
 
 
-def _bind(me: Address) -> Address:
-    return me if _is_ip(me.host) else me._replace(host="127.0.0.1" if me.host == "localhost" else "0.0.0.0")
+def _listen_address(me: Address) -> Address:
+    return me if is_ip(me.host) else me._replace(host="127.0.0.1" if me.host == "localhost" else "0.0.0.0")
 
 
 def _name(address: Address) -> str:
     return f"{address.host}-{address.port}"
-
-
-def _is_ip(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True

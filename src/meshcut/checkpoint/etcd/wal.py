@@ -36,6 +36,11 @@ def log_end(data_dir: Path) -> LogEnd:
     return NO_LOG
 
 
+def is_unreadable(data_dir: Path) -> bool:
+    """Returns whether there are WAL files with no entry that we can parse, because of damage or a new format."""
+    return any((data_dir / "member" / "wal").glob("*.wal")) and log_end(data_dir) == NO_LOG
+
+
 def _intact_entries(file: bytes) -> Iterator[bytes]:
     """Ends at the first record that is torn or damaged."""
     offset = checksum = 0

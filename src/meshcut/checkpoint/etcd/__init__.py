@@ -1,0 +1,21 @@
+"""The commit log in etcd, for machines that share no file system. It needs the extra `meshcut[etcd]`.
+
+client.py is all that a run uses. The other modules serve `meshcut etcd`, which runs etcd for a lab that has none:
+
+    supervisor.py       keeps a member's process running
+    members.py          decides whether a member may start from its disk, or must rejoin and catch up
+    log_comparison.py   lets members that have no majority find out whose disk is furthest behind
+    wal.py              reads the end of a stopped member's Raft log
+    certificates.py     creates the TLS files
+
+Nothing outside this package imports it until etcd is asked for.
+"""
+
+from meshcut.errors import BadInput
+
+try:
+    import etcd3gw  # noqa: F401
+    import google.protobuf  # noqa: F401
+    import google_crc32c  # noqa: F401
+except ModuleNotFoundError as missing:
+    raise BadInput(f"Using etcd needs {missing.name}, which is missing. Run: pip install 'meshcut[etcd]'") from None

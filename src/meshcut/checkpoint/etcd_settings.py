@@ -1,0 +1,61 @@
+"""Where a run's commit log is in etcd. This module needs none of the `etcd` extra's libraries."""
+
+import contextlib
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from meshcut.checkpoint.disk import Disk, publish, read_whole
+from meshcut.checkpoint.failures import Damaged, LogUnavailable
+from meshcut.errors import BadInput
+
+_ETCD_FILE = "etcd.json"
+
+
+class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
+    endpoints: tuple[str, ...]
+    """Such as "http://host1:2379". Name every member."""
+    name: str
+    """Tells this run's log from others in the same cluster."""
+    ca_file: str | None = None
+    cert_file: str | None = None
+    key_file: str | None = None
+
+    @staticmethod
+    def of(endpoints: Iterable[str], name: str, tls_dir: Path | None = None) -> "Etcd":
+        """`tls_dir` holds ca.pem, and cert.pem with key.pem if etcd asks clients for a certificate."""
+        if tls_dir is None:
+            return Etcd(tuple(endpoints), name)
+        files = [tls_dir.absolute() / file for file in ("ca.pem", "cert.pem", "key.pem")]
+        if not files[0].exists():
+            raise BadInput(f"There is no {files[0]}. Put there the certificate of etcd's authority.")
+        return Etcd(tuple(endpoints), name, *(str(file) if file.exists() else None for file in files))
+
+
+def default_etcd_name(run_dir: str | Path) -> str:
+    """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
+    with contextlib.suppress(Damaged):
+        if remembered := remembered_etcd(run_dir):
+            return remembered.name
+    return f"{os.getuid()}-{os.path.abspath(run_dir)}"
+
+
+def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
+    """Lets later commands on this directory find the log without being told."""
+    disk = Disk()
+    disk.make_directory(Path(run_dir))
+    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
+
+
+def remembered_etcd(run_dir: str | Path) -> Etcd | None:
+    path = Path(run_dir) / _ETCD_FILE
+    try:
+        return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise LogUnavailable(f"Cannot read {path}: {error.strerror}. Try again, or give --etcd.") from None
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise Damaged(f"Cannot read {path}: {error}. Say where the log is with --etcd.") from None
