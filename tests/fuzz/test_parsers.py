@@ -83,7 +83,7 @@ def garbled_json(choices, text: bytes) -> bytes:
 CHECKPOINT = store.Checkpoint(store.Commit(1, 2, bytes(32)), small_schema())
 START = m.Start(2, CHECKPOINT, store.Placement((store.Machine("m", rpc.Address(), (0,)),)), (b"endpoint",))
 CONTROL_MESSAGES = [
-    m.Assignment(1, 1, 5.0, 0.0, "program", (0,), m.Pace(4, (4,), 2, 2), START, m.Fault(m.Cause.LINK, "cut")),
+    m.Assignment(1, 1, 5.0, 0.0, "program", (0,), m.Grant(4, (4,), 2, 2), START, m.Fault(m.Cause.LINK, "cut")),
     m.Status("agent", "m", 1, endpoints={0: b"e"}, metrics=(m.StepMetrics(1, {"loss": 1.0}),)),
     m.Join(0, START, m.Lease(1, 5.0, 4, (4,)), (0,)),
     m.Saved(1, m.SaveReport(4, {0: 1})),

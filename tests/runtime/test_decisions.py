@@ -9,27 +9,27 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
 
 
-def run_without_commits(pacer: StepWindow) -> None:
+def run_without_commits(window: StepWindow) -> None:
     now = 0.0
-    while pacer.extend(now, batches_until=pacer.last_step):
-        for step in range(pacer.finished + 1, pacer.run_until + 1):
+    while window.extend(now, batches_until=window.last_step):
+        for step in range(window.finished + 1, window.run_until + 1):
             now += 0.2
-            pacer.finish(now, step)
+            window.finish(now, step)
 
 
 def test_training_waits_at_the_third_save_point_when_commits_fall_behind():
-    pacer = StepWindow(None, 1000, 10, CheckpointInterval(0.0))
-    run_without_commits(pacer)
-    assert (pacer.saves, pacer.run_until) == ([10, 20], 29)
-    pacer.settle(60.0, 10)
-    run_without_commits(pacer)
-    assert (pacer.saves, pacer.run_until) == ([20, 30], 39)
+    window = StepWindow(None, 1000, 10, CheckpointInterval(0.0))
+    run_without_commits(window)
+    assert (window.saves, window.run_until) == ([10, 20], 29)
+    window.settle(60.0, 10)
+    run_without_commits(window)
+    assert (window.saves, window.run_until) == ([20, 30], 39)
 
 
 def test_automatic_saves_are_left_out_instead_of_waited_for():
-    pacer = StepWindow(None, 1000, None, CheckpointInterval(0.0))
-    run_without_commits(pacer)
-    assert (len(pacer.saves), pacer.run_until) == (2, 999)
+    window = StepWindow(None, 1000, None, CheckpointInterval(0.0))
+    run_without_commits(window)
+    assert (len(window.saves), window.run_until) == (2, 999)
 
 
 def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_first():
@@ -38,13 +38,13 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
     def handle(kind: type, *events) -> list:
         return [effect for event in events for effect in agent.handle(0.0, event) if isinstance(effect, kind)]
 
-    def orders(serial: int, **fields) -> s.CoordinatorSaid:
+    def assignment(serial: int, **fields) -> s.CoordinatorSaid:
         given = {"generation": 1, "serial": serial, "lease_until": 5.0, "program": "program", "ranks": (0,)}
         return s.CoordinatorSaid(0, m.Assignment(**given, sent_at=0.0, retained=retained, **fields))
 
-    worker = next(spawn.child for spawn in handle(s.Spawn, orders(1)) if spawn.role is s.Role.WORKER)
+    worker = next(spawn.child for spawn in handle(s.Spawn, assignment(1)) if spawn.role is s.Role.WORKER)
     assert handle(s.Collect, s.ProgramFetched("program", 8, 100)) == [s.Collect(retained)]
-    start = orders(2, pace=m.Pace(2, (1, 2), 0, -1), start=m.Start(0, None, Placement((), 2), (b"worker",)))
+    start = assignment(2, grant=m.Grant(2, (1, 2), 0, -1), start=m.Start(0, None, Placement((), 2), (b"worker",)))
     handle(s.Effect, s.ChildStarted(worker, 1), s.ChildSaid(worker, m.Ready(b"worker")), start)
     written = [s.ChildSaid(worker, m.Saved(1, m.SaveReport(step, {0: 7}))) for step in (1, 2)]
     assert [copy.save.step for copy in handle(s.Replicate, *written)] == [1]
@@ -53,17 +53,17 @@ def test_an_agent_collects_once_it_knows_its_disk_and_copies_the_oldest_save_fir
 
 def test_an_agent_without_a_lease_starts_no_worker_for_the_ranks_that_it_had():
     agent = Agent("agent", "here", 1, Timing())
-    orders = m.Assignment(generation=1, serial=1, lease_until=5.0, sent_at=0.0, program="program", ranks=(0,))
-    spawns = [effect for effect in agent.handle(0.0, s.CoordinatorSaid(0, orders)) if isinstance(effect, s.Spawn)]
+    assignment = m.Assignment(generation=1, serial=1, lease_until=5.0, sent_at=0.0, program="program", ranks=(0,))
+    spawns = [effect for effect in agent.handle(0.0, s.CoordinatorSaid(0, assignment)) if isinstance(effect, s.Spawn)]
     agent.handle(0.0, s.ProgramFetched("program", 8, 100))
     effects = [effect for spawn in spawns for effect in agent.handle(60.0, s.ChildStarted(spawn.child, 1))]
     assert not any(isinstance(effect, s.Record) for effect in effects)
-    renewed = agent.handle(60.0, s.CoordinatorSaid(0, replace(orders, serial=2, lease_until=65.0)))
+    renewed = agent.handle(60.0, s.CoordinatorSaid(0, replace(assignment, serial=2, lease_until=65.0)))
     assert [effect.event for effect in renewed if isinstance(effect, s.Record)] == ["worker_started"]
 
 
 def test_a_standby_does_not_depose_a_leader_of_whom_only_one_agent_has_told_it_yet():
-    standby = Coordinator(0.0, CoordinatorConfig("program", (0, 1), last_step=10, seat=1, seats=2))
+    standby = Coordinator(0.0, CoordinatorConfig("program", (0, 1), last_step=10, index=1, num_coordinators=2))
     statuses = [m.Status(name, name, slots=1) for name in ("first", "second", "spare")]
     effects = [effect for status in statuses for effect in standby.handle(0.0, status)]
     effects += standby.handle(0.9, replace(statuses[0], generation=2, led=True, ranks=(0,)))

@@ -118,7 +118,7 @@ from meshcut import wire
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.worker.agent_link import AgentLink
 
-AgentLink._beat = lambda self: 1 / 0
+AgentLink._send_heartbeat = lambda self: 1 / 0
 ours, theirs = socket.socketpair()
 AgentLink(theirs, ChildSetup("agent", wire.Secret.of(b"x" * 32), "native", slots=1))
 time.sleep(60)

@@ -7,7 +7,7 @@ from meshcut.rpc import Address
 from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
-from tests.simulation.children import ChildProcess, FeederProcess, WorkerProcess
+from tests.simulation.children import ChildProcess, LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.copies import Copies
 from tests.simulation.kernel import Process
@@ -25,7 +25,7 @@ BATCHES_AHEAD = 8
 class Connection:
     agent: "AgentProcess"
     coordinator: CoordinatorProcess
-    seat: int
+    index: int
     heard_at: float
 
 
@@ -47,9 +47,9 @@ class AgentProcess(Process):
 
     def tick(self) -> None:
         timing = self.world.timing
-        for seat, machine in enumerate(self.world.seats):
-            if (connection := self._connections.get(seat)) is None:
-                self._dial(seat, machine.coordinator)
+        for index, machine in enumerate(self.world.coordinator_hosts):
+            if (connection := self._connections.get(index)) is None:
+                self._dial(index, machine.coordinator)
             elif self.clock.read() - connection.heard_at > timing.silence_s + timing.heartbeat_s:
                 self._send(connection, None)
                 self.hear(connection, None)
@@ -59,14 +59,14 @@ class AgentProcess(Process):
 
     def hear(self, connection: Connection, message: m.FromCoordinator | None) -> None:
         """None is the end of the stream."""
-        if self._connections.get(connection.seat) is not connection:
+        if self._connections.get(connection.index) is not connection:
             return
         if message is None:
-            del self._connections[connection.seat]
-            self.feed(s.CoordinatorLost(connection.seat))
+            del self._connections[connection.index]
+            self.feed(s.CoordinatorLost(connection.index))
         else:
             connection.heard_at = self.clock.read()
-            self.feed(s.CoordinatorSaid(connection.seat, message))
+            self.feed(s.CoordinatorSaid(connection.index, message))
 
     def feed(self, event: s.Event) -> None:
         for effect in self.core.handle(self.clock.read(), event) if self.alive else ():
@@ -84,7 +84,7 @@ class AgentProcess(Process):
         match effect:
             case s.ToChild(number, message) if child := self.children.get(number):
                 child.later(LOOPBACK_S, child.receive, message)
-            case s.ToCoordinator(seat, message) if connection := self._connections.get(seat):
+            case s.ToCoordinator(index, message) if connection := self._connections.get(index):
                 self._send(connection, message)
             case s.Probe(number) if child := self.children.get(number):
                 self.later(0, self.feed, s.Probed(number, child.is_runnable, 0.0, paused=bool(child.pauses)))
@@ -109,15 +109,15 @@ class AgentProcess(Process):
                 self.start_thread(self.copies.tend, effect)
 
     def _fork(self, number: int, role: s.Role) -> None:
-        self.children[number] = child = (WorkerProcess if role is s.Role.WORKER else FeederProcess)(self, number)
+        self.children[number] = child = (WorkerProcess if role is s.Role.WORKER else LoaderProcess)(self, number)
         self.feed(s.ChildStarted(number, child.pid))
 
-    def _dial(self, seat: int, coordinator: CoordinatorProcess | None) -> None:
+    def _dial(self, index: int, coordinator: CoordinatorProcess | None) -> None:
         answers = coordinator and coordinator.alive and not coordinator.pauses
         if answers and self.world.network.connects(self.machine.name, coordinator.machine.name):
-            self._connections[seat] = connection = Connection(self, coordinator, seat, self.clock.read())
+            self._connections[index] = connection = Connection(self, coordinator, index, self.clock.read())
             coordinator.accepted.append(connection)
-            self.feed(s.CoordinatorReached(seat))
+            self.feed(s.CoordinatorReached(index))
 
     def _send(self, connection: Connection, message: m.Message | None) -> None:
         self.world.network.send(self, connection.coordinator, connection, message)

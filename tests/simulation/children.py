@@ -1,4 +1,4 @@
-"""Workers and feeders. A worker has the real lease and writes real shards; its loop follows `trainer.py`.
+"""Workers and loaders. A worker has the real lease and writes real shards; its loop follows `trainer.py`.
 
 Its engine is a model that never notices a dead peer, so every abort has to come from the protocol.
 """
@@ -39,7 +39,7 @@ class ChildProcess(Process):
         self.saver_hangs = 0
         """While set, the thread that saves is stopped outside any disk call."""
         self.saver_hung_s = 0.0
-        self.pulse = 0
+        self.progress_counter = 0
         self._computing = False
         self.later(0, self.tick)
 
@@ -48,10 +48,10 @@ class ChildProcess(Process):
         return self._computing and not self.pauses and not self.hangs
 
     def tick(self) -> None:
-        self.pulse += not (self.hangs or self._computing)
+        self.progress_counter += not (self.hangs or self._computing)
         self.saver_hung_s = self.saver_hung_s + self.world.timing.heartbeat_s if self.saver_hangs else 0.0
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, self.disk_call_s
-        self.tell(m.Heartbeat(self.pulse, self.clock.read(), *waits))
+        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -67,12 +67,12 @@ class ChildProcess(Process):
             self.agent.later(LOOPBACK_S, self.agent.feed, s.ChildExited(self.number, "was killed"))
 
 
-class FeederProcess(ChildProcess):
+class LoaderProcess(ChildProcess):
     """Makes batches at once, up to the first one that is stuck, or that crashes, on its machine."""
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent, number)
-        self._feed: m.Feed | None = None
+        self._feed: m.MakeBatches | None = None
 
     def tick(self) -> None:
         if self._feed is None:
@@ -81,8 +81,8 @@ class FeederProcess(ChildProcess):
         self._make_batches()  # A stuck batch holds the interpreter lock, so there is no heartbeat meanwhile.
         self.later(self.world.timing.heartbeat_s, self.tick)
 
-    def receive(self, message: m.ToFeeder) -> None:
-        if isinstance(message, m.Feed):
+    def receive(self, message: m.ToLoader) -> None:
+        if isinstance(message, m.MakeBatches):
             is_continued = self._feed and self._feed.generation == message.generation
             self._feed = replace(message, first=self._feed.first) if is_continued else message
             self._make_batches()
@@ -117,27 +117,27 @@ class WorkerProcess(ChildProcess):
 
     @property
     def generation(self) -> int | None:
-        return self.lease.permit.generation if self.lease.permit else None
+        return self.lease.current.generation if self.lease.current else None
 
     @property
     def link_silence_s(self) -> float:
-        return self.world.data_plane.silence_s(self, self._joined_at) if self.lease.permit else 0.0
+        return self.world.data_plane.silence_s(self, self._joined_at) if self.lease.current else 0.0
 
     @property
     def stuck_s(self) -> float:
         return (
-            self.kernel.now - self._waits_since if self._waits_since and self.lease.permit and not self.hangs else 0.0
+            self.kernel.now - self._waits_since if self._waits_since and self.lease.current and not self.hangs else 0.0
         )
 
     # The agent_link's thread.
 
     def tick(self) -> None:
-        if permit := self.lease.permit:
-            left_s = (permit.lease_until - self.clock.read()) / self.clock.rate
+        if lease := self.lease.current:
+            left_s = (lease.lease_until - self.clock.read()) / self.clock.rate
             if left_s < self.world.timing.heartbeat_s:
                 self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
             if self.link_silence_s >= self.world.timing.silence_s:
-                self.apply(m.Failed(permit.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
+                self.apply(m.Failed(lease.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
         super().tick()
 
     def receive(self, message: m.ToWorker) -> None:
@@ -169,7 +169,7 @@ class WorkerProcess(ChildProcess):
     def _wait(self, ready: Callable[[], object], generation: int | None = None):
         while True:
             if not self.hangs:
-                self.pulse += 1
+                self.progress_counter += 1
                 if generation is not None and not self.lease.holds(generation):
                     raise GenerationOver
                 if result := ready():
@@ -182,7 +182,7 @@ class WorkerProcess(ChildProcess):
         while True:
             self.tell(m.Ready(str(self.pid).encode()))
             join = self._wait(lambda: self._requests and self._requests.pop(0))
-            generation = join.permit.generation
+            generation = join.lease.generation
             try:
                 self._run_generation(generation, join.rank, join.start)
             except GenerationOver:
@@ -217,14 +217,14 @@ class WorkerProcess(ChildProcess):
     def _await_turn(self, generation: int, step: int, saved: bool) -> str:
         def turn() -> str | None:
             now = self.clock.read()
-            if step in self.lease.permit.saves and not saved:
+            if step in self.lease.current.saves and not saved:
                 return "save" if self.lease.allows(now, generation, 0) and not self._saving else None
             return "step" if self.lease.allows(now, generation, step + 1) else None
 
         return self._wait(turn, generation)
 
     def _compute(self, seconds: float) -> None:
-        """A kernel gives no pulse, and cannot be interrupted."""
+        """A kernel gives no progress_counter, and cannot be interrupted."""
         self._computing = True
         sleep(seconds)
         self._computing = False
@@ -255,7 +255,7 @@ class WorkerProcess(ChildProcess):
 
     def _write(self, rank: int, save: store.Save) -> None:
         while self.saver_hangs:
-            sleep(self.world.timing.pulse_s)
+            sleep(self.world.timing.wakeup_s)
         checksums, error = {}, None
         try:
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
@@ -263,5 +263,7 @@ class WorkerProcess(ChildProcess):
             error = str(failure)
         share = store.digest.partial_digest(self.world.schema, rank, [self._snapshot])
         self._saving = False
-        self.tell(m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, digest_share=share)))
+        self.tell(
+            m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share))
+        )
         self.thread.unpark()

@@ -16,18 +16,18 @@ if TYPE_CHECKING:
 
 
 class CoordinatorProcess(Process):
-    def __init__(self, machine: "Machine", seat: int) -> None:
+    def __init__(self, machine: "Machine", index: int) -> None:
         super().__init__(machine.clock)
         self.machine, self.world = machine, machine.world
-        self.core = Coordinator(self.clock.read(), self.world.mission(seat))
+        self.core = Coordinator(self.clock.read(), self.world.coordinator_config(index))
         self.accepted: list[Connection] = []
         self._routes: dict[str, Connection] = {}
         self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
         self._log: checkpoint.CommitLog | None = None
         self.later(0, self.tick)
-        if self.world.setup.seats > 1:
-            self.start_thread(self._notice_the_end)
+        if self.world.setup.num_coordinators > 1:
+            self.start_thread(self._poll_log_for_the_end)
 
     def tick(self) -> None:
         self.feed(s.Tick())
@@ -81,7 +81,7 @@ class CoordinatorProcess(Process):
             self.start_thread(self._shards.collect, result.log.retained)
         self.later(0, self.feed, result)
 
-    def _notice_the_end(self) -> None:
+    def _poll_log_for_the_end(self) -> None:
         while True:
             sleep(READ_LOG_EVERY_S)
             try:

@@ -252,7 +252,7 @@ def cut_one_link(strike: Strike) -> None:
 
 def _isolate(strike: Strike, *cuts: Condition) -> None:
     world = strike.world
-    leaders = {seat.coordinator.core.generation: seat.name for seat in world.seats if seat.coordinator}
+    leaders = {host.coordinator.core.generation: host.name for host in world.coordinator_hosts if host.coordinator}
     parted = [
         worker
         for worker in world.running_workers()

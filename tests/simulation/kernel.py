@@ -13,10 +13,10 @@ class Kernel:
         self.stopped = False
         self.threads: set[Thread] = set()
         self._queue: list[tuple] = []
-        self._order = itertools.count()
+        self._send_assignments = itertools.count()
 
     def push(self, delay_s: float, process: "Process", action: Callable, arguments: tuple) -> None:
-        heapq.heappush(self._queue, (self.now + delay_s, next(self._order), process, action, arguments))
+        heapq.heappush(self._queue, (self.now + delay_s, next(self._send_assignments), process, action, arguments))
 
     def run_until(self, end: float) -> None:
         queue = self._queue

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from meshcut import checkpoint as store
+from meshcut.checkpoint.log import entries
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from tests.simulation import arithmetic
@@ -53,9 +54,9 @@ class Oracle:
             self._reported_before[answer.generation] = self.reported_step
         backend = self.world.backend()
         for index in range(self._entries_checked, backend.last() + 1):
-            entry = store.entries.decode(backend.read(index), index)
+            entry = entries.decode(backend.read(index), index)
             self._entries_checked = index + 1
-            if isinstance(entry.body, store.entries.Generation) and entry.head.generation > self._writer[0]:
+            if isinstance(entry.body, entries.Generation) and entry.head.generation > self._writer[0]:
                 self._writer = entry.head.generation, entry.writer
             elif (entry.head.generation, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
@@ -64,7 +65,7 @@ class Oracle:
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
 
     def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
-        generation = join.permit.generation
+        generation = join.lease.generation
         if self._members.setdefault(generation, {}).setdefault(join.rank, worker) is not worker or worker.generation:
             raise Violation(
                 "fencing", f"rank {join.rank} of generation {generation} was given twice, or to a busy worker"
@@ -85,7 +86,7 @@ class Oracle:
         index = backend.last()
         while not world.setup.copies and not world.shared_disk.is_durable(Path(backend.place(index))):
             index -= 1
-        latest = store.entries.decode(backend.read(index), index).head.latest
+        latest = entries.decode(backend.read(index), index).head.latest
         if latest is None or latest.step < self.reported_step:
             raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
         shards, needed = store.Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)

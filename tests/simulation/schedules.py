@@ -7,7 +7,7 @@ from random import Random
 
 from tests.simulation import faults
 from tests.simulation.agent import AgentProcess
-from tests.simulation.children import FeederProcess, WorkerProcess
+from tests.simulation.children import LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.faults import Strike
 from tests.simulation.kernel import Process
@@ -22,26 +22,26 @@ SLACK_S = 0.05
 """For the latency of the messages that carry a lease."""
 
 ANY = (WorkerProcess, AgentProcess, CoordinatorProcess)
-HOST_OR_SEAT = (AgentProcess, CoordinatorProcess)
+AGENT_OR_COORDINATOR = (AgentProcess, CoordinatorProcess)
 MenuItem = tuple[int, Callable[[Strike], None], tuple[type, ...]]
 """A kind of fault with its weight in the draw, and the types of process that it can strike."""
 MENU: list[MenuItem] = [
-    (8, faults.kill, (*ANY, FeederProcess)),
-    (10, faults.pause, (*ANY, FeederProcess)),
+    (8, faults.kill, (*ANY, LoaderProcess)),
+    (10, faults.pause, (*ANY, LoaderProcess)),
     (2, faults.hang, (WorkerProcess,)),
     (2, faults.diverge, (WorkerProcess,)),
-    (2, faults.stop, HOST_OR_SEAT),
-    (4, faults.pause_machine, HOST_OR_SEAT),
-    (4, faults.power_loss, HOST_OR_SEAT),
-    (2, faults.power_loss_everywhere, HOST_OR_SEAT),
-    (2, faults.full_disk, HOST_OR_SEAT),
-    (1, faults.slow_disk, HOST_OR_SEAT),
+    (2, faults.stop, AGENT_OR_COORDINATOR),
+    (4, faults.pause_machine, AGENT_OR_COORDINATOR),
+    (4, faults.power_loss, AGENT_OR_COORDINATOR),
+    (2, faults.power_loss_everywhere, AGENT_OR_COORDINATOR),
+    (2, faults.full_disk, AGENT_OR_COORDINATOR),
+    (1, faults.slow_disk, AGENT_OR_COORDINATOR),
     (1, faults.cut_data_link, (AgentProcess,)),
-    (3, faults.partition, HOST_OR_SEAT),
-    (4, faults.one_way_partition, HOST_OR_SEAT),
-    (2, faults.cut_one_link, HOST_OR_SEAT),
-    (3, faults.slow_link, HOST_OR_SEAT),
-    (3, faults.lossy_network, HOST_OR_SEAT),
+    (3, faults.partition, AGENT_OR_COORDINATOR),
+    (4, faults.one_way_partition, AGENT_OR_COORDINATOR),
+    (2, faults.cut_one_link, AGENT_OR_COORDINATOR),
+    (3, faults.slow_link, AGENT_OR_COORDINATOR),
+    (3, faults.lossy_network, AGENT_OR_COORDINATOR),
     (2, faults.failed_write, ANY),
     (2, faults.read_status, ANY),
 ]
@@ -49,10 +49,10 @@ LOCAL_DISK_MENU = [
     (3, faults.empty_disk, (AgentProcess,)),
     (3, faults.old_disk, (AgentProcess,)),
     (2, faults.corrupt_disk, (AgentProcess,)),
-    (2, faults.etcd_down, HOST_OR_SEAT),
-    (3, faults.slow_etcd, HOST_OR_SEAT),
+    (2, faults.etcd_down, AGENT_OR_COORDINATOR),
+    (3, faults.slow_etcd, AGENT_OR_COORDINATOR),
 ]
-STALL_MENU = [(8, faults.stuck_disk, HOST_OR_SEAT), (8, faults.hang_saver, (WorkerProcess,))]
+STALL_MENU = [(8, faults.stuck_disk, AGENT_OR_COORDINATOR), (8, faults.hang_saver, (WorkerProcess,))]
 """These are drawn only by `play_stall_seed`, so that every other seed still gives the schedule that it always gave."""
 STALL_LIMIT_S = 7.0
 """Short enough for the longest faults to reach it."""
@@ -110,8 +110,8 @@ def _draw_setup(random: Random) -> Setup:
         ranks=needed * slots - (slots > 1 and needed > 1 and random.random() < 0.5),
         hosts=needed + random.choice((0, 0, 1, 1, 2)),
         slots=slots,
-        seats=random.choice((1, 1, 2, 2, 3)),
-        seats_have_workers=random.random() < 0.5,
+        num_coordinators=random.choice((1, 1, 2, 2, 3)),
+        coordinators_have_workers=random.random() < 0.5,
         copies=copies,
         last_step=random.randint(4, 12) if step_s < 5 else 3,
         commit_every=random.choice((1, 2, 3, 3, None)),
@@ -203,7 +203,9 @@ def _is_harmless(schedule: list[Fault]) -> bool:
 
 def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: int | None) -> None:
     """One short run for each write or sync that it makes, with the fault just before that one."""
-    setup = Setup(ranks=2, hosts=3, slots=1, seats=2, copies=copies, last_step=3, commit_every=1, keep=1, step_s=0.3)
+    setup = Setup(
+        ranks=2, hosts=3, slots=1, num_coordinators=2, copies=copies, last_step=3, commit_every=1, keep=1, step_s=0.3
+    )
     for write in range(1, play(setup, [], seed=0).writes + 1):
         assert play(setup, [Fault(kind, ANY, lasts_s, after_s=0.0, at_write=write)], seed=0).struck, write
 

@@ -12,7 +12,7 @@ def test_a_stop_commits_the_last_step_while_one_machine_waits_for_a_batch():
     world = Scripted(commit_every=100)
     world.machines["host1"].stuck_batch = 18
     world.run(3)
-    world.seats[0].coordinator.feed(s.Stop())
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
     world.run(1)
     assert reported_steps(world)[-1] == world.outcome(0).committed_step == 17
     assert not world.outcome(0).error and not world.events("abort")
@@ -43,10 +43,10 @@ def test_a_batch_that_silences_its_process_for_a_while_only_delays_the_step():
     machine = world.machines["host1"]
     machine.stuck_batch = 18
     world.run(2)
-    feeders = [child for child in machine.agent.children.values() if child not in machine.agent.workers]
+    loaders = [child for child in machine.agent.children.values() if child not in machine.agent.workers]
     world.run(20)
     machine.stuck_batch = None
-    assert all(feeder.alive for feeder in feeders)
+    assert all(loader.alive for loader in loaders)
     world.run(3)
     assert world.outcome(0).committed_step == 25
     assert not world.events("abort")
@@ -56,11 +56,11 @@ def test_without_a_spare_a_stuck_loader_is_restarted_less_and_less_often():
     world = Scripted(last_step=25, stall_limit_s=10.0)
     machine = world.machines["host1"]
     machine.stuck_batch = 18
-    feeders = set()
+    loaders = set()
     for _ in range(60):
         world.run(1)
-        feeders |= {child for child in machine.agent.children.values() if child not in machine.agent.workers}
-    assert len(feeders) == 3  # The first, and those started after 10 and 30 seconds.
+        loaders |= {child for child in machine.agent.children.values() if child not in machine.agent.workers}
+    assert len(loaders) == 3  # The first, and those started after 10 and 30 seconds.
     first_report = world.events("slow")[0]
     assert first_report["host"] == "host1" and first_report["time"] - world.events("step")[-1]["time"] < 10
     machine.stuck_batch = None
@@ -73,10 +73,10 @@ def test_a_spare_takes_over_from_a_stuck_batch_and_the_stuck_loader_is_replaced(
     world = Scripted(last_step=25, hosts=3, stall_limit_s=10.0)
     world.run(0.6)
     machine = world.worker(3).machine
-    (feeder,) = (child for child in machine.agent.children.values() if child not in machine.agent.workers)
+    (loader,) = (child for child in machine.agent.children.values() if child not in machine.agent.workers)
     machine.stuck_batch = 25
     world.run(11)
-    assert feeder.alive and not world.events("abort")
+    assert loader.alive and not world.events("abort")
     world.run(3)
     assert world.outcome(0).committed_step == 25
-    assert not feeder.alive
+    assert not loader.alive

@@ -18,7 +18,7 @@ from tests.support.needs import needs_checker
 class Bug(NamedTuple):
     file: str
     replacements: dict[str, str]
-    sharding: str
+    layout: str
     faults: list[str]
     promises: set[str]
     """One of these must be found broken."""
@@ -26,7 +26,7 @@ class Bug(NamedTuple):
 
 BUGS = {
     "a commit before its shards are synced": Bug(
-        "store/disk.py",
+        "checkpoint/disk.py",
         {"disk.sync(file)\n": "replace or disk.sync(file)\n"},
         "single",
         ["power-loss-everywhere"] * 2,
@@ -90,6 +90,6 @@ def test_the_checker_catches(name, tmp_path):
     bug = BUGS[name]
     plant(bug, tmp_path / "source")
     system = System(source=str(tmp_path / "source"), cache=str(tmp_path / "cache"))
-    scenario = Scenario("planted", bug.sharding, [[fault] for fault in bug.faults])
+    scenario = Scenario("planted", bug.layout, [[fault] for fault in bug.faults])
     verdict = run_campaign(system, [scenario], tmp_path / "records", lanes=2)
     assert {violation.promise for violation in verdict.violations} & bug.promises, report.summary(verdict)

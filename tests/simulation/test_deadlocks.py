@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.children import FeederProcess
+from tests.simulation.children import LoaderProcess
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
 
@@ -22,18 +22,18 @@ def test_timeouts_do_not_add_up_when_a_fault_hides_a_deadlock(victim):
     world = running()
     began, world.worker(3).diverges = world.kernel.now, True
     world.run(6.2)
-    world.machines["host1"].power_off() if victim == "machine" else world.seats[0].coordinator.pause()
+    world.machines["host1"].power_off() if victim == "machine" else world.coordinator_hosts[0].coordinator.pause()
     world.run(10)
     assert aborted_ranks(world, began + world.timing.abort_by_s + 0.2)[:2] == [0, 1]
 
 
 def test_waiting_for_a_machine_whose_batch_is_late_is_no_deadlock():
     world = running()
-    feeder = next(one for one in world.machines["host1"].agent.children.values() if isinstance(one, FeederProcess))
-    feeder.receive = (held_up := []).append
+    loader = next(one for one in world.machines["host1"].agent.children.values() if isinstance(one, LoaderProcess))
+    loader.receive = (held_up := []).append
     world.run(60)
-    del feeder.receive
+    del loader.receive
     for feed in held_up:
-        feeder.receive(feed)
+        loader.receive(feed)
     assert_goes_on(world)
     assert held_up and not world.events("abort")

@@ -49,13 +49,13 @@ def test_only_a_net_gain_in_a_leaf_is_reported_and_only_when_it_begins():
 @pytest.mark.parametrize("copies", [None, 2])
 @pytest.mark.parametrize("delay_s", [0.0, 0.002, 0.005, 0.01, 0.02, 0.05, 0.2, 1.0])
 def test_the_commit_before_a_nan_survives_the_death_of_the_leader_at_any_moment(delay_s, copies):
-    world = Scripted(last_step=60, commit_every=5, keep=1, seats=2, copies=copies, stops_on_nan=False)
+    world = Scripted(last_step=60, commit_every=5, keep=1, num_coordinators=2, copies=copies, stops_on_nan=False)
     world.nan_changes = {(15, 2): {"w": 1}}
 
     def kill_the_leader_soon(event: str) -> None:
         if event == "nan":
             world.on_event = None
-            world.operator.later(delay_s, world.seats[0].coordinator.kill)
+            world.operator.later(delay_s, world.coordinator_hosts[0].coordinator.kill)
 
     world.on_event = kill_the_leader_soon
     world.run(40)

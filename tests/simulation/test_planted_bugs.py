@@ -24,7 +24,7 @@ BUGS = {
         "durability",
     ),
     "a save is reported before it is copied": (
-        (Agent, "_saved", "shift.start.placement is None", "True"),
+        (Agent, "_saved", "progress.start.placement is None", "True"),
         "durability",
     ),
     "the latest commit is collected when its generation ends": (
@@ -44,11 +44,11 @@ BUGS = {
         "same bits",
     ),
     "a worker ignores the end of its lease": (
-        (WorkerLease, "handle", "now >= self.permit.lease_until", "False"),
+        (WorkerLease, "handle", "now >= self.current.lease_until", "False"),
         "abort",
     ),
     "timeouts add up": (
-        (Coordinator, "_order", "if self._attempt and self.phase is Phase.RUNNING:", "if False:"),
+        (Coordinator, "_send_assignments", "if self._state and self.phase is Phase.RUNNING:", "if False:"),
         "abort",
     ),
     "a worker that has finished the step hides a deadlock": (
@@ -64,7 +64,7 @@ BUGS = {
         "progress",
     ),
     "a machine that has rebooted is its own twin": (
-        (Coordinator, "_gather", "if self._mission.copies and self._roster.may", "if False and self._roster.may"),
+        (Coordinator, "_gather", "self._config.copies and self._membership.may", "False and self._membership.may"),
         "progress",
     ),
 }  # fmt: skip

@@ -58,12 +58,14 @@ def test_a_fault_at_every_write_and_sync(kind, lasts_s, copies):
 
 def test_every_worker_of_4096_aborts_in_time_though_each_fault_hides_the_last():
     """A worker freezes. Just before its agent would say so the machine is cut off, and then the leader freezes."""
-    setup = Setup(ranks=4096, hosts=513, slots=8, seats=2, last_step=4, commit_every=2, step_s=1.0, drift=0.02)
+    setup = Setup(
+        ranks=4096, hosts=513, slots=8, num_coordinators=2, last_step=4, commit_every=2, step_s=1.0, drift=0.02
+    )
     with World(setup) as world:
         while not world.events("commit"):
             world.run(0.1)
         victim = world.running_workers()[-1]
-        leader = next(seat.coordinator for seat in world.seats if seat.coordinator.core.generation)
+        leader = next(index.coordinator for index in world.coordinator_hosts if index.coordinator.core.generation)
         began_at = world.kernel.now
         faults.pause(Strike(world, victim, 30))
         world.run(4.0)

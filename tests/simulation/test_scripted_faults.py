@@ -31,8 +31,10 @@ class Scripted(World):
         ends = [pair for name in names for pair in ((name, None), (None, name))]
         self.network.conditions = [Condition(*pair, cut=True) for pair in ends]
 
-    def outcome(self, seat: int) -> Outcome | None:
-        return next((event["outcome"] for event in self.events("concluded") if event["host"] == f"seat{seat}"), None)
+    def outcome(self, index: int) -> Outcome | None:
+        return next(
+            (event["outcome"] for event in self.events("concluded") if event["host"] == f"coordinator{index}"), None
+        )
 
 
 def running(**settings) -> Scripted:
@@ -83,7 +85,7 @@ def test_a_crash_aborts_everyone_and_replaces_only_the_dead():
 @pytest.mark.parametrize("victim", ["worker", "host", "coordinator"])
 def test_a_short_pause_only_delays(victim):
     world = running()
-    process = world.worker(2) if victim == "worker" else world.seats[0].coordinator
+    process = world.worker(2) if victim == "worker" else world.coordinator_hosts[0].coordinator
     begin, end = (lambda: world.cut_off("host1"), world.cut_off) if victim == "host" else (process.pause, process.wake)
     for change in (begin, end):
         change()
@@ -99,7 +101,9 @@ def test_a_pause_of_four_seconds_only_delays_whenever_it_begins(victim, step_s):
         with Scripted(step_s=step_s, commit_every=2) as world:
             world.run(6.5 + tenths / 10)
             worker = world.worker(3)
-            process = {"worker": worker, "agent": worker.agent, "coordinator": world.seats[0].coordinator}[victim]
+            process = {"worker": worker, "agent": worker.agent, "coordinator": world.coordinator_hosts[0].coordinator}[
+                victim
+            ]
             process.pause()
             world.run(4.0)
             process.wake()
@@ -157,14 +161,14 @@ def test_timeouts_do_not_add_up_when_each_fault_hides_the_last():
     world.run(4.4)
     world.cut_off("host1")
     world.run(4.2)
-    world.seats[0].coordinator.pause()
+    world.coordinator_hosts[0].coordinator.pause()
     world.run(10)
     assert aborted_ranks(world, began + 10) == [0, 1, 2]
 
 
 def test_a_standby_takes_over_and_the_old_leader_stands_by():
-    world = running(seats=2)
-    old, new = (seat.coordinator for seat in world.seats)
+    world = running(num_coordinators=2)
+    old, new = (index.coordinator for index in world.coordinator_hosts)
     old.pause()
     world.run(7)
     assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
@@ -177,8 +181,8 @@ def test_a_standby_takes_over_and_the_old_leader_stands_by():
 
 
 def test_a_leader_that_was_replaced_cannot_end_the_run():
-    world = running(seats=2)
-    old = world.seats[0].coordinator
+    world = running(num_coordinators=2)
+    old = world.coordinator_hosts[0].coordinator
     old.pause()
     world.run(7)
     old.wake()
@@ -190,8 +194,8 @@ def test_a_leader_that_was_replaced_cannot_end_the_run():
 
 def test_agents_that_still_hear_a_replaced_leader_ignore_its_end():
     """Above they have hung up by then, so its last word never arrives. Here it is handed to them."""
-    world = running(seats=2)
-    old = world.seats[0].coordinator
+    world = running(num_coordinators=2)
+    old = world.coordinator_hosts[0].coordinator
     old.pause()
     world.run(7)
     effects = old.core.handle(old.clock.read(), s.LogFailed("damaged", permanent=True))
@@ -205,14 +209,14 @@ def test_agents_that_still_hear_a_replaced_leader_ignore_its_end():
 
 
 def test_standbys_learn_the_outcome():
-    world = Scripted(seats=2, last_step=20)
+    world = Scripted(num_coordinators=2, last_step=20)
     world.run(5)
     assert world.outcome(1) == world.outcome(0) is not None
 
 
 def test_stopping_commits_every_step_that_was_reported():
     world = running(commit_every=None)
-    world.seats[0].coordinator.feed(s.Stop())
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
     world.run(1)
     assert world.outcome(0).committed_step == world.events("step")[-1]["step"] < 1000
 
@@ -232,7 +236,7 @@ def test_a_signal_that_reaches_an_agent_before_the_coordinator_saves_once(delay_
     world.run(3)
     world.machines["host1"].agent.feed(s.Stop())
     world.run(delay_s)
-    world.seats[0].coordinator.feed(s.Stop())
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
     world.run(2)
     assert world.commits == [world.events("step")[-1]["step"]]
 
@@ -282,9 +286,9 @@ def test_two_live_agents_with_one_name_end_the_run():
 
 def test_a_dead_coordinators_last_write_does_not_end_the_run_by_landing_late():
     world = running(copies=2)
-    seat, etcd = world.seats[0], world.etcd
+    index, etcd = world.coordinator_hosts[0], world.etcd
     predecessor = world.open_log()
-    seat.coordinator.kill()
+    index.coordinator.kill()
     create = etcd.create
 
     def overtaken(index: int, data: bytes) -> bool:
@@ -294,33 +298,33 @@ def test_a_dead_coordinators_last_write_does_not_end_the_run_by_landing_late():
         return create(index, data)
 
     etcd.create = overtaken
-    seat.start()
+    index.start()
     assert_goes_on(world)
 
 
 def test_a_standby_with_an_empty_disk_does_not_build_on_a_log_that_has_gone_back():
-    world = running(copies=2, seats=2)
-    world.seats[0].coordinator.kill()
+    world = running(copies=2, num_coordinators=2)
+    world.coordinator_hosts[0].coordinator.kill()
     del world.etcd.entries[max(world.etcd.entries)]
     with pytest.raises(Damaged, match="is missing"):
         world.run(7)
 
 
 def test_a_spare_that_cannot_hear_the_leader_does_not_depose_it():
-    world = running(hosts=4, seats=2)
-    world.network.conditions = [Condition("seat0", spare, cut=True) for spare in ("host2", "host3")]
+    world = running(hosts=4, num_coordinators=2)
+    world.network.conditions = [Condition("coordinator0", spare, cut=True) for spare in ("host2", "host3")]
     world.run(20)
     assert not world.events("abort")
 
 
 def test_a_standby_that_wakes_does_not_act_on_old_news():
-    world = Scripted(seats=2)
-    world.seats[0].power_off()
+    world = Scripted(num_coordinators=2)
+    world.coordinator_hosts[0].power_off()
     world.run(0.3)
-    world.seats[1].coordinator.pause()
-    world.seats[0].power_on()
+    world.coordinator_hosts[1].coordinator.pause()
+    world.coordinator_hosts[0].power_on()
     world.run(3)
-    world.seats[1].coordinator.wake()
+    world.coordinator_hosts[1].coordinator.wake()
     assert_goes_on(world)
     assert not world.events("abort")
 
@@ -351,8 +355,8 @@ def test_workers_that_all_wait_for_each_other_abort():
 
 
 def test_a_claim_that_was_held_up_by_a_partition_does_not_depose_a_later_leader():
-    world = running(copies=2, hosts=3, seats=2, seats_have_workers=True)
-    first = world.seats[0]
+    world = running(copies=2, hosts=3, num_coordinators=2, coordinators_have_workers=True)
+    first = world.coordinator_hosts[0]
     first.coordinator.kill()
     world.etcd.down = 1
     first.start()
@@ -373,9 +377,9 @@ def test_a_rank_that_goes_back_to_its_old_worker_is_recorded_again():
     for absent in ("host1", "host2"):
         world.cut_off(*{"host1", absent})
         world.run(7)
-    world.seats[0].coordinator.kill()
+    world.coordinator_hosts[0].coordinator.kill()
     world.cut_off("host2")
-    world.seats[0].start()
+    world.coordinator_hosts[0].start()
     world.run(3)
     assert world.worker(2) is first
     assert [event["pid"] for event in world.events("worker_started") if event["rank"] == 2][-1] == first.pid
@@ -383,11 +387,11 @@ def test_a_rank_that_goes_back_to_its_old_worker_is_recorded_again():
 
 @pytest.mark.parametrize("sync_s", [0.06, 0.07, 0.08, 0.09, 0.1])
 def test_a_standby_does_not_take_over_from_a_leader_whose_first_claim_is_slow(sync_s):
-    world = Scripted(seats=2)
+    world = Scripted(num_coordinators=2)
     sync_directory = world.shared_disk.sync_directory
 
     def slowly(directory):  # Meanwhile the claim can be read, though its maker has not heard that it succeeded.
-        if (process := current_process()) and process.machine.name == "seat0":
+        if (process := current_process()) and process.machine.name == "coordinator0":
             sleep(sync_s)
         sync_directory(directory)
 

@@ -90,10 +90,10 @@ def test_ranks_go_back_to_a_relieved_machine_only_after_a_commit():
 
 
 def test_a_standby_takes_over_from_a_leader_whose_log_is_stuck():
-    world = running(seats=2, stall_limit_s=LIMIT_S)
-    world.machines["seat0"].disk_stalls = 1
+    world = running(num_coordinators=2, stall_limit_s=LIMIT_S)
+    world.machines["coordinator0"].disk_stalls = 1
     world.run(10)
-    assert slow_hosts(world) == ["seat0"]
+    assert slow_hosts(world) == ["coordinator0"]
     world.run(LIMIT_S)
     assert world.events("stepped_down")
     assert_goes_on(world)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from random import Random
 
 from meshcut import checkpoint
+from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
@@ -29,8 +30,8 @@ class Setup:
     ranks: int = 4
     hosts: int = 2
     slots: int = 2
-    seats: int = 1
-    seats_have_workers: bool = False
+    num_coordinators: int = 1
+    coordinators_have_workers: bool = False
     copies: int | None = None
     """None for a shared file system. Otherwise disks are local, and the log is in etcd."""
     last_step: int = 1000
@@ -52,8 +53,8 @@ class Setup:
 
 
 class Machine:
-    def __init__(self, world: "World", name: str, slots: int, seat: int | None) -> None:
-        self.world, self.name, self.slots, self.seat = world, name, slots, seat
+    def __init__(self, world: "World", name: str, slots: int, index: int | None) -> None:
+        self.world, self.name, self.slots, self.coordinator_index = world, name, slots, index
         self.disk = world.shared_disk or SimulatedDisk(world)
         self.agent: AgentProcess | None = None
         self.coordinator: CoordinatorProcess | None = None
@@ -83,8 +84,8 @@ class Machine:
         """Starts whatever should be running and is not, as the command's supervisor or the user would."""
         if self.outages or self.pauses:
             return
-        if self.seat is not None and not (self.coordinator and self.coordinator.alive):
-            self.coordinator = CoordinatorProcess(self, self.seat)
+        if self.coordinator_index is not None and not (self.coordinator and self.coordinator.alive):
+            self.coordinator = CoordinatorProcess(self, self.coordinator_index)
         if self.slots and not (self.agent and self.agent.alive):
             self.agent = AgentProcess(self)
 
@@ -135,7 +136,9 @@ class World:
         self.etcd = SimulatedEtcd(self)
         self.shared_disk = None if setup.copies else SimulatedDisk(self)
         self.machines = {machine.name: machine for machine in self._machines()}
-        self.seats = [machine for machine in self.machines.values() if machine.seat is not None]
+        self.coordinator_hosts = [
+            machine for machine in self.machines.values() if machine.coordinator_index is not None
+        ]
         self.disks = [self.shared_disk] if self.shared_disk else [machine.disk for machine in self.machines.values()]
         log = self.open_log()
         log.begin_generation(ADMISSION)
@@ -152,17 +155,21 @@ class World:
 
     def _machines(self) -> list[Machine]:
         setup = self.setup
-        sharing = min(setup.seats, setup.hosts) if setup.seats_have_workers else 0
+        sharing = min(setup.num_coordinators, setup.hosts) if setup.coordinators_have_workers else 0
         hosts = [Machine(self, f"host{n}", setup.slots, n if n < sharing else None) for n in range(setup.hosts)]
-        return hosts + [Machine(self, f"seat{seat}", 0, seat) for seat in range(sharing, setup.seats)]
+        return hosts + [
+            Machine(self, f"coordinator{index}", 0, index) for index in range(sharing, setup.num_coordinators)
+        ]
 
-    def mission(self, seat: int) -> CoordinatorConfig:
+    def coordinator_config(self, index: int) -> CoordinatorConfig:
         setup, ranks = self.setup, tuple(range(self.setup.ranks))
         course = self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies
         policy = setup.stall_limit_s, setup.stops_on_nan
-        return CoordinatorConfig(*course, seat, setup.seats, self.timing, *policy, self.seats[seat].name)
+        return CoordinatorConfig(
+            *course, index, setup.num_coordinators, self.timing, *policy, self.coordinator_hosts[index].name
+        )
 
-    def backend(self) -> checkpoint.entries.Backend:
+    def backend(self) -> entries.Backend:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd
 
     def open_log(self) -> checkpoint.CommitLog:

@@ -105,7 +105,7 @@ class AgentSetup(msgspec.Struct, frozen=True):
 
 
 class CoordinatorSetup(msgspec.Struct, frozen=True):
-    mission: CoordinatorConfig
+    config: CoordinatorConfig
     program: bytes
     """An encoded Program. The coordinator only passes it on."""
     secret: Secret

@@ -28,14 +28,14 @@ from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.input.ring import BatchRing, eval_leaves
 from meshcut.runtime.os import processes
-from meshcut.runtime.protocol.messages import BatchesReady, CannotLoad, Feed, Heartbeat, Load, ToFeeder
+from meshcut.runtime.protocol.messages import BatchesReady, CannotLoad, Heartbeat, Load, MakeBatches, ToLoader
 
 
 class BatchLoader:
     def __init__(self, channel: BlockingChannel, setup: ChildSetup) -> None:
         self._channel = channel
         self._setup = setup
-        self._requests: queue.SimpleQueue[ToFeeder] = queue.SimpleQueue()
+        self._requests: queue.SimpleQueue[ToLoader] = queue.SimpleQueue()
         self._newest_generation = 0
         self._failed_generation = 0
         self._file = os.open(setup.batches_path, os.O_RDWR)
@@ -59,7 +59,7 @@ class BatchLoader:
         except MeshcutError as error:
             self._channel.send(CannotLoad(f"This machine cannot build the job: {error}", exit_code=2))
             signal.pause()
-        while isinstance(request := self._requests.get(), Feed):
+        while isinstance(request := self._requests.get(), MakeBatches):
             self._feed(program, request)
 
     def _beat(self) -> None:
@@ -73,7 +73,7 @@ class BatchLoader:
         with contextlib.suppress(ChannelClosed):
             while True:
                 request = self._channel.receive()
-                if isinstance(request, Feed):
+                if isinstance(request, MakeBatches):
                     self._newest_generation = request.generation
                 self._requests.put(request)
         os._exit(0)
@@ -105,7 +105,7 @@ class BatchLoader:
             )
         self._is_data_checked = True
 
-    def _feed(self, program: Program, feed: Feed) -> None:
+    def _feed(self, program: Program, feed: MakeBatches) -> None:
         if self._ring is None or self._ring[0] != feed.ranks:
             self._ring = feed.ranks, BatchRing(self._file, program.bundle, feed.ranks, self._setup.slots)
         for step in range(feed.first, feed.last + 1):
@@ -158,4 +158,4 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, processes.STOP_SIGNALS)
     with contextlib.suppress(ChannelClosed):
-        BatchLoader(BlockingChannel(sock, ToFeeder), setup).run()
+        BatchLoader(BlockingChannel(sock, ToLoader), setup).run()

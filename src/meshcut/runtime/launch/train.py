@@ -192,14 +192,14 @@ class _Launch:
 
     def _coordinator_setup(self, candidate: "Candidate", secret: rpc.Secret) -> CoordinatorSetup:
         training, cluster, bundle, policy = self._training, self._cluster, candidate.program.bundle, candidate.policy
-        mission = CoordinatorConfig(
+        config = CoordinatorConfig(
             program=candidate.program.id,
             rank_order=tuple(bundle.target.placement(bundle.mesh)),
             last_step=training.steps,
             commit_every=policy.commit_every,
             copies=policy.copies if cluster.etcd else None,
-            seat=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
-            seats=max(len(cluster.coordinators), 1),
+            index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
+            num_coordinators=max(len(cluster.coordinators), 1),
             stall_limit_s=policy.stall_limit_s,
             stops_on_nan=policy.on_nan == "stop",
             machine=cluster.machine,
@@ -207,7 +207,7 @@ class _Launch:
         others = tuple(address for address in cluster.coordinators if address != cluster.listen)
         program = msgspec.msgpack.encode(candidate.program)
         return CoordinatorSetup(
-            mission,
+            config,
             program,
             secret,
             cluster.machine,

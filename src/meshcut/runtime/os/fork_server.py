@@ -26,7 +26,7 @@ ORPHAN_GRACE_S = 3.0
 _MODULES = {
     "worker": "meshcut.runtime.worker.train_loop",
     "caller": "meshcut.runtime.worker.call_loop",
-    "feeder": "meshcut.runtime.input.loader",
+    "loader": "meshcut.runtime.input.loader",
 }
 """For each role, the module whose `main` a child runs."""
 

@@ -193,7 +193,7 @@ def run_supervised(setup_type: type, serve: Callable[[Any, asyncio.Event], Await
 async def _serve_parent(setup_type: type, serve: Callable[[Any, asyncio.Event], Awaitable[Done]]) -> None:
     parent = await adopt(socket.socket(fileno=int(sys.argv[1])), Begin | PleaseStop)
     stop = asyncio.Event()
-    tasks = [asyncio.create_task(_show_life(parent))]
+    tasks = [asyncio.create_task(_send_heartbeats(parent))]
 
     async def serve_and_exit() -> None:
         setup_fd = int(sys.argv[2])
@@ -219,7 +219,7 @@ async def _serve_parent(setup_type: type, serve: Callable[[Any, asyncio.Event], 
     os._exit(0)
 
 
-async def _show_life(parent: Channel) -> None:
+async def _send_heartbeats(parent: Channel) -> None:
     while True:
         parent.send(Alive())
         await asyncio.sleep(0.25)

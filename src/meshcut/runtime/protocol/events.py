@@ -20,7 +20,7 @@ class Effect(msgspec.Struct, frozen=True):
 
 class Role(enum.Enum):
     WORKER = "worker"
-    FEEDER = "feeder"
+    LOADER = "loader"
 
 
 # For all three machines.
@@ -58,7 +58,7 @@ class LogState(msgspec.Struct, frozen=True):
 class GenerationBegun(Event, frozen=True):
     generation: int
     log: LogState
-    homes: dict[str, tuple[int, ...]]
+    last_ranks: dict[str, tuple[int, ...]]
     """The ranks that each machine had last, and so probably has on its disk."""
     is_first: bool = False
     """No coordinator has led this run before."""

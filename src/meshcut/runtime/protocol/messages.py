@@ -1,4 +1,4 @@
-"""What the coordinator, agents, workers and feeders say to each other."""
+"""What the coordinator, agents, workers and loaders say to each other."""
 
 import enum
 
@@ -24,12 +24,12 @@ class Timing(msgspec.Struct, frozen=True):
     """If nobody has done anything for a step for this long, nobody will. A cut link is found sooner, and named."""
     slow_s: float = 6.0
     """A disk call, a save or a batch that holds up the run for this long is reported in a `slow` event."""
-    zombie_s: float = 60.0
+    grace_s: float = 60.0
     """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
 
     @property
-    def pulse_s(self) -> float:
-        """How often a thread that waits wakes, so that every heartbeat finds a new pulse."""
+    def wakeup_s(self) -> float:
+        """How often a thread that waits wakes, so that every heartbeat finds a new progress_counter."""
         return self.heartbeat_s / 2
 
 
@@ -93,7 +93,7 @@ class SaveReport(msgspec.Struct, frozen=True):
     busiest: tuple[float, int] = (0.0, 0)
     """The most seconds of a step that a worker spent not waiting for others, and its rank."""
     least_busy_s: float = 0.0
-    digest_share: int = 0
+    partial_digest: int = 0
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -176,7 +176,7 @@ class Start(msgspec.Struct, frozen=True):
     """By rank."""
 
 
-class Pace(msgspec.Struct, frozen=True):
+class Grant(msgspec.Struct, frozen=True):
     """How far workers may run without asking. No save point is added to a step that a worker may be past."""
 
     run_until: int
@@ -196,7 +196,7 @@ class Assignment(Message, frozen=True):
     """On the coordinator's clock."""
     program: str
     ranks: tuple[int, ...]
-    pace: Pace | None = None
+    grant: Grant | None = None
     """Set while the generation runs."""
     start: Start | None = None
     fault: Fault | None = None
@@ -221,7 +221,7 @@ class Finish(Message, frozen=True):
     """A coordinator that has been replaced cannot end the run."""
 
 
-# From an agent to its workers and its feeder.
+# From an agent to its workers and its loader.
 
 
 class Load(Message, frozen=True):
@@ -238,7 +238,7 @@ class Lease(Message, frozen=True):
 class Join(Message, frozen=True):
     rank: int
     start: Start
-    permit: Lease
+    lease: Lease
     machine_ranks: tuple[int, ...]
 
 
@@ -247,7 +247,7 @@ class Abort(Message, frozen=True):
     fault: Fault
 
 
-class Feed(Message, frozen=True):
+class MakeBatches(Message, frozen=True):
     """Make the batches of steps `first` to `last`."""
 
     generation: int
@@ -256,11 +256,11 @@ class Feed(Message, frozen=True):
     last: int
 
 
-# From workers and the feeder to their agent.
+# From workers and the loader to their agent.
 
 
 class Heartbeat(Message, frozen=True):
-    pulse: int
+    progress_counter: int
     """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
     sent_at: float
     link_silence_s: float = 0.0
@@ -318,5 +318,5 @@ class BatchesReady(Message, frozen=True):
 
 FromCoordinator = Assignment | StandingBy | Finish
 ToWorker = Load | Join | Lease | Abort
-ToFeeder = Load | Feed
+ToLoader = Load | MakeBatches
 FromChild = Heartbeat | Ready | NeedsRestart | CannotLoad | StepDone | Saved | Failed | BatchesReady

@@ -10,29 +10,26 @@ LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
 
 class WorkerLease:
     def __init__(self) -> None:
-        self.permit: Lease | None = None
+        self.current: Lease | None = None
         """None between generations."""
         self._rank = 0
         self._finished = 0
 
     def holds(self, generation: int) -> bool:
-        return self.permit is not None and self.permit.generation == generation
+        return self.current is not None and self.current.generation == generation
 
     def allows(self, now: float, generation: int, step: int) -> bool:
-        permit = self.permit
+        lease = self.current
         return (
-            permit is not None
-            and permit.generation == generation
-            and now < permit.lease_until
-            and step <= permit.run_until
+            lease is not None and lease.generation == generation and now < lease.lease_until and step <= lease.run_until
         )
 
     def handle(self, now: float, event: LeaseEvent) -> list[Effect]:
         match event:
-            case Join(rank, start, permit):
-                self._rank, self._finished, self.permit = rank, start.step, permit
+            case Join(rank, start, lease):
+                self._rank, self._finished, self.current = rank, start.step, lease
             case Lease() if self.holds(event.generation):
-                self.permit = event
+                self.current = event
             case StepDone(generation, step) if self.holds(generation):
                 self._finished = step
                 return [Tell(event)]
@@ -43,14 +40,14 @@ class WorkerLease:
                     Tell(Failed(generation, replace(fault, step=self._finished + 1))),
                     *self._abort(generation, fault),
                 ]
-            case AgentGone() if self.permit:
-                return self._abort(self.permit.generation, Fault(Cause.MACHINE, "the agent of this machine is gone"))
-            case Tick() if self.permit and now >= self.permit.lease_until:
+            case AgentGone() if self.current:
+                return self._abort(self.current.generation, Fault(Cause.MACHINE, "the agent of this machine is gone"))
+            case Tick() if self.current and now >= self.current.lease_until:
                 fault = Fault(Cause.LINK, "the lease ran out: no word from the agent or the coordinator")
-                return self.handle(now, Failed(self.permit.generation, fault))
+                return self.handle(now, Failed(self.current.generation, fault))
         return []
 
     def _abort(self, generation: int, fault: Fault) -> list[Effect]:
-        self.permit = None
+        self.current = None
         report = {"rank": self._rank, "step": self._finished + 1, "reason": fault.reason, "suspect": fault.suspect}
         return [Halt(generation, fault.reason), Record("abort", {**report, "generation": generation})]

@@ -46,7 +46,7 @@ class AgentService(EventLoop):
         self._cores_file = processes.MemoryFile("cores")
         self._forks = ForkServer(self._child_setup(name), self._on_notice)
         self._events = EventWriter(setup.run_dir)
-        self._sweeper = ThreadPoolExecutor(1)
+        self._cleanup_thread = ThreadPoolExecutor(1)
         self._copies: store.CopyService | None = None
         self._has_own_disk = asyncio.Event()
         self._coordinators: dict[int, rpc.Channel] = {}
@@ -84,10 +84,10 @@ class AgentService(EventLoop):
                 self._fetching[index] = self.spawn(self._fetch(self._setup.coordinators[index]))
             case s.Quit(finish, error, exit_code):
                 if finish and finish.retained and self._copies:
-                    self._sweeper.submit(self._shards.collect, finish.retained)
+                    self._cleanup_thread.submit(self._shards.collect, finish.retained)
                 self.finish(Done(finish.outcome if finish else None, error, exit_code))
             case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self._copies:
-                self._tend_disk(self._copies, effect)
+                self._update_disk(self._copies, effect)
 
     async def close(self) -> None:
         done = (
@@ -99,7 +99,7 @@ class AgentService(EventLoop):
         for channel in self._coordinators.values():
             channel.close()
         await asyncio.to_thread(self._events.close)
-        await asyncio.to_thread(self._sweeper.shutdown)
+        await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     # Children.
 
@@ -232,7 +232,7 @@ class AgentService(EventLoop):
         self._copies = await listen_somewhere(self._network, start)
         self._has_own_disk.set()
 
-    def _tend_disk(self, copies: store.CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+    def _update_disk(self, copies: store.CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         match effect:
             case s.Replicate():
                 self.spawn(self._replicate(copies, effect))
@@ -241,9 +241,9 @@ class AgentService(EventLoop):
                     self._healing.cancel()
                 self._healing = self.spawn(self._heal(copies, checkpoint))
             case s.Collect(retained):
-                self._sweeper.submit(self._shards.collect, retained)
+                self._cleanup_thread.submit(self._shards.collect, retained)
             case s.Discard(save):
-                self._sweeper.submit(self._shards.discard, save)
+                self._cleanup_thread.submit(self._shards.discard, save)
 
     async def _replicate(self, copies: store.CopyService, order: s.Replicate) -> None:
         error, began_at = None, time.monotonic()

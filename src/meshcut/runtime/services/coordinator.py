@@ -41,8 +41,8 @@ def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int |
                 return s.Fenced(log.generation)
             is_first = log.leader in ("", ADMISSION) and log.latest is None
             log.begin_generation(leader, reason[:1000])
-            homes = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
-            return s.GenerationBegun(log.generation, _state_of(log), homes, is_first)
+            last_ranks = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
+            return s.GenerationBegun(log.generation, _state_of(log), last_ranks, is_first)
         case s.RecordPlacement(placement):
             if placement:
                 log.record_placement(placement)
@@ -62,17 +62,17 @@ def _state_of(log: store.CommitLog) -> s.LogState:
 
 class CoordinatorService(EventLoop):
     def __init__(self, setup: CoordinatorSetup, listener: socket.socket) -> None:
-        self._coordinator = Coordinator(time.monotonic(), setup.mission)
+        self._coordinator = Coordinator(time.monotonic(), setup.config)
         super().__init__(self._coordinator.handle)
         self._setup = setup
         self._events = EventWriter(setup.run_dir)
         self._shards = store.Shards(setup.run_dir)
         self._log: store.CommitLog | None = None
         self._log_thread = ThreadPoolExecutor(1)
-        self._sweeper = ThreadPoolExecutor(1)
+        self._cleanup_thread = ThreadPoolExecutor(1)
         self._channels: dict[str, rpc.Channel] = {}
         self._serials: dict[str, int] = {}
-        self._farewell: Finish | None = None
+        self._finish_message: Finish | None = None
         """For agents that turn up while the others are being told."""
         self._packed: asyncio.Future[bytes] | None = None
         listener.setblocking(False)
@@ -81,13 +81,13 @@ class CoordinatorService(EventLoop):
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
             self.spawn(self._mirror_to(standby))
-        self.spawn(self._notice_the_end())
+        self.spawn(self._poll_log_for_the_end())
 
     def perform(self, effect: s.Effect) -> None:
         match effect:
             case s.ToAgent(agent, message) if agent in self._channels:
                 self._channels[agent].send(message)
-                self._farewell = message if isinstance(message, Finish) else self._farewell
+                self._finish_message = message if isinstance(message, Finish) else self._finish_message
             case s.Record("slow", fields):
                 self.spawn(self._report_slow(fields))
             case s.Record(event, fields):
@@ -95,7 +95,7 @@ class CoordinatorService(EventLoop):
             case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan():
                 self.spawn(self._ask_log(effect))
             case s.Discard(save):
-                self._sweeper.submit(self._shards.discard, save)
+                self._cleanup_thread.submit(self._shards.discard, save)
             case s.Conclude(outcome):
                 self.finish(Done(outcome))
 
@@ -107,15 +107,15 @@ class CoordinatorService(EventLoop):
         if self._setup.others and self._setup.etcd:
             await asyncio.sleep(3 * MIRROR_EVERY_S)
         await asyncio.to_thread(self._events.close)
-        await asyncio.to_thread(self._sweeper.shutdown)
+        await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     async def _serve(self, channel: rpc.Channel) -> None:
         agent, machine, offset_s = None, "", math.inf
         try:
             async for message in channel:
                 match message:
-                    case Status() if self._farewell:
-                        channel.send(self._farewell)
+                    case Status() if self._finish_message:
+                        channel.send(self._finish_message)
                     case Status() if message.serial >= self._serials.get(message.agent, 0):
                         # Only then, because a connection that the agent has given up may still deliver.
                         self._serials[message.agent] = message.serial
@@ -158,25 +158,25 @@ class CoordinatorService(EventLoop):
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 while True:
                     channel.send(EventLines([]))
-                    await asyncio.wait_for(channel.receive(), 2 * self._setup.mission.timing.silence_s)
-                    await asyncio.sleep(self._setup.mission.timing.heartbeat_s)
+                    await asyncio.wait_for(channel.receive(), 2 * self._setup.config.timing.silence_s)
+                    await asyncio.sleep(self._setup.config.timing.heartbeat_s)
             sending.cancel()
 
-    async def _notice_the_end(self) -> None:
+    async def _poll_log_for_the_end(self) -> None:
         """A standby that was away when the run ended has no agent left to tell it so."""
-        setup, mission = self._setup, self._setup.mission
+        setup, config = self._setup, self._setup.config
         while True:
             await asyncio.sleep(READ_LOG_EVERY_S)
             if self._coordinator.phase is Phase.STANDBY:
                 with contextlib.suppress(MeshcutError, OSError):
                     latest = await asyncio.to_thread(lambda: store.open_log(setup.run_dir, setup.etcd).latest)
-                    if latest and latest.step >= mission.last_step:
-                        self.feed(Finish(mission.program, Outcome(latest.step, latest.digest)))
+                    if latest and latest.step >= config.last_step:
+                        self.feed(Finish(config.program, Outcome(latest.step, latest.digest)))
 
     async def _ask_log(self, request: s.LogRequest) -> None:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         if isinstance(result, s.GenerationBegun | s.Committed):
-            self._sweeper.submit(self._shards.collect, result.log.retained)
+            self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         if isinstance(result, s.GenerationBegun) and isinstance(request, s.BeginGeneration) and request.takeover:
             self._events.record("leading", {"host": self._setup.machine, "generation": result.generation})
             if result.log.step is not None:

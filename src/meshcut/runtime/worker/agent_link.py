@@ -45,9 +45,9 @@ class AgentLink:
         self._changed = threading.Condition()
         self._requests: list[Load | Join] = []
         self._unsent: deque[memoryview] = deque()
-        self._pulse = 0
+        self._progress_counter = 0
         self._congestion = CongestionGuard()
-        processes.start_helper("control", self._keep_in_touch)
+        processes.start_helper("control", self._serve_agent)
 
     # For the working thread.
 
@@ -58,15 +58,15 @@ class AgentLink:
         """Until `ready` returns something. Waking now and then is what tells a waiting thread from a frozen one."""
         with self._changed:
             while True:
-                self._pulse += 1
+                self._progress_counter += 1
                 if generation is not None and not self.lease.holds(generation):
                     raise GenerationOver
                 if (result := ready()) is not None:
                     return result
-                self._changed.wait(self._setup.timing.pulse_s)
+                self._changed.wait(self._setup.timing.wakeup_s)
 
     @contextlib.contextmanager
-    def patience(self) -> Iterator[None]:
+    def blocking_io(self) -> Iterator[None]:
         """Around a read or a connection, which may rightly use no processor time for a long while."""
         self._blocked = True
         try:
@@ -102,7 +102,7 @@ class AgentLink:
 
     def apply(self, event: LeaseEvent) -> None:
         with self._changed:
-            before = self.lease.permit
+            before = self.lease.current
             for effect in self.lease.handle(time.monotonic(), event):
                 match effect:
                     case Tell(message):
@@ -111,14 +111,14 @@ class AgentLink:
                         self.engine.halt(generation, reason)
                     case Record(name, fields):
                         append_lines(self._setup.run_dir, encode_event(name, fields))
-            if (permit := self.lease.permit) is not before:
-                if permit and self.engine:
-                    self.engine.extend_lease(permit.lease_until)
+            if (lease := self.lease.current) is not before:
+                if lease and self.engine:
+                    self.engine.extend_lease(lease.lease_until)
                 self._changed.notify_all()
 
     # The thread itself.
 
-    def _keep_in_touch(self) -> None:
+    def _serve_agent(self) -> None:
         """Serves the agent until it hangs up, and then ends the process. An exception is a crash, and says so."""
         exit_code = 1
         try:
@@ -127,26 +127,24 @@ class AgentLink:
             exit_code = 0
         except BaseException as error:
             traceback.print_exc()
-            if permit := self.lease.permit:
-                self.apply(
-                    Failed(permit.generation, Fault(Cause.CRASH, f"a worker's control thread failed: {error!r}"))
-                )
+            if lease := self.lease.current:
+                self.apply(Failed(lease.generation, Fault(Cause.CRASH, f"a worker's control thread failed: {error!r}")))
         finally:
             os._exit(exit_code)
 
     def _listen(self) -> None:
         poller = select.poll()
-        beat_at = time.monotonic()
+        heartbeat_at = time.monotonic()
         with contextlib.suppress(ChannelClosed):
             while True:
                 poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._unsent else 0))
-                wake_at = min(beat_at, permit.lease_until) if (permit := self.lease.permit) else beat_at
+                wake_at = min(heartbeat_at, lease.lease_until) if (lease := self.lease.current) else heartbeat_at
                 happened = poller.poll(max(wake_at - time.monotonic(), 0) * 1000)
                 if happened and happened[0][1] & ~select.POLLOUT:
                     self._receive()  # Whatever has arrived is read before the lease is judged.
                 elif time.monotonic() >= wake_at:
-                    beat_at = time.monotonic() + self._setup.timing.heartbeat_s
-                    self._beat()
+                    heartbeat_at = time.monotonic() + self._setup.timing.heartbeat_s
+                    self._send_heartbeat()
                     self._congestion.adjust()
                 else:
                     self.tell(None)
@@ -160,16 +158,18 @@ class AgentLink:
                 self._requests.append(message)
                 self._changed.notify_all()
 
-    def _beat(self) -> None:
+    def _send_heartbeat(self) -> None:
         self.apply(Tick())
-        permit, waits, looked_at = self.lease.permit, Waits(), time.monotonic()
-        if permit and self.engine:
-            waits = self.engine.look(permit.generation)
-            if fault := self.engine.fault(permit.generation):
-                self.apply(Failed(permit.generation, fault))
-        if self._blocked and permit and not processes.is_paused(os.getpid()):  # That is the working thread's state.
-            self._pulse += 1
-        pulse = self._pulse + (self.engine.pulse() if self.engine else 0)
+        lease, waits, looked_at = self.lease.current, Waits(), time.monotonic()
+        if lease and self.engine:
+            waits = self.engine.look(lease.generation)
+            if fault := self.engine.fault(lease.generation):
+                self.apply(Failed(lease.generation, fault))
+        if self._blocked and lease and not processes.is_paused(os.getpid()):  # That is the working thread's state.
+            self._progress_counter += 1
+        progress_counter = self._progress_counter + (self.engine.pulse() if self.engine else 0)
         saver_hung_s = self.saver.hung_s() if self.saver else 0.0
         disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
-        self.tell(Heartbeat(pulse, looked_at, waits.link_silence_s, waits.stuck_s, saver_hung_s, disk_call_s))
+        self.tell(
+            Heartbeat(progress_counter, looked_at, waits.link_silence_s, waits.stuck_s, saver_hung_s, disk_call_s)
+        )

@@ -68,7 +68,7 @@ class Snapshot:
                 with self._recorder.span("write", save.step):
                     checksum = self._shards.write(self._schema, save, rank, self.blocks)
                     share = digest.partial_digest(self._schema, rank, self.blocks)
-                report = replace(report, checksums={rank: checksum}, digest_share=share)
+                report = replace(report, checksums={rank: checksum}, partial_digest=share)
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
                 report = replace(report, error=error)

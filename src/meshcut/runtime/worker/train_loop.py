@@ -58,7 +58,7 @@ class Worker:
             self._agent_link.tell(m.Ready(self._engine.endpoint))
             join = self._agent_link.next_request()
             assert isinstance(join, m.Join)
-            generation = join.permit.generation
+            generation = join.lease.generation
             try:
                 self._run_generation(generation, join)
             except GenerationOver:
@@ -74,7 +74,7 @@ class Worker:
         rank, start = join.rank, join.start
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
-        with self._agent_link.patience(), span("connect", start.step + 1):
+        with self._agent_link.blocking_io(), span("connect", start.step + 1):
             self._engine.connect(self._program.id, generation, rank, start.endpoints)
         if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
@@ -105,7 +105,7 @@ class Worker:
 
         def turn() -> Literal["save", "step"] | None:
             now = time.monotonic()
-            if lease.permit and step in lease.permit.saves and not saved:
+            if lease.current and step in lease.current.saves and not saved:
                 return "save" if lease.allows(now, generation, 0) and not self._snapshot.in_use else None
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
 
@@ -171,7 +171,7 @@ class Worker:
     def _reading(self, generation: int) -> Iterator[None]:
         """For reading from a disk into the snapshot."""
         self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
-        with self._agent_link.patience():
+        with self._agent_link.blocking_io():
             yield
 
     def _saved(self, saved: m.Saved) -> None:

@@ -1,4 +1,4 @@
-"""The processes of one machine: a worker for each slot, a warm standby, and the feeder.
+"""The processes of one machine: a worker for each slot, a warm standby, and the loader.
 
 Workers are alike until a generation starts, so replacing one is a matter of giving its rank to the standby.
 """
@@ -32,16 +32,16 @@ class Child:
     """For judging it, so it gets the benefit of every doubt."""
     confirmed_alive_at: float = float("-inf")
     """For leases, so it gets none: the working thread was surely alive at this time or later."""
-    linked_at: float = float("-inf")
+    all_confirmed_at: float = float("-inf")
     """And all its links, and the thread that saves."""
-    beat_at: float = float("-inf")
+    heartbeat_at: float = float("-inf")
     due_at: float = float("inf")
     """For loading, or for coming back from an abort."""
     state: State = State.FORKING
     pid: int = 0
     rank: int | None = None
     endpoint: Endpoint | None = None
-    held_in: int = 0
+    held_rank_in: int = 0
     """The latest generation in which it had its rank."""
     stuck_s: float = 0.0
     saver_hung_s: float = 0.0
@@ -50,7 +50,7 @@ class Child:
     """The latest step, in the generation that it runs."""
     finished_between: tuple[float, float] = (0.0, 0.0)
     """The heartbeat before it, and when the agent heard of it. The agent may have been paused."""
-    pulse: int = -1
+    progress_counter: int = -1
     heard_at: float = 0.0
     probed_at: float = float("-inf")
     cpu_s: float = 0.0
@@ -58,19 +58,19 @@ class Child:
     def enter(self, now: float, state: State) -> None:
         self.state, self.presumed_alive_at, self.stuck_s = state, now, 0.0
 
-    def beat(self, now: float, beat: Heartbeat) -> None:
+    def heartbeat(self, now: float, beat: Heartbeat) -> None:
         self.stuck_s, self.saver_hung_s, self.disk_call_s = beat.stuck_s, beat.saver_hung_s, beat.disk_call_s
-        if beat.pulse != self.pulse:
-            self.pulse, self.presumed_alive_at, self.confirmed_alive_at = (
-                beat.pulse,
+        if beat.progress_counter != self.progress_counter:
+            self.progress_counter, self.presumed_alive_at, self.confirmed_alive_at = (
+                beat.progress_counter,
                 now,
-                max(self.confirmed_alive_at, self.beat_at),
+                max(self.confirmed_alive_at, self.heartbeat_at),
             )
-        self.heard_at, self.beat_at = now, beat.sent_at
-        self.linked_at = beat.sent_at - max(beat.link_silence_s, beat.saver_hung_s)
+        self.heard_at, self.heartbeat_at = now, beat.sent_at
+        self.all_confirmed_at = beat.sent_at - max(beat.link_silence_s, beat.saver_hung_s)
 
     def finish(self, now: float, step: int) -> None:
-        self.finished, self.finished_between = step, (self.beat_at, now)
+        self.finished, self.finished_between = step, (self.heartbeat_at, now)
         self.presumed_alive_at, self.stuck_s = now, 0.0
 
     def stall(self, now: float, step: int) -> tuple[float, float]:
@@ -78,15 +78,15 @@ class Child:
         if self.finished >= step:
             earliest, latest = self.finished_between
             return now - latest, earliest
-        return self.stuck_s, self.beat_at - self.stuck_s
+        return self.stuck_s, self.heartbeat_at - self.stuck_s
 
     def probed(self, now: float, probe: Probed) -> None:
-        """A worker in a long kernel, or starved of a core, has no pulse. But it is not hung.
+        """A worker in a long kernel, or due_batch_error of a core, has no progress_counter. But it is not hung.
 
-        A feeder sends no heartbeat while the job's code holds Python's interpreter lock, which it may do for as
-        long as a batch takes. So a feeder counts as alive unless it is paused.
+        A loader sends no heartbeat while the job's code holds Python's interpreter lock, which it may do for as
+        long as a batch takes. So a loader counts as alive unless it is paused.
         """
-        if probe.runnable or (self.role is Role.FEEDER and not probe.paused):
+        if probe.runnable or (self.role is Role.LOADER and not probe.paused):
             self.presumed_alive_at = self.confirmed_alive_at = now
         elif probe.cpu_s > self.cpu_s:
             self.presumed_alive_at, self.confirmed_alive_at = (
@@ -105,13 +105,13 @@ class ProcessTable:
         self.by_rank: dict[int, Child] = {}
         self.ranks: tuple[int, ...] = ()
         self.program: str | None = None
-        self.feeder: Child | None = None
+        self.loader: Child | None = None
         self._machine = machine
         self._slots = slots
         self._timing = timing
         self._effects = effects
         self._ids = itertools.count()
-        self._zombies: dict[int, float] = {}
+        self._dismissed: dict[int, float] = {}
 
     def endpoints(self) -> dict[int, Endpoint]:
         """Empty unless every rank has an idle worker."""
@@ -124,14 +124,14 @@ class ProcessTable:
         lengths_s, beginnings = zip(*(child.stall(now, step) for child in self.by_rank.values()), strict=True)
         return min(lengths_s), max(beginnings)
 
-    def unproven_s(self, moment: float) -> float:
+    def unconfirmed_s(self, moment: float) -> float:
         """How long before that moment all running workers and their links were last surely alive."""
         running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
-        return max([0.0, *(moment - min(child.confirmed_alive_at, child.linked_at) for child in running)])
+        return max([0.0, *(moment - min(child.confirmed_alive_at, child.all_confirmed_at) for child in running)])
 
-    def staff(self, now: float, with_standby: bool) -> None:
-        if self.feeder is None:
-            self.feeder = self._spawn(now, Role.FEEDER)
+    def spawn_missing(self, now: float, with_standby: bool) -> None:
+        if self.loader is None:
+            self.loader = self._spawn(now, Role.LOADER)
         wanted = self._slots + (STANDBY_WORKERS if with_standby else 0)
         for _ in range(wanted - (len(self.children) - 1)):
             self._spawn(now, Role.WORKER)
@@ -156,24 +156,24 @@ class ProcessTable:
         for rank in self.by_rank.keys() - set(ranks):
             self.by_rank.pop(rank).rank = None
         for child in self.by_rank.values():
-            if child.held_in < generation - 1:  # Another worker may have had the rank in between.
+            if child.held_rank_in < generation - 1:  # Another worker may have had the rank in between.
                 self._announce(child)
-            child.held_in = generation
+            child.held_rank_in = generation
         if len(self.by_rank) == len(ranks):
             return
         workers = [child for child in self.children.values() if child.role is Role.WORKER and child.rank is None]
         free = [child for child in workers if child.state in (State.IDLE, State.LOADING)]
         free.sort(key=lambda child: child.state is not State.IDLE)
         for rank, child in zip([rank for rank in ranks if rank not in self.by_rank], free, strict=False):
-            child.rank, child.held_in, self.by_rank[rank] = rank, generation, child
+            child.rank, child.held_rank_in, self.by_rank[rank] = rank, generation, child
             self._announce(child)
 
     def remove(self, child: Child) -> None:
         del self.children[child.id]
         if child.rank is not None:
             del self.by_rank[child.rank]
-        if child is self.feeder:
-            self.feeder = None
+        if child is self.loader:
+            self.loader = None
 
     def dismiss(self, now: float, child: Child, at_once: bool = False) -> None:
         self.remove(child)
@@ -181,24 +181,24 @@ class ProcessTable:
             self._effects.append(Kill(child.id))
         else:
             self._effects.append(HangUp(child.id))
-            self._zombies[child.id] = now + self._timing.zombie_s
+            self._dismissed[child.id] = now + self._timing.grace_s
 
-    def forgive(self, now: float, seconds: float) -> None:
+    def discount_own_pause(self, now: float, seconds: float) -> None:
         """The agent itself was not running for this long, so it cannot say that others were silent."""
         for child in self.children.values():
             child.presumed_alive_at = min(child.presumed_alive_at + seconds, now)
 
-    def inspect(self, now: float) -> None:
+    def probe_quiet_children(self, now: float) -> None:
         """Asks the kernel about the children that may have to go."""
-        for zombie in [zombie for zombie, deadline in self._zombies.items() if now >= deadline]:
-            del self._zombies[zombie]
-            self._effects.append(Kill(zombie))
+        for child_id in [child_id for child_id, deadline in self._dismissed.items() if now >= deadline]:
+            del self._dismissed[child_id]
+            self._effects.append(Kill(child_id))
         for child in self.children.values():
             is_quiet = now - max(child.presumed_alive_at, child.probed_at) >= PROBE_AFTER_S
-            if child.state is not State.FORKING and (is_quiet or self.judge(now, child)):
+            if child.state is not State.FORKING and (is_quiet or self.find_fault(now, child)):
                 self._effects.append(Probe(child.id))
 
-    def judge(self, now: float, child: Child) -> Fault | None:
+    def find_fault(self, now: float, child: Child) -> Fault | None:
         """Why it has to go. Only just after a probe is that certain: it may have woken inside a long kernel."""
         if now - child.presumed_alive_at >= self._timing.silence_s:
             hung = now - child.heard_at < 2 * self._timing.heartbeat_s

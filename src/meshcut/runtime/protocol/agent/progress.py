@@ -6,10 +6,10 @@ from meshcut.checkpoint.shards import digest
 from meshcut.runtime.protocol.messages import (
     BatchesReady,
     Fault,
-    Feed,
+    Grant,
     Lease,
+    MakeBatches,
     NanChanges,
-    Pace,
     SaveReport,
     Start,
     StepDone,
@@ -30,16 +30,16 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
         process_bytes=max(report.process_bytes for report in reports),
         busiest=max(report.busiest for report in reports),
         least_busy_s=min(report.least_busy_s for report in reports),
-        digest_share=digest.combine(report.digest_share for report in reports),
+        partial_digest=digest.combine(report.partial_digest for report in reports),
     )
 
 
 class MachineProgress:
-    def __init__(self, now: float, generation: int, ranks: tuple[int, ...], start: Start, pace: Pace) -> None:
+    def __init__(self, now: float, generation: int, ranks: tuple[int, ...], start: Start, grant: Grant) -> None:
         self.generation = generation
         self.ranks = ranks
         self.start = start
-        self.pace = pace
+        self.grant = grant
         self.finished = start.step
         self.fault: Fault | None = None
         self.metrics: list[StepMetrics] = []
@@ -49,49 +49,49 @@ class MachineProgress:
         self.moved_at = self._began_at = now
         self._done: Counter[int] = Counter()
         self._written: dict[int, list[SaveReport]] = {}
-        self._ordered = start.step
-        self.feeder_restarts = 0
-        """How often the feeder has been restarted for being stuck on the batch that it is making."""
-        self._fed = BatchesReady(generation, start.step)
+        self._requested = start.step
+        self.loader_restarts = 0
+        """How often the loader has been restarted for being stuck on the batch that it is making."""
+        self._batches = BatchesReady(generation, start.step)
 
     @property
     def batches_until(self) -> int:
         """The last step whose batch is ready."""
-        return self._fed.step
+        return self._batches.step
 
     @property
     def batch_error(self) -> str | None:
         """Why the batch after `batches_until` cannot be made."""
-        return self._fed.error
+        return self._batches.error
 
     @property
     def is_making_batch(self) -> bool:
-        return self._fed.step < self._ordered and not self._fed.error
+        return self._batches.step < self._requested and not self._batches.error
 
     @property
     def awaits_batch(self) -> bool:
         """Whether this machine's workers are idle because their next batch is still being made."""
-        return self.finished == self._fed.step and self.is_making_batch
+        return self.finished == self._batches.step and self.is_making_batch
 
     @property
     def awaited_save(self) -> int | None:
         """The step of this machine's oldest unfinished save, if its workers can go no further until that is done."""
-        at_limit = self.finished == self.pace.run_until or self.finished in self.pace.saves
-        unfinished = (step for step in self.pace.saves if step <= self.finished and step not in self.saves)
-        return next(unfinished, None) if at_limit and self.finished == self.pace.finished else None
+        at_limit = self.finished == self.grant.run_until or self.finished in self.grant.saves
+        unfinished = (step for step in self.grant.saves if step <= self.finished and step not in self.saves)
+        return next(unfinished, None) if at_limit and self.finished == self.grant.finished else None
 
     def has_settled_in(self, now: float) -> bool:
         return self.finished > self.start.step and now - self._began_at >= SETTLING_S
 
-    def permit(self, lease_until: float) -> Lease:
-        return Lease(self.generation, lease_until, self.pace.run_until, self.pace.saves)
+    def lease(self, lease_until: float) -> Lease:
+        return Lease(self.generation, lease_until, self.grant.run_until, self.grant.saves)
 
-    def set_pace(self, now: float, pace: Pace) -> None:
-        if pace != self.pace:
-            self.pace, self.moved_at = pace, now
-            self.metrics = [metrics for metrics in self.metrics if metrics.step > pace.finished]
-            self.nan_changes = {step: changes for step, changes in self.nan_changes.items() if step > pace.finished}
-            self.saves = {step: report for step, report in self.saves.items() if step > pace.settled}
+    def set_grant(self, now: float, grant: Grant) -> None:
+        if grant != self.grant:
+            self.grant, self.moved_at = grant, now
+            self.metrics = [metrics for metrics in self.metrics if metrics.step > grant.finished]
+            self.nan_changes = {step: changes for step, changes in self.nan_changes.items() if step > grant.finished}
+            self.saves = {step: report for step, report in self.saves.items() if step > grant.settled}
 
     def step_done(self, now: float, done: StepDone) -> bool:
         """Whether that was the last worker of this machine to finish the step."""
@@ -112,29 +112,33 @@ class MachineProgress:
         reports.append(report)
         return merge_reports(self._written.pop(report.step)) if len(reports) == len(self.ranks) else None
 
-    def order_batches(self, batches_ahead: int, last_step: int) -> Feed | None:
+    def request_batches(self, batches_ahead: int, last_step: int) -> MakeBatches | None:
         """A batch's slot is free when every worker here has finished its step. Slots are refilled in bulk."""
         last = min(self.finished + batches_ahead, last_step)
-        if self._fed.error or last <= self._ordered or self._ordered - self.finished > max(batches_ahead // 2, 2):
+        if (
+            self._batches.error
+            or last <= self._requested
+            or self._requested - self.finished > max(batches_ahead // 2, 2)
+        ):
             return None
-        first, self._ordered = self._ordered + 1, last
-        return Feed(self.generation, self.ranks, first, last)
+        first, self._requested = self._requested + 1, last
+        return MakeBatches(self.generation, self.ranks, first, last)
 
-    def fed(self, fed: BatchesReady) -> bool:
-        """Notes the feeder's progress. Returns whether the coordinator may be waiting to hear of it."""
-        was_the_limit, self._fed = self._fed.step <= self.pace.run_until, fed
-        self.feeder_restarts = 0
-        return was_the_limit or fed.step == self._ordered or fed.error is not None
+    def batches_ready(self, batches_ready: BatchesReady) -> bool:
+        """Notes the loader's progress. Returns whether the coordinator may be waiting to hear of it."""
+        was_the_limit, self._batches = self._batches.step <= self.grant.run_until, batches_ready
+        self.loader_restarts = 0
+        return was_the_limit or batches_ready.step == self._requested or batches_ready.error is not None
 
     def give_up_batch(self, reason: str) -> None:
         """Treats the batch that is being made as one that raised an error."""
-        self._fed = BatchesReady(
-            self.generation, self._fed.step, f"cannot make the batch of step {self._fed.step + 1}: {reason}"
+        self._batches = BatchesReady(
+            self.generation, self._batches.step, f"cannot make the batch of step {self._batches.step + 1}: {reason}"
         )
 
-    def feeder_replaced(self) -> None:
-        self._ordered = self._fed.step
+    def loader_replaced(self) -> None:
+        self._requested = self._batches.step
 
-    def starved(self) -> str | None:
+    def due_batch_error(self) -> str | None:
         """Why the next step has no batch, once every step before it has been saved."""
-        return self._fed.error if self._fed.step <= max(self.pace.settled, self.start.step) else None
+        return self._batches.error if self._batches.step <= max(self.grant.settled, self.start.step) else None

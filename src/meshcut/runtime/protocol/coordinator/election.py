@@ -3,14 +3,14 @@
 from meshcut.runtime.protocol.messages import Status, Timing
 
 STAGGER_S = 0.5
-"""Between one seat and the next."""
+"""Between one index and the next."""
 
 
 class LeaderElection:
-    def __init__(self, now: float, seat: int, timing: Timing) -> None:
+    def __init__(self, now: float, index: int, timing: Timing) -> None:
         self.known_generation = 0
         """The latest that it has heard of, from an agent or from the log."""
-        self._seat = seat
+        self._index = index
         self._timing = timing
         self._awake_at = self._leaderless_since = now
 
@@ -34,7 +34,7 @@ class LeaderElection:
     def is_due(self, now: float, is_leaderless: bool) -> bool:
         if not is_leaderless:
             self._wait_until(now)
-        return is_leaderless and now >= self._leaderless_since + self._seat * STAGGER_S
+        return is_leaderless and now >= self._leaderless_since + self._index * STAGGER_S
 
     def _wait_until(self, moment: float) -> None:
         self._leaderless_since = max(self._leaderless_since, moment)

@@ -10,10 +10,10 @@ from meshcut.runtime.protocol.nans import NanTracker, add_changes
 
 
 class GenerationState:
-    def __init__(self, generation: int, start: Start, pacer: StepWindow, agents: list[str]) -> None:
+    def __init__(self, generation: int, start: Start, window: StepWindow, agents: list[str]) -> None:
         self.generation = generation
         self.start = start
-        self.pacer = pacer
+        self.window = window
         self.fault: Fault | None = None
         self.unlogged_nans: deque[Nan] = deque()
         """The NaNs that have been found and are not in the commit log yet, oldest first."""
@@ -34,16 +34,16 @@ class GenerationState:
         """The steps that every worker has finished as of this status, and had not before."""
         self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
         self._batches_until[status.agent] = status.batches_until
-        self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.pacer.finished}
+        self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.window.finished}
         for step, changes in status.nan_changes.items():
-            if step > self.pacer.finished:
+            if step > self.window.finished:
                 self._nan_changes.setdefault(step, {})[status.agent] = changes
         for report in status.saves:
-            if report.step > self.pacer.settled:
+            if report.step > self.window.settled:
                 self._reports.setdefault(report.step, {})[status.agent] = report
-        steps = range(self.pacer.finished + 1, min(self._finished.values()) + 1)
+        steps = range(self.window.finished + 1, min(self._finished.values()) + 1)
         if steps:
-            self.pacer.finish(now, steps[-1])
+            self.window.finish(now, steps[-1])
         return [self._metrics.pop(step) for step in steps]
 
     def find_nan(self, step: int) -> Nan | None:
@@ -57,11 +57,11 @@ class GenerationState:
     def nan_to_log(self) -> Nan | None:
         """Returns the oldest unlogged NaN once the saves before it have settled. Later saves must wait for it."""
         nan = self.unlogged_nans[0] if self.unlogged_nans else None
-        return nan if nan and all(save >= nan.step for save in self.pacer.saves) else None
+        return nan if nan and all(save >= nan.step for save in self.window.saves) else None
 
     def stall(self) -> Stall | None:
         """Of the whole mesh, once every machine has reported on the earliest open step."""
-        step = self.pacer.finished + 1
+        step = self.window.finished + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
         if len(stalls) < len(self._stalls):
             return None
@@ -69,9 +69,9 @@ class GenerationState:
 
     def complete_save(self) -> SaveReport | None:
         """The oldest unsettled save, once every machine has reported on it."""
-        reports = self._reports.get(self.pacer.saves[0], {}) if self.pacer.saves else {}
+        reports = self._reports.get(self.window.saves[0], {}) if self.window.saves else {}
         return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
 
     def settle(self, now: float, step: int) -> None:
         del self._reports[step]
-        self.pacer.settle(now, step)
+        self.window.settle(now, step)

@@ -37,9 +37,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     commit_every: int | None = None
     copies: int | None = None
     """How many machines keep each shard. None on a shared file system."""
-    seat: int = 0
-    """This coordinator's place in the list. Earlier seats take over sooner."""
-    seats: int = 1
+    index: int = 0
+    """This coordinator's place in the list. Earlier num_coordinators take over sooner."""
+    num_coordinators: int = 1
     timing: m.Timing = m.Timing()
     stall_limit_s: float = m.STALL_LIMIT_S
     stops_on_nan: bool = True
@@ -57,26 +57,26 @@ class Phase(enum.Enum):
 
 
 class Coordinator:
-    def __init__(self, now: float, mission: CoordinatorConfig) -> None:
+    def __init__(self, now: float, config: CoordinatorConfig) -> None:
         self.phase = Phase.STANDBY
         self.generation = 0
         """The one that it began last, or 0 while it does not lead."""
-        self._mission = mission
-        self._timing = mission.timing
+        self._config = config
+        self._timing = config.timing
         self._effects: list[s.Effect] = []
-        self._scribe = LogWriteQueue(self._effects)
+        self._log_queue = LogWriteQueue(self._effects)
         self._waiting = WaitNotice(self._effects)
-        self._roster = Membership(mission.rank_order)
-        self._succession = LeaderElection(now, mission.seat, mission.timing)
-        self._strikes = RetryPolicy()
-        self._stragglers = Stragglers(self._roster, mission.stall_limit_s, self._effects)
+        self._membership = Membership(config.rank_order)
+        self._election = LeaderElection(now, config.index, config.timing)
+        self._retries = RetryPolicy()
+        self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
         self._log_is_slow = False
-        self._cadence = CheckpointInterval(now)
+        self._interval = CheckpointInterval(now)
         self._log: s.LogState | None = None
         self._machines: tuple[Machine, ...] = ()
         self._is_first_generation = False
-        self._judged_generation = 0
-        self._attempt: GenerationState | None = None
+        self._handled_generation = 0
+        self._state: GenerationState | None = None
         """The generation that runs, or the one that failed, until the next is ready."""
         self._last_save: m.SaveReport | None = None
         self._abandoned: Save | None = None
@@ -86,7 +86,7 @@ class Coordinator:
         self._now = self._ticked_at = self._not_before = now
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
-        self._succession.awake(now)
+        self._election.awake(now)
         self._now = now
         if self.phase is not Phase.DONE:
             self._apply(event)
@@ -102,159 +102,164 @@ class Coordinator:
         match event:
             case m.Status():
                 self._hear(event)
-            case m.Finish(program, outcome) if program == self._mission.program:
+            case m.Finish(program, outcome) if program == self._config.program:
                 self._conclude(outcome)
-            case s.AgentLost(agent) if agent in self._roster.members:
-                self._drop(self._roster.members[agent], "is gone")
+            case s.AgentLost(agent) if agent in self._membership.members:
+                self._drop(self._membership.members[agent], "is gone")
             case s.Stop():
                 self._stopping = True
-                if self._attempt and self.phase is Phase.RUNNING:
-                    self._attempt.pacer.stop_soon()
-                    self._order_all()
+                if self._state and self.phase is Phase.RUNNING:
+                    self._state.window.stop_soon()
+                    self._broadcast()
             case s.Tick():
                 self._tick()
             case s.LogFailed(reason, permanent=True):
                 self._finish(reason)
             case s.LogFailed(reason):
                 self._log_failed(reason)
-            case s.Fenced() if self._mission.seats == 1 and not self.generation:
-                self._scribe.answered()
+            case s.Fenced() if self._config.num_coordinators == 1 and not self.generation:
+                self._log_queue.answered()
                 self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
             case s.Fenced(generation):
-                self._scribe.answered()
+                self._log_queue.answered()
                 self._step_down("another coordinator has begun a later generation", generation)
             case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded():
-                self._scribe.answered()
+                self._log_queue.answered()
                 self._log_answered(event)
 
     # Agents.
 
     def _hear(self, status: m.Status) -> None:
-        if (member := self._roster.hear(self._now, status)) is None:
+        if (member := self._membership.hear(self._now, status)) is None:
             return
-        self._succession.hear(self._now, status)
+        self._election.hear(self._now, status)
         if self.generation and status.generation > self.generation:
             self._step_down("the agents follow a later generation")
         if status.generation == self.generation:
             member.all_alive_at = max(member.all_alive_at, status.all_alive_at)
-        if (attempt := self._attempt) and status.joined == attempt.generation:
+        if (state := self._state) and status.joined == state.generation:
             if self.phase is Phase.RUNNING:
-                self._follow(attempt, member)
+                self._follow(state, member)
             if status.fault:
                 self._fail(status.fault)
-        if status.leaving and member.leaves_after is None and attempt and self.phase is Phase.RUNNING:
-            member.leaves_after = attempt.pacer.save_soon()
-            self._order_all()
+        if status.leaving and member.leaves_after is None and state and self.phase is Phase.RUNNING:
+            member.leaves_after = state.window.save_soon()
+            self._broadcast()
         if self.phase is Phase.GATHERING:
             self._assign()
         if status.sent_at - member.answered_up_to >= self._timing.heartbeat_s / 2:
-            self._order([member])
+            self._send_assignments([member])
 
-    def _follow(self, attempt: GenerationState, member: Member) -> None:
-        for done in attempt.hear(self._now, member.status):
-            if self._is_stopping_for_nan(attempt):
+    def _follow(self, state: GenerationState, member: Member) -> None:
+        for done in state.hear(self._now, member.status):
+            if self._is_stopping_for_nan(state):
                 break  # Workers run a few steps ahead. Those after the NaN are thrown away.
             self._record("step", step=done.step, metrics=to_json(done.metrics))
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
-            if nan := attempt.find_nan(done.step):
+            if nan := state.find_nan(done.step):
                 self._record("nan", step=nan.step, leaf=nan.leaf)
-        if member.status.batches_failed and attempt.pacer.save_before_failure(member.status.batches_until):
-            self._order(self._roster.working)
+        if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
+            self._send_assignments(self._membership.working)
 
-    def _is_stopping_for_nan(self, attempt: GenerationState) -> bool:
-        return self._mission.stops_on_nan and bool(attempt.unlogged_nans)
+    def _is_stopping_for_nan(self, state: GenerationState) -> bool:
+        return self._config.stops_on_nan and bool(state.unlogged_nans)
 
     def _assign(self) -> None:
-        if gained := self._roster.assign():
-            self._order(gained)
+        if gained := self._membership.assign():
+            self._send_assignments(gained)
 
     def _drop(self, member: Member, symptom: str) -> None:
-        del self._roster.members[member.status.agent]
+        del self._membership.members[member.status.agent]
         if member.ranks and self.phase is Phase.RUNNING:
             self._fail(Fault(Cause.MACHINE, f"the agent on {member.status.machine} {symptom}", min(member.ranks)))
 
-    def _order(self, members: list[Member]) -> None:
+    def _send_assignments(self, members: list[Member]) -> None:
         lease_s = self._timing.silence_s
-        if self._attempt and self.phase is Phase.RUNNING:
+        if self._state and self.phase is Phase.RUNNING:
             # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
-            all_alive_at = min(member.all_alive_at for member in self._roster.working)
-            if stall := self._attempt.stall():
+            all_alive_at = min(member.all_alive_at for member in self._membership.working)
+            if stall := self._state.stall():
                 all_alive_at = min(all_alive_at, stall.since)
             lease_s = min(lease_s, all_alive_at + self._timing.abort_by_s - self._now)
         for member in members:
             member.answered_up_to = member.status.sent_at
-            answer = self._orders_for(member, lease_s) if self.generation else m.StandingBy()
+            answer = self._assignment_for(member, lease_s) if self.generation else m.StandingBy()
             self._effects.append(s.ToAgent(member.status.agent, answer))
 
-    def _orders_for(self, member: Member, lease_s: float) -> m.Assignment:
-        attempt = self._attempt
-        running = attempt if self.phase is Phase.RUNNING and member.ranks else None
-        saved = running and member.leaves_after is not None and running.pacer.settled >= member.leaves_after
+    def _assignment_for(self, member: Member, lease_s: float) -> m.Assignment:
+        state = self._state
+        running = state if self.phase is Phase.RUNNING and member.ranks else None
+        saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
         self._serial += 1
         return m.Assignment(
             generation=self.generation,
             serial=self._serial,
             lease_until=member.status.sent_at + lease_s,
             sent_at=self._now,
-            program=self._mission.program,
+            program=self._config.program,
             ranks=member.ranks,
-            pace=running.pacer.pace if running else None,
+            grant=running.window.grant if running else None,
             start=running.start if running and member.status.joined < self.generation else None,
-            fault=attempt.fault if attempt else None,
+            fault=state.fault if state else None,
             retained=self._log.retained if self._log else None,
             abandoned=self._abandoned,
             may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
-            stall_limit_s=self._mission.stall_limit_s,
+            stall_limit_s=self._config.stall_limit_s,
         )
 
-    def _order_all(self) -> None:
-        self._order(list(self._roster.members.values()))
+    def _broadcast(self) -> None:
+        self._send_assignments(list(self._membership.members.values()))
 
     # The log.
 
     def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed | s.NanRecorded) -> None:
         match answer:
-            case s.GenerationBegun(generation, log, homes) if self.phase is Phase.CLAIMING:
-                self.generation, self._log, self._roster.homes, self.phase = generation, log, homes, Phase.GATHERING
+            case s.GenerationBegun(generation, log, last_ranks) if self.phase is Phase.CLAIMING:
+                self.generation, self._log, self._membership.last_ranks, self.phase = (
+                    generation,
+                    log,
+                    last_ranks,
+                    Phase.GATHERING,
+                )
                 self._is_first_generation = answer.is_first
-                self._roster.assign()
-                self._order_all()
+                self._membership.assign()
+                self._broadcast()
             case s.Placed(checkpoint) if self.phase is Phase.PLACING:
                 self.phase = Phase.GATHERING
                 self._start(checkpoint)
             case s.NanRecorded(nan, log) if self.generation:
                 self._log = log
-                if self._mission.stops_on_nan:
+                if self._config.stops_on_nan:
                     self._finish(explain_stop(nan.step, nan.leaf, log.step))
-                elif self._attempt:
-                    self._attempt.unlogged_nans.remove(nan)
+                elif self._state:
+                    self._state.unlogged_nans.remove(nan)
             case s.Committed(log) if log.step is not None:
                 self._log = log
                 self._record("commit", step=log.step, digest=log.digest, slowest=_slowest(self._last_save))
-                if self._attempt and self.phase is Phase.RUNNING:
-                    self._attempt.settle(self._now, log.step)
-                    self._order_all()
+                if self._state and self.phase is Phase.RUNNING:
+                    self._state.settle(self._now, log.step)
+                    self._broadcast()
 
     def _log_failed(self, reason: str) -> None:
-        failing_s = self._scribe.failed(self._now)
+        failing_s = self._log_queue.failed(self._now)
         self._waiting.because(self._now, f"cannot write to the commit log: {reason}")
-        is_forestalled = not self.generation and not self._roster.is_mostly_leaderless
-        if self._mission.seats > 1 and (is_forestalled or failing_s > 2 * self._timing.silence_s):
+        has_lost_the_race = not self.generation and not self._membership.is_mostly_leaderless
+        if self._config.num_coordinators > 1 and (has_lost_the_race or failing_s > 2 * self._timing.silence_s):
             self._step_down("this coordinator cannot reach the log, and another might")
         elif failing_s > LOG_PATIENCE_S or (self._stopping and failing_s > self._timing.silence_s):
             self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
 
     def _step_down(self, reason: str, rival_generation: int = 0) -> None:
-        if self._mission.seats == 1:
+        if self._config.num_coordinators == 1:
             self._finish(f"Another `meshcut train` has taken over this run: {reason}. Only one may run at a time.")
             return
         if self.generation:
             self._record("stepped_down", generation=self.generation, reason=reason)
-        self._scribe.give_up()
-        self.phase, self.generation, self._attempt = Phase.STANDBY, 0, None
-        self._succession.give_way(self._now, rival_generation)
-        for member in self._roster.members.values():
+        self._log_queue.give_up()
+        self.phase, self.generation, self._state = Phase.STANDBY, 0, None
+        self._election.give_way(self._now, rival_generation)
+        for member in self._membership.members.values():
             member.ranks = ()
 
     # Moving from phase to phase.
@@ -264,133 +269,135 @@ class Coordinator:
             self._consider_takeover()
         elif self.phase is Phase.GATHERING:
             self._gather()
-        elif self.phase is Phase.RUNNING and self._attempt:
-            self._run(self._attempt)
+        elif self.phase is Phase.RUNNING and self._state:
+            self._run(self._state)
         if self.phase is not Phase.DONE:
-            self._scribe.send(self._now)
+            self._log_queue.send(self._now)
 
     def _consider_takeover(self) -> None:
         """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
-        if self._mission.seats == 1:
+        if self._config.num_coordinators == 1:
             self._claim(known_generation=None)
         elif self._stopping:
             self._conclude(m.Outcome())
-        elif self._succession.is_due(self._now, self._roster.is_mostly_leaderless) and self._scribe.idle:
-            self._claim(self._succession.known_generation)
+        elif self._election.is_due(self._now, self._membership.is_mostly_leaderless) and self._log_queue.idle:
+            self._claim(self._election.known_generation)
 
     def _claim(self, known_generation: int | None) -> None:
         self.phase = Phase.CLAIMING
-        self._scribe.ask(
-            s.BeginGeneration("a coordinator took the lead", True, self._roster.log_length, known_generation)
+        self._log_queue.ask(
+            s.BeginGeneration("a coordinator took the lead", True, self._membership.log_length, known_generation)
         )
 
     def _gather(self) -> None:
-        if self._stopping or (self._committed is not None and self._committed >= self._mission.last_step):
+        if self._stopping or (self._committed is not None and self._committed >= self._config.last_step):
             self._finish(None)
             return
         self._assign()
-        if self._now < self._not_before or not self._roster.endpoints(self.generation, self._mission.program):
+        if self._now < self._not_before or not self._membership.endpoints(self.generation, self._config.program):
             return
         # Only now has every survivor said what it saw, so only now is the last failure judged.
-        if failure := self._unjudged_failure():
-            self._attempt, self._judged_generation = None, self.generation - 1
-            self._learn_from(*failure)
+        if failure := self._unhandled_failure():
+            self._state, self._handled_generation = None, self.generation - 1
+            self._handle_failure(*failure)
             self._advance()
             return
-        if self._mission.copies and self._roster.may_count_a_machine_twice(self._timing.silence_s):
+        if self._config.copies and self._membership.may_hold_stale_duplicate(self._timing.silence_s):
             return
-        self._machines = self._roster.machines()
-        if self._mission.copies and (problem := self._roster.cannot_keep_copies(self._mission.copies)):
+        self._machines = self._membership.machines()
+        if self._config.copies and (problem := self._membership.cannot_keep_copies(self._config.copies)):
             self._finish(problem)
             return
         self.phase = Phase.PLACING
-        self._scribe.ask(s.RecordPlacement(self._placement()))
+        self._log_queue.ask(s.RecordPlacement(self._placement()))
 
     def _placement(self) -> Placement | None:
-        return Placement(self._machines, self._mission.copies) if self._mission.copies else None
+        return Placement(self._machines, self._config.copies) if self._config.copies else None
 
-    def _unjudged_failure(self) -> tuple[Fault, int] | None:
+    def _unhandled_failure(self) -> tuple[Fault, int] | None:
         """And its step. Of a generation that another coordinator led, only the agents can tell."""
-        if self._attempt and self._attempt.fault:
-            return self._attempt.fault, self._attempt.fault.step or self._attempt.pacer.finished + 1
-        statuses = (member.status for member in self._roster.working if member.status.joined > self._judged_generation)
+        if self._state and self._state.fault:
+            return self._state.fault, self._state.fault.step or self._state.window.finished + 1
+        statuses = (
+            member.status for member in self._membership.working if member.status.joined > self._handled_generation
+        )
         return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
 
-    def _learn_from(self, fault: Fault, step: int) -> None:
-        self._cadence.failures += 1
+    def _handle_failure(self, fault: Fault, step: int) -> None:
+        self._interval.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
-        if diagnosis := self._strikes.add(self._now, fault, step):
+        if diagnosis := self._retries.add(self._now, fault, step):
             self._finish(diagnosis)
             return
-        self._not_before = self._now + self._strikes.backoff_s(fault.cause)
-        if fault.cause is Cause.ERROR or self._strikes.count(fault.cause) > 2:
+        self._not_before = self._now + self._retries.backoff_s(fault.cause)
+        if fault.cause is Cause.ERROR or self._retries.count(fault.cause) > 2:
             self._save_before = step - 1  # If it is going to happen again, the work up to it should not be lost.
-        if self._roster.suspect(fault.suspect, is_recurring=self._strikes.count(fault.cause) > 1):
-            self._roster.assign()
-            self._order_all()
+        if self._membership.suspect(fault.suspect, is_recurring=self._retries.count(fault.cause) > 1):
+            self._membership.assign()
+            self._broadcast()
 
     def _start(self, checkpoint: Checkpoint | None) -> None:
-        endpoints = self._roster.endpoints(self.generation, self._mission.program)
-        if not endpoints or self._stopping or self._machines != self._roster.machines():
+        endpoints = self._membership.endpoints(self.generation, self._config.program)
+        if not endpoints or self._stopping or self._machines != self._membership.machines():
             return
-        pacer = StepWindow(self._committed, self._mission.last_step, self._mission.commit_every, self._cadence)
+        window = StepWindow(self._committed, self._config.last_step, self._config.commit_every, self._interval)
         if self._save_before is not None:
-            pacer.save_at(self._save_before)
-        checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._roster.spares())
+            window.save_at(self._save_before)
+        checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
-        self._attempt = GenerationState(
-            self.generation, start, pacer, [member.status.agent for member in self._roster.working]
+        self._state = GenerationState(
+            self.generation, start, window, [member.status.agent for member in self._membership.working]
         )
         self.phase = Phase.RUNNING
         if not self._is_first_generation:
             self._record("resume", step=start.step, generation=self.generation)
-        self._order_all()
+        self._broadcast()
 
-    def _run(self, attempt: GenerationState) -> None:
-        pacer = attempt.pacer
-        self._strikes.progress(self._committed or 0, pacer.finished)
-        if pacer.settled >= pacer.last_step:
+    def _run(self, state: GenerationState) -> None:
+        window = state.window
+        self._retries.progress(self._committed or 0, window.finished)
+        if window.settled >= window.last_step:
             self._finish(None)
             return
-        if self._scribe.idle and (nan := attempt.nan_to_log()):
-            self._scribe.ask(s.RecordNan(nan))
-        elif self._scribe.idle and (report := attempt.complete_save()):
-            self._settle_save(attempt, report)
+        if self._log_queue.idle and (nan := state.nan_to_log()):
+            self._log_queue.ask(s.RecordNan(nan))
+        elif self._log_queue.idle and (report := state.complete_save()):
+            self._settle_save(state, report)
         # Once a machine is leaving, no step beyond its save could be kept.
-        is_ending = any(pacer.ends_with(member.leaves_after) for member in self._roster.working)
-        is_ending = is_ending or self._is_stopping_for_nan(attempt)
-        if self.phase is Phase.RUNNING and not is_ending and pacer.extend(self._now, attempt.batches_until):
-            self._order(self._roster.working)
+        is_ending = any(window.ends_with(member.leaves_after) for member in self._membership.working)
+        is_ending = is_ending or self._is_stopping_for_nan(state)
+        if self.phase is Phase.RUNNING and not is_ending and window.extend(self._now, state.batches_until):
+            self._send_assignments(self._membership.working)
 
-    def _settle_save(self, attempt: GenerationState, report: m.SaveReport) -> None:
+    def _settle_save(self, state: GenerationState, report: m.SaveReport) -> None:
         if not report.error:
-            self._last_save, self._cadence.cost_s = report, report.cost_s
-            checksums = tuple(report.checksums[rank] for rank in range(len(self._mission.rank_order)))
-            self._scribe.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.digest_share)))
+            self._last_save, self._interval.cost_s = report, report.cost_s
+            checksums = tuple(report.checksums[rank] for rank in range(len(self._config.rank_order)))
+            self._log_queue.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.partial_digest)))
             return
         self._record("save_failed", step=report.step, reason=report.error)
-        self._abandoned = Save(attempt.generation, report.step)
+        self._abandoned = Save(state.generation, report.step)
         self._effects.append(s.Discard(self._abandoned))
-        if report.step < attempt.pacer.last_step:
-            attempt.settle(self._now, report.step)
-            self._order_all()
+        if report.step < state.window.last_step:
+            state.settle(self._now, report.step)
+            self._broadcast()
         elif self._stopping:
             self._finish(f"Could not save step {report.step} before stopping: {report.error}")
         else:
             self._fail(Fault(Cause.STORAGE, report.error))
 
     def _fail(self, fault: Fault) -> None:
-        if self._attempt:
-            self._attempt.fault = m.root_cause(self._attempt.fault, fault)
+        if self._state:
+            self._state.fault = m.root_cause(self._state.fault, fault)
         if self.phase is Phase.RUNNING:
             self.phase = Phase.CLAIMING
-            self._order_all()
-            self._scribe.ask(s.BeginGeneration(fault.reason, takeover=False))
+            self._broadcast()
+            self._log_queue.ask(s.BeginGeneration(fault.reason, takeover=False))
 
     def _hand_over(self, member: Member, reason: str) -> None:
         """Ends the running generation, and moves a machine's ranks to spares. Work goes on from the latest commit."""
         fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
-        self._roster.hand_over(member, self._committed or 0)
+        self._membership.hand_over(member, self._committed or 0)
         self._fail(fault)
 
     def _finish(self, error: str | None) -> None:
@@ -402,8 +409,8 @@ class Coordinator:
             measured_process_bytes=save.process_bytes if save else None,
             error=error,
         )
-        finish = m.Finish(self._mission.program, outcome, log.retained if log else None, self.generation)
-        self._effects += [s.ToAgent(agent, finish) for agent in self._roster.members]
+        finish = m.Finish(self._config.program, outcome, log.retained if log else None, self.generation)
+        self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         self._conclude(outcome)
 
     def _conclude(self, outcome: m.Outcome) -> None:
@@ -414,31 +421,31 @@ class Coordinator:
 
     def _tick(self) -> None:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
-            self._roster.forgive(self._now, gap - self._timing.heartbeat_s)
+            self._membership.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
         self._ticked_at = self._now
-        for member in list(self._roster.members.values()):
+        for member in list(self._membership.members.values()):
             if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
-        stall = self._attempt.stall() if self._attempt and self.phase is Phase.RUNNING else None
+        stall = self._state.stall() if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
             self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
         if self.generation:
             self._watch_stragglers()
-        if self._roster.missing_slots and (self.generation or not self._roster.has_leader):
-            self._waiting.because(self._now, self._roster.describe_shortage())
-        elif self._scribe.idle:
+        if self._membership.missing_slots and (self.generation or not self._membership.has_leader):
+            self._waiting.because(self._now, self._membership.describe_shortage())
+        elif self._log_queue.idle:
             self._waiting.over()
 
     def _watch_stragglers(self) -> None:
         self._stragglers.report()
-        if self.phase is Phase.RUNNING and (member := self._stragglers.choose_victim(self._committed or 0)):
+        if self.phase is Phase.RUNNING and (member := self._stragglers.machine_to_replace(self._committed or 0)):
             self._hand_over(member, str(member.status.slowdown))
-        waited_s = self._scribe.unanswered_s(self._now)
+        waited_s = self._log_queue.unanswered_s(self._now)
         reason = f"the coordinator has waited for the commit log for {waited_s:.0f} s"
         was_slow, self._log_is_slow = self._log_is_slow, waited_s >= self._timing.slow_s
         if self._log_is_slow and not was_slow:
-            self._record("slow", host=self._mission.machine, reason=reason)
-        if self._log_is_slow and waited_s >= self._mission.stall_limit_s and self._mission.seats > 1:
+            self._record("slow", host=self._config.machine, reason=reason)
+        if self._log_is_slow and waited_s >= self._config.stall_limit_s and self._config.num_coordinators > 1:
             self._step_down(reason)
 
     def _record(self, event: str, **fields: object) -> None:

@@ -18,9 +18,9 @@ class Member:
     answered_up_to: float = float("-inf")
     """On the agent's clock. Statuses that were held up arrive together, and only the last earns a full lease."""
     ranks: tuple[int, ...] = ()
-    shunned: bool = False
+    deprioritized: bool = False
     """It is given ranks only if no other machine can take them."""
-    relieved_at_commit: int = -1
+    replaced_at_commit: int = -1
     """The latest commit when it last had to hand its ranks to a spare."""
     leaves_after: int | None = None
     """The save that an agent which was told to stop is waiting for."""
@@ -43,7 +43,7 @@ class Membership:
     def __init__(self, rank_order: tuple[int, ...]) -> None:
         """Ranks that should share a machine are adjacent in `rank_order`."""
         self.members: dict[str, Member] = {}
-        self.homes: dict[str, tuple[int, ...]] = {}
+        self.last_ranks: dict[str, tuple[int, ...]] = {}
         """The ranks that each machine had last, by the log."""
         self._rank_order = rank_order
         self._last_suspect: Member | None = None
@@ -81,7 +81,7 @@ class Membership:
         member.status, member.heard_at = status, now
         return member
 
-    def forgive(self, now: float, seconds: float) -> None:
+    def discount_own_pause(self, now: float, seconds: float) -> None:
         """The coordinator itself was not running for this long, so it cannot say that others were silent."""
         for member in self.members.values():
             member.heard_at = min(member.heard_at + seconds, now)
@@ -92,23 +92,23 @@ class Membership:
         blamed_before, self._last_suspect = member is self._last_suspect, member
         if member is None or not (blamed_before and is_recurring):
             return False
-        member.shunned, member.ranks = True, ()
+        member.deprioritized, member.ranks = True, ()
         return True
 
     def can_hand_over(self, member: Member, committed: int) -> bool:
         """Returns whether healthy machines have enough free slots for all the member's ranks."""
-        return sum(spare.free_slots for spare in self._relief_for(member, committed)) >= len(member.ranks)
+        return sum(spare.free_slots for spare in self._spares_for(member, committed)) >= len(member.ranks)
 
     def hand_over(self, member: Member, committed: int) -> None:
         """Takes away the member's ranks, so that the next `assign` gives them to spares. The member becomes a spare."""
-        for spare in self._relief_for(member, committed):
-            spare.shunned = False
-        member.shunned, member.ranks, member.relieved_at_commit = True, (), committed
+        for spare in self._spares_for(member, committed):
+            spare.deprioritized = False
+        member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
 
-    def _relief_for(self, member: Member, committed: int) -> list[Member]:
+    def _spares_for(self, member: Member, committed: int) -> list[Member]:
         """A machine that was relieved counts again only after a later commit, so swapping cannot replace progress."""
         others = (other for other in self.members.values() if other is not member and other.free_slots)
-        return [other for other in others if not other.is_stuck and other.relieved_at_commit < committed]
+        return [other for other in others if not other.is_stuck and other.replaced_at_commit < committed]
 
     def assign(self) -> list[Member]:
         """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
@@ -117,14 +117,14 @@ class Membership:
             return []
         free = dict.fromkeys(rank for rank in self._rank_order if rank not in taken)
         members = sorted(self.members.values(), key=_preference)
-        trusted = [member for member in members if not member.shunned and not member.is_stuck]
-        wishes = [(member, member.status.ranks) for member in trusted]
+        trusted = [member for member in members if not member.deprioritized and not member.is_stuck]
+        candidates = [(member, member.status.ranks) for member in trusted]
         if not self.missing_slots:
-            wishes += [(member, self.homes.get(member.status.machine, ())) for member in trusted]
-            wishes += [(member, self._rank_order) for member in members]
+            candidates += [(member, self.last_ranks.get(member.status.machine, ())) for member in trusted]
+            candidates += [(member, self._rank_order) for member in members]
         gained = {}
-        for member, wished in wishes:
-            granted = [rank for rank in wished if rank in free][: member.free_slots] if member.free_slots else []
+        for member, ranks in candidates:
+            granted = [rank for rank in ranks if rank in free][: member.free_slots] if member.free_slots else []
             for rank in granted:
                 del free[rank]
                 member.ranks += (rank,)
@@ -153,11 +153,11 @@ class Membership:
         return tuple(one.machine for one in self.members.values() if not one.ranks and one.status.copy_address)
 
     def describe_shortage(self) -> str:
-        absent = sorted(self.homes.keys() - {member.status.machine for member in self.members.values()})
+        absent = sorted(self.last_ranks.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
         return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
 
-    def may_count_a_machine_twice(self, silence_s: float) -> bool:
+    def may_hold_stale_duplicate(self, silence_s: float) -> bool:
         """A machine can be back from a power cut before its last agent is given up. Twins outlast that wait."""
         working = self.working
         if len({member.status.machine for member in working}) == len(working):
@@ -176,4 +176,4 @@ class Membership:
 def _preference(member: Member) -> tuple:
     # Numbers in names count as numbers, so that host2 comes before host10.
     name = re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.status.machine)
-    return member.shunned, member.is_stuck, member.status.program is None, name, member.status.agent
+    return member.deprioritized, member.is_stuck, member.status.program is None, name, member.status.agent

@@ -9,7 +9,7 @@ save placed there completes even if the data source has stalled or failed.
 
 import math
 
-from meshcut.runtime.protocol.messages import Pace
+from meshcut.runtime.protocol.messages import Grant
 
 MIN_STEPS_AHEAD = 2
 MAX_STEPS_AHEAD = 256
@@ -55,22 +55,22 @@ class CheckpointInterval:
 class StepWindow:
     """Lives for one generation."""
 
-    def __init__(self, committed: int | None, last_step: int, every: int | None, cadence: CheckpointInterval) -> None:
+    def __init__(self, committed: int | None, last_step: int, every: int | None, interval: CheckpointInterval) -> None:
         self.finished = self.run_until = committed or 0
         self.settled = -1 if committed is None else committed
         self.last_step = last_step
         self.saves: list[int] = [0] if last_step == 0 else []
         """Granted, and not settled yet."""
         self._every = every
-        self._cadence = cadence
+        self._interval = interval
         self._wanted: set[int] = set()
         self._last_save = self.finished
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
 
     @property
-    def pace(self) -> Pace:
-        return Pace(self.run_until, tuple(self.saves), self.finished, self.settled)
+    def grant(self) -> Grant:
+        return Grant(self.run_until, tuple(self.saves), self.finished, self.settled)
 
     def save_at(self, step: int) -> None:
         self._wanted.add(step)
@@ -99,25 +99,25 @@ class StepWindow:
 
     def finish(self, now: float, step: int) -> None:
         if self._finished_at is not None:
-            self._cadence.time_step((now - self._finished_at) / (step - self.finished))
+            self._interval.time_step((now - self._finished_at) / (step - self.finished))
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
     def settle(self, now: float, step: int) -> None:
-        self._cadence.duration_s = now - self._save_began_at.pop(step, now)
+        self._interval.duration_s = now - self._save_began_at.pop(step, now)
         self.saves.remove(step)
         self.settled = step
 
     def extend(self, now: float, batches_until: int) -> bool:
         """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did."""
-        ahead = min(self._cadence.steps_ahead, batches_until - self.finished)
+        ahead = min(self._interval.steps_ahead, batches_until - self.finished)
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until
         for step in range(before + 1, min(self.finished + ahead, self.last_step) + 1):
             if step - 1 in self._wanted and step - 1 in self.saves:
                 break  # This step is expected to fail, which would abandon the save before it.
-            has_room = len(self.saves) < self._cadence.max_open_saves
+            has_room = len(self.saves) < self._interval.max_open_saves
             if self._must_save(step) and not has_room:
                 break
             if self._must_save(step) or (has_room and self._is_worth_saving(now, step)):
@@ -130,4 +130,6 @@ class StepWindow:
         return step == self.last_step or step in self._wanted or (self._every is not None and step % self._every == 0)
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
-        return self._every is None and (step - self._last_save) * self._cadence.step_s >= self._cadence.interval_s(now)
+        return self._every is None and (step - self._last_save) * self._interval.step_s >= self._interval.interval_s(
+            now
+        )

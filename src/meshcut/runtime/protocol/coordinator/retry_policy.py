@@ -15,7 +15,7 @@ ALLOWED = {
 
 OUTAGE_S = 600.0
 """Networks and machines get repaired, so their faults are also waited out for this long."""
-OUTAGE_STRIKES = 10
+OUTAGE_TRIES = 10
 STORAGE_BACKOFF_S = 3.0
 MAX_BACKOFF_S = 5.0
 
@@ -59,7 +59,7 @@ class RetryPolicy:
         if fault.cause in ALLOWED:
             hopeless = count >= ALLOWED[fault.cause]
         else:
-            hopeless = count >= OUTAGE_STRIKES and now - self._first_at >= OUTAGE_S
+            hopeless = count >= OUTAGE_TRIES and now - self._first_at >= OUTAGE_S
         if not hopeless:
             return None
         if count == 1:

@@ -18,8 +18,8 @@ NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut a
 class Stragglers:
     """The leader's policy for slow machines."""
 
-    def __init__(self, roster: Membership, stall_limit_s: float, effects: list[Effect]) -> None:
-        self._roster = roster
+    def __init__(self, membership: Membership, stall_limit_s: float, effects: list[Effect]) -> None:
+        self._membership = membership
         self._stall_limit_s = stall_limit_s
         self._effects = effects
         self._reported: dict[str, set[str]] = {}
@@ -27,20 +27,20 @@ class Stragglers:
 
     def report(self) -> None:
         """Records a `slow` event for each slowdown that has none yet."""
-        slow = [member for member in self._roster.working if member.status.slowdown]
+        slow = [member for member in self._membership.working if member.status.slowdown]
         self._reported = {one.status.agent: self._reported.get(one.status.agent, set()) for one in slow}
         for member in slow:
             self._record_once(member)
 
-    def choose_victim(self, committed: int) -> Member | None:
+    def machine_to_replace(self, committed: int) -> Member | None:
         """Returns a machine that has been stuck for the stall limit, if spares can take its ranks and would help."""
-        working = self._roster.working
+        working = self._membership.working
         stuck = [member for member in working if member.is_stuck]
         if len(stuck) == len(working) > 1:
             return None  # The cause is something that all machines share, so a spare would be stuck too.
         for member in stuck:
             if member.status.slowdown and member.status.slowdown.lasted_s >= self._stall_limit_s:
-                if self._roster.can_hand_over(member, committed):
+                if self._membership.can_hand_over(member, committed):
                     return member
                 self._record_once(member, advice=NO_SPARE)
         return None

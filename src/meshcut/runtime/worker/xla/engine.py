@@ -155,7 +155,7 @@ class XlaEngine:
             self._running_call = next(self._call_numbers)
             while not future.done() and self._halted is None and time.monotonic() < deadline:
                 self._pulse += 1
-                self._changed.wait(self._timing.pulse_s)
+                self._changed.wait(self._timing.wakeup_s)
             self._running_call = None
             if self._halted is None:
                 error = future.exception() if future.done() else TimeoutError("the workers did not all connect in time")
