@@ -1,5 +1,7 @@
 """`plan`, `check` and `train` take a job in the same ways, and ignore nothing that they are given."""
 
+import subprocess
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -46,3 +48,8 @@ def test_a_misspelt_option_is_refused():
 def test_a_notebook_can_complete_the_public_names():
     assert {"Job", "check", "data", "export", "jit", "plan", "train"} <= set(dir(meshcut))
     assert all(getattr(meshcut, name) for name in dir(meshcut))
+
+
+def test_importing_meshcut_or_its_runtime_does_not_import_jax():
+    code = "import sys, meshcut.runtime, meshcut.cli.plan_flags; sys.exit('jax' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -1,6 +1,6 @@
 """Attaches the shardings that the user asked for to the leaves of a function's arguments and results.
 
-A job gives them as sharding rules, which map a regular expression over a leaf's path to a `PartitionSpec`. With
+A job gives them as partition rules, which map a regular expression over a leaf's path to a `PartitionSpec`. With
 
     state_rules = {"embed$": P("model"), "^params/": P(None, "model")}
 
@@ -98,7 +98,7 @@ def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
 
 
 def axes_named_by(job: Job) -> list[str]:
-    """Returns the mesh axes that the job's sharding rules name, starting with those of the batch."""
+    """Returns the mesh axes that the job's partition rules name, starting with those of the batch."""
     shardings = (*job.batch_rules.values(), *job.state_rules.values())
     specs = [Spec.parse(sharding, _HIGHEST_RANK, "a rule") for sharding in shardings if sharding is not None]
     return list(dict.fromkeys(axis for spec in specs for axis in spec.axes))

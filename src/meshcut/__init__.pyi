@@ -1,0 +1,35 @@
+# Meshcut's public names. lazy_loader reads this file at run time, and its `from` imports must be relative.
+import typing
+
+from . import data as data
+from .api.checking.check import check as check
+from .api.checking.result import CheckResult as CheckResult
+from .api.exporting import export as export
+from .api.jit import jit as jit
+from .api.plan_options import PlanOptions as PlanOptions
+from .api.planning import plan as plan
+from .api.training import train as train
+from .errors import BadInput as BadInput
+from .errors import DoesNotFit as DoesNotFit
+from .errors import IgnoredAnnotation as IgnoredAnnotation
+from .errors import MeshcutError as MeshcutError
+from .frontend import Job as Job
+from .ir import constrain as constrain
+from .report.plan import Plan as Plan
+from .rules import Factor as Factor
+from .rules import Rule as Rule
+from .rules import decomposition as decomposition
+from .rules import rule as rule
+from .runtime import Cluster as Cluster
+from .runtime import TrainResult as TrainResult
+from .sharding import ReduceOp as ReduceOp
+from .target import Link as Link
+from .target import Target as Target
+from .target import Work as Work
+from .target import WorkKind as WorkKind
+
+__version__: str
+
+# These C++ extension modules have no stubs of their own.
+_kernels: typing.Any
+_transport: typing.Any
