@@ -1,4 +1,4 @@
-"""Real data as a job's `batch`.
+"""Helpers that turn real datasets into a job's `batch` function.
 
 A batch is a pure function of its step, so a run resumes at the right batch with no cursor to save.
 
@@ -24,7 +24,10 @@ _SHUFFLE_ROUNDS = 4
 
 
 class Rows:
-    """An array of a batch whose rows are loaded when they are asked for. Each machine asks only for its own."""
+    """A lazy leaf of a batch: `row(i)` is called only when row i is needed, so each machine loads only its own rows.
+
+    It can be sliced and passed to `np.asarray`, like an array of this shape and dtype.
+    """
 
     def __init__(self, shape: Sequence[int], dtype: Any, row: Callable[[int], Any]) -> None:
         self.shape = tuple(shape)
@@ -54,8 +57,9 @@ class Rows:
 
 
 class TokenFiles:
-    """Gives {"inputs", "targets"}, both int32[batch_size, length], with the targets one token ahead.
+    """A `batch` function for language models, which reads files of tokens.
 
+    A batch has "inputs" and "targets", both int32[batch_size, length], with the targets one token ahead.
     Files are .npy arrays, or raw tokens of `dtype`. They are cut into sequences, and each pass over them takes
     every sequence once, in a new order. With `seed=None` the order is that of the files.
     """
@@ -98,7 +102,7 @@ class TokenFiles:
 
 
 class Examples:
-    """Batches anything with `len` and indexing, such as a Grain MapDataset, and starts over at its end.
+    """A `batch` function for a dataset with `len` and indexing, such as a Grain MapDataset. It repeats the dataset.
 
     An example is a pytree of arrays or numbers, and the batch is the same tree with one more dimension.
     """
@@ -130,13 +134,14 @@ class Examples:
 
 
 class Stream:
-    """For whole batches that can only be iterated, such as a Grain IterDataset that filters or packs.
+    """A `batch` function for whole batches that can only be iterated, such as a Grain IterDataset that packs.
 
     Each `iter` must yield the same batches. Every machine makes all of each batch, and a new process replays
     those before the one that it needs, so prefer `Examples` where it will do.
     """
 
     BOOKMARK_EVERY = 256
+    """The iterator's state is saved this often, if it has `get_state`, so that rewinding replays little."""
 
     def __init__(self, batches: Iterable[Any]) -> None:
         self._batches = batches
@@ -184,9 +189,9 @@ def _map_tokens(path: str, dtype: Any) -> np.ndarray:
 
 
 def _shuffled(index: int, count: int, key: str) -> int:
-    """One element of a permutation of range(count), in constant memory and alike under every NumPy version.
+    """Returns one element of a permutation of range(count), in constant memory and whatever the NumPy version.
 
-    A Feistel network permutes a power of four. Applying it until the value is in range permutes the rest.
+    A Feistel network permutes a power of four. Applying it until the value is in range (cycle walking) does the rest.
     """
     half_bits = ((count - 1).bit_length() + 1) // 2
     mask = (1 << half_bits) - 1

@@ -19,7 +19,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
 from meshcut.report.run_metrics import RunMetrics
-from meshcut.runtime.launch.result import Tally
+from meshcut.runtime.launch.result import StepTimes
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, STEPS, eventually, train
 
@@ -138,7 +138,7 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
 
 
 def test_the_results_step_times():
-    tally = Tally(started_at=100.0)
+    times = StepTimes(started_at=100.0)
     for ended_at in (103.0, 104.0, 113.0, 114.0, 116.0):
-        tally({"event": "step", "time": ended_at, "metrics": {}})
-    assert tally.step_times() == {"first_step_s": 3.0, "median_step_s": 1.5, "worst_step_s": 9.0}
+        times.add(ended_at)
+    assert (times.first_s, times.median_s, times.worst_s) == (3.0, 1.5, 9.0)

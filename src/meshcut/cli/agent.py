@@ -1,4 +1,4 @@
-"""`meshcut agent`, and the options that it shares with `meshcut train`."""
+"""The `meshcut agent` command, and the flags that it shares with `meshcut train`."""
 
 import socket
 from pathlib import Path
@@ -8,7 +8,7 @@ import typer
 
 from meshcut import runtime
 from meshcut.rpc import Address
-from meshcut.runtime.launch.train import AGENT_PATIENCE_S
+from meshcut.runtime.launch.agent import AGENT_PATIENCE_S
 from meshcut.runtime.os.addresses import parse_ports
 
 PANEL = "Several machines"
@@ -41,6 +41,7 @@ EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help=
 
 
 def addresses(text: str) -> tuple[Address, ...]:
+    """Parses a comma-separated list of HOST:PORT."""
     return tuple(Address.parse(address) for address in text.split(",") if address)
 
 

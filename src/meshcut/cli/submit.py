@@ -1,9 +1,8 @@
-"""`meshcut submit`."""
+"""The `meshcut submit` command, which checks that a job can run and then queues it with Slurm."""
 
 import json
 import os
 import subprocess
-import sys
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -74,8 +73,8 @@ def submit(
 
 
 def _plan(train_arguments: list[str]) -> dict[str, Any]:
-    """Asks `train` itself, so that whatever it would refuse on the nodes is refused here, in the same words."""
-    command = [sys.executable, "-P", "-m", "meshcut.cli", "train", *train_arguments, "--dry-run", "--json"]
+    """Returns the plan's figures from `train --dry-run`, which refuses here whatever the nodes would refuse later."""
+    command = [*slurm.MESHCUT, "train", *train_arguments, "--dry-run", "--json"]
     answer = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")
@@ -85,6 +84,7 @@ def _plan(train_arguments: list[str]) -> dict[str, Any]:
 
 
 def _write_files(request: slurm.Request) -> Path:
+    """Writes the secret and the batch script, and returns the script's path."""
     script = request.run_dir / "job.sbatch"
     try:
         os.makedirs(request.run_dir, exist_ok=True)

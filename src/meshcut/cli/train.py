@@ -1,4 +1,4 @@
-"""`meshcut train`."""
+"""The `meshcut train` command. It turns flags into a `Training` and a `Cluster`, and prints the result."""
 
 import dataclasses
 import json

@@ -144,3 +144,11 @@ class PlanFile(_Versioned, frozen=True):
             init = auxiliary_variant("init", functions["init"], planned[name])
             planned["init"] = self.functions["init"].replay(init).lower()
         return planned
+
+
+def has_other_format(text: bytes) -> bool:
+    """Returns whether a plan file was written by a version of Meshcut whose plans this one cannot replay."""
+    try:
+        return msgspec.json.decode(text, type=_Versioned).version != VERSION
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return True

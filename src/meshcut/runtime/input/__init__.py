@@ -1,1 +1,10 @@
-"""How batches get from the job's code to the workers. feeder.py makes them, and batches.py holds them."""
+"""The input pipeline, which gets batches from the job's code to the workers.
+
+Each machine has one batch loader (`loader`), the only process of the machine's agent that runs the user's code.
+It writes the batches of the next few steps into a ring buffer in shared memory (`ring`), where workers read them:
+
+    job.batch(n) -> batch loader -> ring buffer -> workers
+
+The loader builds the job from frozen source (`job_code`), and checks that it sees the run's data (`data_sample`).
+For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`).
+"""

@@ -1,15 +1,17 @@
 """A few values of a job's first batch, by which a run recognises its data.
 
-The sample is compared when a run resumes and when a feeder starts. That catches a changed seed, path or
-configuration file, a machine with other data, and a `batch` that is not a function of its step. It holds values
+The sample is compared when a run resumes and when a batch loader starts. That catches a changed seed, path
+or configuration file, a machine with other data, and a `batch` that is not a function of its step. It holds values
 and not a hash, because a loader's floating-point arithmetic may round differently on another processor.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import ml_dtypes
 import numpy as np
 
+from meshcut.backends.executable import Leaf
 from meshcut.data import Rows
 from meshcut.frontend import named_leaves, user_code
 from meshcut.ir.keys import to_stored
@@ -28,14 +30,14 @@ def sample_first_batch(job: Any) -> DataSample:
         return {name: _sample(to_stored(leaf)) for name, leaf in named_leaves(job.batch(0)).items()}
 
 
-def samples_differ(expected: DataSample, found: DataSample, dtypes: dict[str, str]) -> bool:
+def samples_differ(expected: DataSample, found: DataSample, leaves: Sequence[Leaf]) -> bool:
     """Returns whether any leaf's samples differ by more than rounding in its dtype would explain."""
-    for name, dtype in dtypes.items():
-        old, new = np.frombuffer(expected.get(name, b"")), np.frombuffer(found.get(name, b""))
+    for leaf in leaves:
+        old, new = np.frombuffer(expected.get(leaf.name, b"")), np.frombuffer(found.get(leaf.name, b""))
         if old.shape != new.shape:
             return True
         scale = np.abs(old[np.isfinite(old)]).max(initial=0.0)
-        is_close = np.isclose(new, old, rtol=0, atol=_tolerance(dtype) * scale, equal_nan=True)
+        is_close = np.isclose(new, old, rtol=0, atol=_tolerance(leaf.dtype) * scale, equal_nan=True)
         if np.count_nonzero(~is_close) > TOLERATED_FRACTION * old.size:
             return True
     return False

@@ -1,7 +1,7 @@
 """Freezes a job's Python source when a command starts, so that editing the files cannot change a run in progress.
 
-Feeders build the job again whenever they start, which may be days later and on another machine. They import the
-frozen text in place of what is on disk by then. Installed packages are not frozen.
+Batch loaders build the job again whenever they start, which may be days later and on another machine. They import
+the frozen text in place of what is on disk by then. Installed packages are not frozen.
 """
 
 import hashlib
@@ -27,10 +27,12 @@ class SourceFile(msgspec.Struct, frozen=True):
 
     @staticmethod
     def read(path: str | Path) -> "SourceFile":
+        """Reads a file from the disk."""
         return SourceFile(str(path), zlib.compress(Path(path).read_bytes(), 1))
 
     @property
     def text(self) -> bytes:
+        """The file's contents."""
         return zlib.decompress(self.compressed)
 
 

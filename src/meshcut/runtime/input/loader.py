@@ -1,14 +1,17 @@
-"""Makes a machine's batches ahead of its workers. Of an agent's processes, only this one runs the job's code."""
+"""The batch loader: the process that runs the job's `batch` on one machine, a few steps ahead of the workers.
+
+Its agent first sends `Load`, and then ranges of steps to make. The loader reports each batch as soon as it is in the
+ring buffer. It holds no state that matters, so the agent replaces one that dies or is stuck without aborting a step.
+"""
 
 import contextlib
 import itertools
+import logging
 import os
-import queue
 import signal
 import socket
 import time
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import jax
@@ -28,59 +31,70 @@ from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.input.ring import BatchRing, eval_leaves
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import BatchesReady, CannotLoad, Heartbeat, Load, MakeBatches, ToLoader
+
+logger = logging.getLogger(__name__)
 
 
 class BatchLoader:
+    """Builds the job, and makes the batches that the agent asks for."""
+
     def __init__(self, channel: BlockingChannel, setup: ChildSetup) -> None:
         self._channel = channel
         self._setup = setup
-        self._requests: queue.SimpleQueue[ToLoader] = queue.SimpleQueue()
         self._newest_generation = 0
         self._failed_generation = 0
-        self._file = os.open(setup.batches_path, os.O_RDWR)
+        self._ring_file = os.open(setup.batches_path, os.O_RDWR)
+        self._ring: BatchRing | None = None
         self._job: Any = None
         self._is_data_checked = False
-        self._ring: tuple[tuple[int, ...], BatchRing] | None = None
+        self._requests = RequestQueue[ToLoader](channel, on_arrival=self._note_generation)
 
     def run(self) -> None:
-        processes.start_helper("beat", self._beat)
-        processes.start_helper("listen", self._listen)
-        # A replacement feeder finds the program there already, and so never imports the files on disk.
-        early = self._setup.likely_job if not os.path.getsize(self._setup.program_path) else None
-        early_code = self._build_early(early) if early else None
-        first = self._requests.get()
-        assert isinstance(first, Load)
-        program = msgspec.msgpack.decode(Path(self._setup.program_path).read_bytes(), type=Program)
-        if early and not (self._job and early == program.job and _is_same_code(early_code, program.code)):
-            os._exit(0)  # Imports cannot be undone, so the job is built in a new process.
+        """Serves the agent until it hangs up."""
+        processes.start_helper("heartbeat", self._send_heartbeats)
         try:
-            self._job = self._job or self._build(program.job, program.code)
+            program = self._load()
         except MeshcutError as error:
             self._channel.send(CannotLoad(f"This machine cannot build the job: {error}", exit_code=2))
-            signal.pause()
-        while isinstance(request := self._requests.get(), MakeBatches):
-            self._feed(program, request)
+            while True:
+                signal.pause()
+        while isinstance(request := self._requests.next(), MakeBatches):
+            self._make_batches(program, request)
 
-    def _beat(self) -> None:
-        """Loading data may block for as long as it likes, so the feeder only has to show that it is not paused."""
+    def _send_heartbeats(self) -> None:
+        """Shows only that the process is not paused, because loading data may block for as long as it likes."""
         with contextlib.suppress(ChannelClosed):
-            for pulse in itertools.count():
-                self._channel.send(Heartbeat(pulse, time.monotonic()))
+            for count in itertools.count():
+                self._channel.send(Heartbeat(count, time.monotonic()))
                 time.sleep(self._setup.timing.heartbeat_s)
 
-    def _listen(self) -> None:
-        with contextlib.suppress(ChannelClosed):
-            while True:
-                request = self._channel.receive()
-                if isinstance(request, MakeBatches):
-                    self._newest_generation = request.generation
-                self._requests.put(request)
-        os._exit(0)
+    def _note_generation(self, request: ToLoader) -> None:
+        if isinstance(request, MakeBatches):
+            self._newest_generation = request.generation
+
+    def _load(self) -> Program:
+        """Waits for the program, and builds its job.
+
+        To shorten the time to the first step, a loader that starts before there is a program builds the job from the
+        files on disk meanwhile. It can go on only if that turns out to be the code that the command froze.
+        """
+        early_source = None if os.path.getsize(self._setup.program_path) else self._setup.likely_job
+        early_code = self._build_early(early_source) if early_source else None
+        request = self._requests.next()
+        assert isinstance(request, Load)
+        program = msgspec.msgpack.decode(processes.map_file(self._setup.program_path), type=Program)
+        if early_source is None:
+            self._job = self._build(program.job, program.code)
+        elif self._job is None or early_source != program.job or not _is_same_code(early_code, program.code):
+            logger.info("The job that was built early is not the program's, so the batch loader starts again.")
+            os._exit(0)  # Imports cannot be undone, so a new process has to build the job.
+        return program
 
     def _build_early(self, source: JobSource) -> JobCode | None:
-        """Builds the job from the files on disk while the compiler is at work, and returns the code that it used."""
-        with contextlib.suppress(Exception):  # The command builds the same job, and explains what is wrong.
+        """Builds the job from the files on disk, and returns the code that it used."""
+        with contextlib.suppress(Exception):  # The command builds the same job, and explains what is wrong with it.
             self._job = self._build(source, None)
             return None if source.served_at else JobCode.capture(source.path)
         return None
@@ -93,52 +107,49 @@ class BatchLoader:
         spec = JobSpec(source.path, source.settings, code.job_file.text if code else None)
         return with_checked_batches(load_job(spec, source.mesh))
 
-    def _check_data(self, program: Program) -> None:
-        """Refuses, before this process makes its first batch, data that is not what the command saw."""
+    def _make_batches(self, program: Program, request: MakeBatches) -> None:
+        """Makes a range of batches. It gives up at the first error, or when a later generation has begun."""
+        generation = request.generation
+        if self._ring is None or self._ring.ranks != request.ranks:
+            self._ring = BatchRing(self._ring_file, program.bundle, request.ranks, self._setup.slots)
+        for step in range(request.first, request.last + 1):
+            if generation < self._newest_generation or generation == self._failed_generation:
+                return
+            try:
+                self._check_data_once(program)
+                self._write_step(program, self._ring, step)
+            except MeshcutError as error:
+                self._failed_generation = generation
+                self._channel.send(BatchesReady(generation, step - 1, f"cannot make the batch of step {step}: {error}"))
+                return
+            # Each batch is reported at once, because the next one may block or crash.
+            self._channel.send(BatchesReady(generation, step))
+
+    def _check_data_once(self, program: Program) -> None:
         if self._is_data_checked:
             return
-        dtypes = {leaf.name: leaf.dtype for leaf in program.bundle.batch}
-        if samples_differ(program.data_sample, sample_first_batch(self._job), dtypes):
+        if samples_differ(program.data_sample, sample_first_batch(self._job), program.bundle.batch):
             raise BadInput(
                 "batch(0) has other values than when the command started. "
                 "A batch must depend on nothing but its step, and its files must stay the same on every machine."
             )
         self._is_data_checked = True
 
-    def _feed(self, program: Program, feed: MakeBatches) -> None:
-        if self._ring is None or self._ring[0] != feed.ranks:
-            self._ring = feed.ranks, BatchRing(self._file, program.bundle, feed.ranks, self._setup.slots)
-        for step in range(feed.first, feed.last + 1):
-            if feed.generation < self._newest_generation or feed.generation == self._failed_generation:
-                return
-            try:
-                self._check_data(program)
-                self._write_batches(program, self._ring[1], step)
-            except MeshcutError as error:
-                self._failed_generation = feed.generation
-                self._channel.send(
-                    BatchesReady(feed.generation, step - 1, f"cannot make the batch of step {step}: {error}")
-                )
-                return
-            self._channel.send(
-                BatchesReady(feed.generation, step)
-            )  # At once, because the next batch may block or crash.
-
-    def _write_batches(self, program: Program, ring: BatchRing, step: int) -> None:
-        """Copies each batch into the ring before the job's code runs again, because loaders reuse their buffers."""
-        job = self._job
+    def _write_step(self, program: Program, ring: BatchRing, step: int) -> None:
+        """Copies each batch into the ring before the job's code runs again, because that may reuse its buffers."""
         with user_code(f"running batch({step - 1})", remedy=""):
-            ring.write(step, "step", _arrays(job.batch(step - 1), program.bundle.batch))
+            ring.write(step, "step", _checked_arrays(self._job.batch(step - 1), program.bundle.batch))
         if program.evaluates_after(step):
             with user_code(f"running eval_batch({step})", remedy=""):
-                ring.write(step, "evaluate", _arrays(job.eval_batch(step), eval_leaves(program.bundle)))
+                ring.write(step, "evaluate", _checked_arrays(self._job.eval_batch(step), eval_leaves(program.bundle)))
 
 
 def _is_same_code(built: JobCode | None, wanted: JobCode | None) -> bool:
     return wanted is None or (built is not None and built.agrees_with(wanted))
 
 
-def _arrays(batch: Any, leaves: Sequence[Leaf]) -> dict[str, Any]:
+def _checked_arrays(batch: Any, leaves: Sequence[Leaf]) -> dict[str, Any]:
+    """Returns a batch's arrays by leaf name, and refuses one that the program was not compiled for."""
     arrays = {name: to_stored(leaf) for name, leaf in named_leaves(batch).items()}
     arrays = {name: array if isinstance(array, Rows) else np.asarray(array) for name, array in arrays.items()}
     advice = "Every batch must have the leaves, shapes and dtypes of the first; pad the last one if it is short."
@@ -153,7 +164,9 @@ def _arrays(batch: Any, leaves: Sequence[Leaf]) -> dict[str, Any]:
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
-    # A data loader's own processes should get signals as usual, so they are caught here, not blocked.
+    """Runs a batch loader in a process that the fork server has just made."""
+    # The loader must outlive Ctrl-C, so that the run can commit. A blocked signal would stay blocked in any
+    # process that the job's code starts, so the signals are caught instead.
     for number in processes.STOP_SIGNALS:
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, processes.STOP_SIGNALS)

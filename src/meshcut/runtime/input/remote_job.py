@@ -1,4 +1,8 @@
-"""A job that exists only in the process which called `train`, as in a notebook. Feeders ask it for their batches."""
+"""Serves the batches of a job that has no file, such as one defined in a notebook.
+
+A batch loader cannot build such a job for itself. So the process that called `train` runs a small server on
+loopback, and the loader asks it for each batch through `RemoteJob`.
+"""
 
 import asyncio
 import contextlib
@@ -17,29 +21,35 @@ from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 
 BATCH_TIMEOUT_S = 24 * 3600.0
-"""The step's deadline is what limits a slow batch."""
+"""This is longer than any batch, because the agent is what judges a slow one."""
 
 
 class Request(msgspec.Struct):
+    """Asks for the result of "batch" or "eval_batch" for a step."""
+
     function: str
     step: int
 
 
 class Reply(msgspec.Struct):
+    """The dtype, shape and bytes of each leaf by name, or the error that the job's code raised."""
+
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
 
 
 class RemoteJob:
-    """The feeder's side."""
+    """Stands in for the job in a batch loader. Its batches are flat dictionaries, keyed by leaf name."""
 
     def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
         self._channel = rpc.connect_blocking(address, secret, Reply, BATCH_TIMEOUT_S)
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
+        """Fetches a training batch."""
         return self._ask(Request("batch", step))
 
     def eval_batch(self, step: int) -> dict[str, np.ndarray]:
+        """Fetches an evaluation batch."""
         return self._ask(Request("eval_batch", step))
 
     def _ask(self, request: Request) -> dict[str, np.ndarray]:
@@ -52,7 +62,7 @@ class RemoteJob:
 
 @contextlib.contextmanager
 def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
-    """On loopback, from another thread."""
+    """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
     started: Future[tuple[rpc.Address, Any]] = Future()
     job = with_checked_batches(job)
 

@@ -1,4 +1,8 @@
-"""Real worker processes on this machine, for running a compiled function from Python."""
+"""Runs compiled functions on worker processes of this machine, for `meshcut.jit` and `meshcut check`.
+
+Its workers come from the same fork server as a training run's, and use the same engines. It needs no agent, leases
+or commit log, because a call that fails simply raises.
+"""
 
 import asyncio
 import itertools
@@ -20,15 +24,15 @@ from meshcut.runtime.input.ring import block_of
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.protocol.messages import Timing
-from meshcut.runtime.worker import call_loop as caller
+from meshcut.runtime.worker.call_loop import Call, Listening, LoadBundle, Raised, Reply, Request, Returned
 
 T = TypeVar("T")
 
 
 class LocalPool:
-    """Processes are started as bundles need them, and kept for the next bundle, whatever its mesh.
+    """A pool of workers. It grows as bundles need, and keeps its processes for the next bundle, whatever the mesh.
 
-        with Workers() as workers:
+        with LocalPool() as workers:
             workers.load(bundle)
             outputs = workers.call([x, w])      # whole NumPy arrays in, whole NumPy arrays out
 
@@ -37,9 +41,9 @@ class LocalPool:
 
     def __init__(self, engine: str = "native") -> None:
         self.sent_bytes = 0
-        """In the last call, by the worker that sent most."""
+        """The most that any worker sent during the last call."""
         self.process_bytes = 0
-        """The most that any worker has held so far."""
+        """The highest resident memory that any worker has had so far."""
         self._bundle: Bundle | None = None
         processes.open_standard_streams()
         self._loop = asyncio.new_event_loop()
@@ -54,21 +58,21 @@ class LocalPool:
         self.close()
 
     def load(self, bundle: Bundle) -> None:
+        """Loads a bundle on as many workers as its mesh has devices, and connects them."""
         self._bundle = bundle
         self._run(self._pool.load(bundle))
 
     def call(self, inputs: Sequence[Any], function: str = "call") -> list[np.ndarray]:
-        """Inputs and outputs are in the order of the function's leaves. Replicas of an output must agree."""
+        """Calls a function of the loaded bundle on whole arrays, in the order of its leaves, and returns its outputs.
+
+        It raises if two replicas of an output differ.
+        """
         if self._bundle is None:
-            raise BadInput("No bundle is loaded. Call Workers.load first.")
+            raise BadInput("No bundle is loaded. Call LocalPool.load first.")
         executable, ranks = self._bundle.functions[function], range(self._bundle.mesh.size)
         arrays = [_checked(leaf, value) for leaf, value in zip(executable.inputs, inputs, strict=True)]
-        calls = [
-            caller.Call(
-                function, [block_of(*pair, rank).tobytes() for pair in zip(arrays, executable.inputs, strict=True)]
-            )
-            for rank in ranks
-        ]
+        pairs = list(zip(arrays, executable.inputs, strict=True))
+        calls = [Call(function, [block_of(array, leaf, rank).tobytes() for array, leaf in pairs]) for rank in ranks]
         replies = self._run(self._pool.call(self._bundle, calls))
         self.sent_bytes = max(reply.sent_bytes for reply in replies)
         self.process_bytes = max(reply.process_bytes for reply in replies)
@@ -76,6 +80,7 @@ class LocalPool:
         return [_assemble(leaf, [reply.blocks[index] for reply in replies]) for index, leaf in outputs]
 
     def close(self) -> None:
+        """Ends every worker. The pool cannot be used afterwards."""
         if not self._loop.is_closed():
             self._run(self._pool.close())
             self._loop.call_soon_threadsafe(self._loop.stop)
@@ -91,6 +96,8 @@ class LocalPool:
 
 
 class _Pool:
+    """The asynchronous side of a LocalPool. It lives on its own thread, so callers need no event loop."""
+
     def __init__(self, engine: str) -> None:
         processes.allow_many_files()
         self._file = processes.MemoryFile("bundle")
@@ -99,7 +106,7 @@ class _Pool:
         self._ids = itertools.count()
         self._generations = itertools.count(1)
         self._children: list[tuple[int, rpc.Channel]] = []
-        self._listening: list[caller.Listening] = []
+        self._listening: list[Listening] = []
         self._pids: dict[int, int] = {}
         self._exits: dict[int, str] = {}
         self._loaded: Bundle | None = None
@@ -113,14 +120,14 @@ class _Pool:
             self._end_all()
         size, had = bundle.mesh.size, len(self._children)
         for child in itertools.islice(self._ids, max(size - had, 0)):
-            self._children.append((child, await rpc.adopt(self._forks.fork(child, "caller"), caller.Reply)))
+            self._children.append((child, await rpc.adopt(self._forks.fork(child, "caller"), Reply)))
         self._listening += await self._exchange(dict.fromkeys(range(had, size)))
         self._file.replace(msgspec.msgpack.encode(bundle))
         generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
-        await self._exchange({rank: caller.LoadBundle(generation, rank, endpoints) for rank in range(size)})
+        await self._exchange({rank: LoadBundle(generation, rank, endpoints) for rank in range(size)})
         self._loaded = bundle
 
-    async def call(self, bundle: Bundle, calls: list[caller.Call]) -> list[caller.Returned]:
+    async def call(self, bundle: Bundle, calls: list[Call]) -> list[Returned]:
         if self._loaded is not bundle:
             await self.load(bundle)
         return await self._exchange(dict(enumerate(calls)))
@@ -131,7 +138,8 @@ class _Pool:
         self._file.close()
         await asyncio.sleep(0)
 
-    async def _exchange(self, requests: Mapping[int, caller.Request | None]) -> list[Any]:
+    async def _exchange(self, requests: Mapping[int, Request | None]) -> list[Any]:
+        """Sends each rank its request, if it has one, and returns their replies. Any failure ends all workers."""
         tasks = [asyncio.create_task(self._ask(rank, request)) for rank, request in requests.items()]
         watching = asyncio.create_task(self._watch_for_pauses(list(requests)))
         replies = asyncio.gather(*tasks)
@@ -146,21 +154,22 @@ class _Pool:
                 task.cancel()
             replies.add_done_callback(lambda done: done.cancelled() or done.exception())
 
-    async def _ask(self, rank: int, request: caller.Request | None) -> caller.Reply:
+    async def _ask(self, rank: int, request: Request | None) -> Reply:
         child, channel = self._children[rank]
         if request is not None:
             channel.send(request)
         try:
             reply = await channel.receive()
         except rpc.ChannelClosed:
-            await asyncio.sleep(0.1)  # For word of how it ended.
+            await asyncio.sleep(0.1)  # The fork server is about to say how it ended.
             raise MeshcutError(f"Worker {rank} {self._exits.get(child, 'is gone')}.") from None
-        if isinstance(reply, caller.Raised):
-            await asyncio.sleep(0.3 if reply.is_consequence else 0)  # The cause makes a better message.
+        if isinstance(reply, Raised):
+            await asyncio.sleep(0.3 if reply.is_consequence else 0)  # Let the real cause be raised first.
             raise MeshcutError(f"Worker {rank} failed: {reply.reason}")
         return reply
 
     async def _watch_for_pauses(self, ranks: list[int]) -> list[Any]:
+        """Raises once a worker has been stopped for as long as a training run would tolerate."""
         paused_since: dict[int, float] = {}
         while True:
             await asyncio.sleep(1.0)

@@ -9,7 +9,7 @@ from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
 
 
 class Policy(msgspec.Struct, frozen=True):
-    """How a run saves, evaluates and meets trouble. `Training` and `Cluster` describe the fields."""
+    """The remembered choices, with their defaults. `Training` and `Cluster` describe each field."""
 
     commit_every: int | None = None
     keep: int | None = 2
@@ -47,5 +47,5 @@ def starts_afresh(training: Training, log: checkpoint.CommitLog) -> bool:
 def _remembered(log: checkpoint.CommitLog) -> Policy:
     if log.run and log.run.invocation:
         return msgspec.convert(log.run.invocation.policy, Policy)
-    # The first version recorded no policy. A run that holds more commits than the default was told to keep them.
+    # Meshcut 0.1 recorded no policy. A run that holds more commits than the default was told to keep them.
     return Policy(keep=None) if len(log.commits) > 2 else Policy()

@@ -1,4 +1,4 @@
-"""What a user asks `train` for."""
+"""The two arguments of `train`: what to train (`Training`), and this machine's part in it (`Cluster`)."""
 
 import os
 import socket
@@ -9,18 +9,22 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import UNSET, UnsetType
 
-from meshcut.checkpoint import Etcd
+from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
+from meshcut.runtime.config import JobSource
 from meshcut.runtime.telemetry.timeline import Tracing
+from meshcut.runtime.worker.engine import check_engine
+from meshcut.sharding import Mesh
 
 if TYPE_CHECKING:
     from meshcut.frontend import Job
 
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data")
+"""The changes that `--allow-change` can let a resume make."""
 ON_NAN = ("stop", "continue")
 SPARE_PORTS = 4
-"""For the standby worker, the shard copies, and paused workers that have been replaced."""
+"""A machine needs this many more ports than workers: for its standby worker, its copy service and paused workers."""
 
 
 @dataclass(frozen=True)
@@ -28,30 +32,32 @@ class Training:
     """A request to train. A field that is left UNSET keeps the value that the run had, or else takes its default."""
 
     job: "str | Path | Job"
-    """A Python file with `build(mesh, **settings)`. On one machine, the job itself will also do."""
+    """The path of a Python file with `build(mesh, **settings)`. On one machine it may be the job itself."""
     mesh: Mapping[str, int]
     steps: int
-    """The total, not an increment."""
+    """The step to train up to, counting those that are committed already."""
     run_dir: str | Path
     settings: Mapping[str, str] = field(default_factory=dict)
     seed: int = 0
     engine: str = "native"
     compiler_options: Mapping[str, Any] = field(default_factory=dict)
-    """Fields of compiler.Options, such as memory, links, or a plan to replay."""
+    """Keyword arguments for `compiler.Options`, such as the memory cap, the target, or a plan to replay."""
     commit_every: int | UnsetType | None = UNSET
-    """None, the default, chooses the interval from the measured cost of saving."""
+    """The steps between commits. None, the default, chooses the interval from the measured cost of saving."""
     keep: int | UnsetType | None = UNSET
     """How many commits to keep, by default 2. None keeps all."""
     eval_every: int | UnsetType | None = UNSET
+    """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
     init_from: str | UnsetType | None = UNSET
-    """Weights that replace what `init` makes, for the leaves that they name."""
+    """The path of weights that replace what `init` makes, for the leaves that they name."""
     from_step: int | None = None
-    """Go back to this commit, and give up all later ones. 0 starts afresh."""
+    """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
     """Which of CHANGES may differ from what the run has recorded."""
     tracing: Tracing | None = None
+    """Which steps to record a timeline of, and what to do with it."""
     step_deadline_s: float | UnsetType = UNSET
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
@@ -59,7 +65,13 @@ class Training:
 
     @property
     def job_file(self) -> str | None:
+        """The absolute path of the job's file, or None if the job was given as an object."""
         return os.path.abspath(self.job) if isinstance(self.job, str | os.PathLike) else None
+
+    @property
+    def job_source(self) -> JobSource:
+        """What another process needs in order to build the job."""
+        return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes)
 
     def __post_init__(self) -> None:
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
@@ -80,23 +92,39 @@ class Training:
 
 @dataclass(frozen=True)
 class Cluster:
-    """This machine's part in a job. The defaults run all of it here, on loopback."""
+    """This machine's part in a run. With the defaults, all of the run is on this machine, on loopback."""
 
     listen: Address = field(default_factory=Address)
-    """For this coordinator."""
+    """The address at which this machine's coordinator listens for agents."""
     coordinators: tuple[Address, ...] = ()
-    """All of them, in the same order on every machine. By default there is only this one."""
+    """The addresses of all coordinators, in the same order on every machine. By default there is only this one."""
     secret_file: str | Path | None = None
+    """The file with the secret that authenticates the run's connections. One machine can do without."""
     workers: int | None = None
-    """How many this machine offers. By default the whole mesh."""
+    """How many workers this machine offers. By default it runs the whole mesh."""
     machine: str = field(default_factory=socket.gethostname)
+    """This machine's name in events and in the commit log."""
     host: str | None = None
     """The address at which other machines reach this one."""
     ports: tuple[int, int] | None = None
+    """The first and last port that workers may listen on. By default any free port will do."""
     etcd: Etcd | None = None
-    """For machines that share no file system."""
+    """The etcd cluster that holds the commit log, if the machines share no file system."""
     copies: int | UnsetType = UNSET
     """With etcd: how many machines keep each shard. By default as the run had it, or else 2."""
+
+    @property
+    def has_standbys(self) -> bool:
+        """Whether the run has more than one coordinator."""
+        return len(self.coordinators) > 1
+
+    def local_workers(self, training: Training) -> int:
+        """Returns how many workers this machine offers."""
+        return Mesh.of(training.mesh).size if self.workers is None else self.workers
+
+    def needs_other_machines(self, training: Training) -> bool:
+        """Returns whether the mesh has more devices than this machine has workers."""
+        return self.local_workers(training) < Mesh.of(training.mesh).size
 
     def __post_init__(self) -> None:
         if self.copies is not UNSET and self.copies < 1:
@@ -107,3 +135,21 @@ class Cluster:
             raise BadInput(
                 f"--ports has too few for {self.workers} workers. Give {self.workers + SPARE_PORTS} or more."
             )
+
+
+def check_request(training: Training, cluster: Cluster) -> None:
+    """Refuses a request whose parts contradict each other, or whose run directory cannot be used."""
+    is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
+    check_engine(training.engine)
+    if os.path.exists(training.run_dir) and not os.path.isdir(training.run_dir):
+        raise BadInput(f"{training.run_dir} is not a directory. Choose another --run-dir.")
+    if not cluster.has_standbys:
+        refuse_if_live(training.run_dir)
+    if cluster.coordinators and cluster.listen not in cluster.coordinators:
+        raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
+    if is_distributed and not (cluster.secret_file and cluster.listen.port):
+        raise BadInput("For other machines to join, give --listen HOST:PORT and --secret-file FILE.")
+    if is_distributed and training.job_file is None:
+        raise BadInput("Other machines cannot build a job that exists only here. Put it in a file, and name that.")
+    if training.from_step is not None and cluster.has_standbys:
+        raise BadInput("A standby that restarted would go back again. Use --from-step with one coordinator.")

@@ -1,14 +1,15 @@
-"""What `train` returns, and prints with --json."""
+"""The result that `train` returns, and that `meshcut train --json` prints."""
 
 from collections import Counter
 from dataclasses import dataclass
 
-from meshcut.runtime.telemetry.events import Event
-
 
 @dataclass(frozen=True)
 class TrainResult:
-    """Byte figures are for one step on the worst device. Measured ones are None if no step was run."""
+    """The figures of a run that finished or was stopped. docs/commands.md defines each one.
+
+    Byte figures are for one step on the worst device. A measured figure is None if too few steps were run.
+    """
 
     fits: bool
     mesh: dict[str, int]
@@ -21,53 +22,52 @@ class TrainResult:
     committed_step: int | None
     state_digest: str | None
     metrics: dict[str, object] | None
-    """Of the last step."""
+    """The metrics of the last step that this command ran."""
     first_step_s: float | None
     median_step_s: float | None
     worst_step_s: float | None
     measured_sent_bytes: int | None
     measured_process_bytes: int | None
     failures: int
+    """How many times the run had to recover."""
     stopped_by: int | None
-    """The signal that ended the run early."""
+    """The signal that ended the run early, if one did."""
 
 
-class Tally:
-    """An observer that keeps what a result needs."""
+class StepTimes:
+    """Statistics of the times between step ends.
+
+    It keeps a histogram of times rounded to four digits, so that it stays small however long the run is.
+    """
 
     def __init__(self, started_at: float) -> None:
-        self.metrics: dict[str, object] | None = None
-        self.failures = 0
-        self.damaged = False
-        self._started_at = started_at
-        self._first_step_s: float | None = None
-        self._stepped_at: float | None = None
-        self._gaps_s: Counter[float] = Counter()
-        """To four digits, so that it stays small however long the run."""
+        self.first_s: float | None = None
+        """The time from the command's start to the end of its first step."""
+        self._previous_at = started_at
+        self._histogram: Counter[float] = Counter()
 
-    def __call__(self, event: Event) -> None:
-        if event["event"] == "step":
-            if self._stepped_at is None:
-                self._first_step_s = event["time"] - self._started_at
-            else:
-                self._gaps_s[float(f"{event['time'] - self._stepped_at:.4g}")] += 1
-            self._stepped_at, self.metrics = event["time"], event["metrics"]
-        elif event["event"] == "failure":
-            self.failures += 1
-            self.damaged = event["cause"] == "damage"
+    def add(self, ended_at: float) -> None:
+        """Counts a step that ended at this time."""
+        took_s, self._previous_at = ended_at - self._previous_at, ended_at
+        if self.first_s is None:
+            self.first_s = took_s
+        else:
+            self._histogram[float(f"{took_s:.4g}")] += 1
 
-    def step_times(self) -> dict[str, float | None]:
-        count = self._gaps_s.total()
-        return {
-            "first_step_s": self._first_step_s,
-            "median_step_s": (self._gap_s((count - 1) // 2) + self._gap_s(count // 2)) / 2 if count else None,
-            "worst_step_s": max(self._gaps_s, default=None),
-        }
+    @property
+    def median_s(self) -> float | None:
+        """The median time of the steps after the first."""
+        count = self._histogram.total()
+        return (self._nth_shortest_s((count - 1) // 2) + self._nth_shortest_s(count // 2)) / 2 if count else None
 
-    def _gap_s(self, position: int) -> float:
-        """In sorted order."""
-        for gap_s, count in sorted(self._gaps_s.items()):
+    @property
+    def worst_s(self) -> float | None:
+        """The longest time of any step after the first."""
+        return max(self._histogram, default=None)
+
+    def _nth_shortest_s(self, position: int) -> float:
+        for took_s, count in sorted(self._histogram.items()):
             position -= count
             if position < 0:
-                return gap_s
+                return took_s
         raise IndexError(position)

@@ -1,8 +1,8 @@
-"""A worker that runs plain functions for `Workers`, instead of training."""
+"""The main thread of a worker in a `LocalPool`, which calls compiled functions on request instead of training.
 
-import contextlib
-import os
-import queue
+The worker first sends `Listening`. After that it answers each request with one `Returned` or one `Raised`.
+"""
+
 import socket
 
 import msgspec
@@ -10,15 +10,16 @@ import numpy as np
 
 from meshcut.backends.executable import Bundle
 from meshcut.errors import MeshcutError
-from meshcut.rpc import BlockingChannel, ChannelClosed
+from meshcut.rpc import BlockingChannel
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import Endpoint, Message
 from meshcut.runtime.worker.engine import Engine, start_engine
 
 
 class LoadBundle(Message, frozen=True):
-    """The bundle is in the program file."""
+    """Tells a worker to load the bundle that is in the program file, and to connect to the others as `rank`."""
 
     generation: int
     rank: int
@@ -26,37 +27,37 @@ class LoadBundle(Message, frozen=True):
 
 
 class Call(Message, frozen=True):
+    """Tells a worker to call one of the bundle's functions on these bytes of its input blocks."""
+
     function: str
     blocks: list[bytes]
 
 
 class Listening(Message, frozen=True):
+    """Says how other workers can reach this one, and whether it can load another bundle later."""
+
     endpoint: Endpoint
     can_reconnect: bool
 
 
 class Returned(Message, frozen=True):
+    """Says that a request succeeded. For a call it has the output blocks, and what the call cost."""
+
     blocks: tuple[bytes, ...] = ()
     sent_bytes: int = 0
     process_bytes: int = 0
 
 
 class Raised(Message, frozen=True):
+    """Says that a request failed."""
+
     reason: str
     is_consequence: bool
-    """Of a failure elsewhere."""
+    """Whether it failed only because another worker did."""
 
 
 Request = LoadBundle | Call
 Reply = Listening | Returned | Raised
-
-
-def _listen(channel: BlockingChannel, requests: queue.SimpleQueue) -> None:
-    """On a thread, so that the process ends with its owner even in the middle of a collective."""
-    with contextlib.suppress(ChannelClosed):
-        while True:
-            requests.put(channel.receive())
-    os._exit(0)
 
 
 def _call(engine: Engine, bundle: Bundle, call: Call) -> Returned:
@@ -71,14 +72,15 @@ def _call(engine: Engine, bundle: Bundle, call: Call) -> Returned:
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
-    channel, requests = BlockingChannel(sock, Request), queue.SimpleQueue[Request]()
-    processes.start_helper("listen", lambda: _listen(channel, requests))
+    """Runs a pool's worker in a process that the fork server has just made."""
+    channel = BlockingChannel(sock, Request)
+    requests = RequestQueue[Request](channel)
     engine = start_engine(setup)
     channel.send(Listening(engine.endpoint, engine.survives_abort))
     generation = 0
     while True:
         try:
-            match requests.get():
+            match requests.next():
                 case LoadBundle(generation, rank, endpoints):
                     bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
                     engine.load(bundle)

@@ -17,7 +17,7 @@ _INFINITY_BITS_16 = {np.dtype(np.float16): 0x7C00, np.dtype(ml_dtypes.bfloat16):
 
 
 class NanCounter:
-    """Watches the elements that one rank would save. So padding is skipped, and replicas divide the work."""
+    """Counts NaNs in the elements that one rank would save, so that padding is skipped and replicas share the work."""
 
     def __init__(self, schema: Schema, rank: int, view: Callable[[Block], np.ndarray]) -> None:
         self._view = view

@@ -1,4 +1,9 @@
-"""A worker's one copy of its state. It is written to disk while training goes on, and serves for restoring too."""
+"""Asynchronous checkpointing for one worker.
+
+To save, the worker copies its state into the snapshot and goes on training, while a helper thread writes the copy to
+disk. The same memory is the buffer for restoring, so the memory bound has to count only one copy. After an abort, a
+worker whose snapshot still holds the latest commit restores it without reading the disk.
+"""
 
 import queue
 import time
@@ -17,6 +22,8 @@ from meshcut.runtime.telemetry.timeline import Recorder
 
 
 class Snapshot:
+    """A host copy of one rank's blocks of the state, and the thread that writes it."""
+
     def __init__(
         self,
         schema: Schema,
@@ -38,24 +45,26 @@ class Snapshot:
         processes.start_helper("save", self._write_forever)
 
     def holds(self, rank: int, save: Save) -> bool:
+        """Returns whether the blocks are this rank's part of this save."""
         return self._holds == (rank, save)
 
     def forget(self) -> None:
-        """Before the blocks are put to another use."""
+        """Marks the blocks as holding no save. Call it before using them as a buffer for something else."""
         self._holds = None
 
     def save(self, rank: int, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float) -> None:
-        """Returns as soon as the state is copied."""
+        """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
         began_at = time.monotonic()
         self.forget()
         for block, source in zip(self.blocks, state, strict=True):
             np.copyto(block, source)
         self._holds, self.in_use = (rank, save), True
         pause_s = time.monotonic() - began_at
-        so_far = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
-        self._jobs.put((rank, save, so_far))
+        report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
+        self._jobs.put((rank, save, report))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
+        """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
         self.forget()
         self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
         self._holds = rank, checkpoint.commit.save

@@ -1,4 +1,12 @@
-"""One device. It loads the program once, and then runs one generation after another until its agent hangs up."""
+"""The main thread of a training worker, which is the process that stands for one device.
+
+A worker loads the program once. Then, for each generation that its agent has it join, it does this:
+
+    connect to the other workers -> restore the latest commit, or run `init` -> step, step, save, step, ...
+
+Its lease says up to which step it may run, and after which steps it must save. A generation ends only by an abort,
+after which the worker waits for the next one, perhaps with another rank. The process ends when its agent hangs up.
+"""
 
 import contextlib
 import os
@@ -10,7 +18,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from meshcut import checkpoint as store
+from meshcut import checkpoint
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup, Program
@@ -27,11 +35,14 @@ from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.snapshot import Snapshot
 
 CROWDED_NICENESS = 10
+"""Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
 BACKSTOP_SLACK_BYTES = 256 << 20
-"""The limit counts address space that is never touched, such as thread stacks and kernels' reserves."""
+"""The kernel's limit on a worker's memory is this much looser, because it counts reserves that are never touched."""
 
 
 class Worker:
+    """Holds one rank's blocks of the state, and runs the compiled functions on them."""
+
     def __init__(self, agent_link: AgentLink, setup: ChildSetup, engine: Engine, program: Program) -> None:
         self._agent_link = agent_link
         self._setup = setup
@@ -41,19 +52,21 @@ class Worker:
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._state: list[Block] = []
         self._sent_bytes = 0
+        """The most that any one step has sent."""
         self._busy_s = 0.0
-        """Of a step, not counting waits for other workers. Older steps count for less and less."""
+        """A moving average of the time that a step takes, not counting waits for other workers."""
         engine.load(bundle)
-        self._is_limited = False
+        self._is_memory_limited = False
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
-        self._schema = schema = store.Schema.of(bundle.mesh, bundle.state)
-        # With local disks, a shard is read again at once, to be copied.
-        agent_link.disk_timer = timer = DiskTimer(store.Disk() if program.etcd else store.UncachedDisk())
+        self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
+        # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
+        agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
-        shards = store.Shards(setup.run_dir, timer.disk)
+        shards = checkpoint.Shards(setup.run_dir, timer.disk)
         self._snapshot = Snapshot(schema, shards, self._recorder, self._saved, watchdog)
 
     def serve(self) -> None:
+        """Takes part in one generation after another. It never returns."""
         while True:
             self._agent_link.tell(m.Ready(self._engine.endpoint))
             join = self._agent_link.next_request()
@@ -72,13 +85,16 @@ class Worker:
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         rank, start = join.rank, join.start
+        """Trains until the generation is aborted, which raises GenerationOver or the engine's own error."""
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         with self._agent_link.blocking_io(), span("connect", start.step + 1):
             self._engine.connect(self._program.id, generation, rank, start.endpoints)
-        if not self._is_limited:  # Only now, because the stacks of the threads that connecting starts would count.
+        if (
+            not self._is_memory_limited
+        ):  # Only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
-            self._is_limited = True
+            self._is_memory_limited = True
         with span("restore", start.step + 1):
             if start.checkpoint:
                 self._restore(generation, rank, start.checkpoint)
@@ -93,7 +109,7 @@ class Worker:
             if turn == "save":
                 with span("snapshot", step):
                     views = map(self._engine.view, self._state)
-                    self._snapshot.save(rank, store.Save(generation, step), views, self._sent_bytes, self._busy_s)
+                    self._snapshot.save(rank, checkpoint.Save(generation, step), views, self._sent_bytes, self._busy_s)
                 saved = True
             else:
                 step, saved = step + 1, False
@@ -101,6 +117,7 @@ class Worker:
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nans.changes(self._state)))
 
     def _await_turn(self, generation: int, step: int, saved: bool) -> Literal["save", "step"]:
+        """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""
         lease = self._agent_link.lease
 
         def turn() -> Literal["save", "step"] | None:
@@ -112,6 +129,7 @@ class Worker:
         return self._agent_link.wait(turn, generation)
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
+        """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
         engine, count = self._engine, len(self._state)
         sent_before, stalled_before_s, began_at = engine.sent_bytes(), engine.stalled_s(), time.monotonic()
         results = self._call("step", step, batches)
@@ -119,14 +137,15 @@ class Worker:
         self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-        metrics, evaluation = self._plain(rank, self._bundle.metrics, results[count:]), None
+        metrics, evaluation = self._metrics(rank, self._bundle.metrics, results[count:]), None
         del results
         if self._program.evaluates_after(step):
             values = self._call("evaluate", step, batches)
-            evaluation = self._plain(rank, self._bundle.functions["evaluate"].outputs, values)
+            evaluation = self._metrics(rank, self._bundle.functions["evaluate"].outputs, values)
         return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
+        """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""
         engine = self._engine
         inputs = [*self._state, *map(engine.put, batches.read(step, function))]
         if not self._recorder.wants(step):
@@ -142,34 +161,35 @@ class Worker:
         self._recorder.add([call, *collectives])
         return results
 
-    def _plain(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
-        """Metrics are replicated, so only rank 0 reports them."""
+    def _metrics(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
+        """Converts metrics for sending. They are replicated, so only rank 0 reports them."""
         reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
         return {leaf.name or "value": to_message(self._engine.view(block)) for leaf, block in reported}
 
     def _initialise(self, generation: int, rank: int) -> None:
+        """Runs the job's `init`, and then replaces the leaves that `--init-from` has weights for."""
         (key,) = self._bundle.functions["init"].inputs
         key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
         self._state = self._engine.call("init", [self._engine.put(key_data)])
         if self._program.init_from is None:
             return
-        with self._reading(generation), store.open_weights(self._program.init_from) as weights:
+        with self._reading(generation), checkpoint.open_weights(self._program.init_from) as weights:
             self._snapshot.forget()
             for index, (leaf, block) in enumerate(zip(self._bundle.state, self._snapshot.blocks, strict=True)):
                 if leaf.name in weights.names:
                     weights.read_block(leaf, rank, block)
-                    self._state[index] = None  # Freed first, so that the bound holds.
+                    self._state[index] = None  # The old block is freed first, so that the memory bound holds.
                     self._state[index] = self._engine.put(block)
 
-    def _restore(self, generation: int, rank: int, checkpoint: store.Checkpoint) -> None:
-        if not self._snapshot.holds(rank, checkpoint.commit.save):
+    def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
+        if not self._snapshot.holds(rank, latest.commit.save):
             with self._reading(generation):
-                self._snapshot.read(rank, checkpoint, self._setup.secret)
+                self._snapshot.read(rank, latest, self._setup.secret)
         self._state = [self._engine.put(block) for block in self._snapshot.blocks]
 
     @contextlib.contextmanager
     def _reading(self, generation: int) -> Iterator[None]:
-        """For reading from a disk into the snapshot."""
+        """Waits until the snapshot is free to be read into, and keeps the slow read from counting as a hang."""
         self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
         with self._agent_link.blocking_io():
             yield
@@ -179,19 +199,20 @@ class Worker:
         self._agent_link.wake()
 
     def _diagnose(self, generation: int, rank: int, error: Exception) -> Fault:
-        if isinstance(error, store.Unreachable):
+        """Classifies an exception. If the engine has seen a fault, the exception is only its consequence."""
+        if isinstance(error, checkpoint.Unreachable):
             return Fault(Cause.MACHINE, str(error))
-        if isinstance(error, store.Damaged | BadInput):
+        if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
-        return self._engine.fault(generation) or Fault(
-            Cause.ERROR, f"worker {rank}: {type(error).__name__}: {error}", rank
-        )
+        reason = f"worker {rank}: {type(error).__name__}: {error}"
+        return self._engine.fault(generation) or Fault(Cause.ERROR, reason, rank)
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
+    """Runs a training worker in a process that the fork server has just made."""
     agent_link = AgentLink(sock, setup)
     if setup.workers_per_core > 1:
-        os.nice(CROWDED_NICENESS)  # For this thread and those that it starts: heartbeats and the agent come first.
+        os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
         agent_link.engine = engine = start_engine(setup)
         agent_link.next_request()

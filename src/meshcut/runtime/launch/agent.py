@@ -1,0 +1,75 @@
+"""Starts and supervises this machine's agent, for `meshcut agent` and for `meshcut train`."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from meshcut import rpc
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import AgentSetup, JobSource
+from meshcut.runtime.launch.request import Cluster
+from meshcut.runtime.os.supervisor import Done, Interrupted, Signals, Supervised, supervise
+from meshcut.runtime.protocol import Timing
+from meshcut.runtime.worker.engine import check_engine
+
+AGENT_PATIENCE_S = 3600.0
+"""By default, `meshcut agent` gives up when no coordinator has answered for this long."""
+
+
+def run_agent(
+    run_dir: str | Path, cluster: Cluster, engine: str = "native", patience_s: float = AGENT_PATIENCE_S
+) -> int | None:
+    """Offers this machine to a run until that run ends. Returns the signal that stopped it, if one did."""
+    if not (cluster.coordinators and cluster.secret_file and cluster.workers):
+        raise BadInput("An agent needs --coordinators, --secret-file, and --workers of at least 1.")
+    check_engine(engine)
+    secret, signals = rpc.Secret.read(cluster.secret_file), Signals()
+    with (
+        contextlib.suppress(Interrupted),
+        signals.caught(),
+        start_agent(run_dir, cluster, secret, engine, patience_s=patience_s) as agent,
+    ):
+        raise_if_failed(wait_for_agent(agent, signals))
+    return signals.received
+
+
+@contextlib.contextmanager
+def start_agent(
+    run_dir: str | Path,
+    cluster: Cluster,
+    secret: rpc.Secret,
+    engine: str,
+    job: JobSource | None = None,
+    patience_s: float | None = None,
+) -> Iterator[Supervised]:
+    """Starts an agent with `cluster.workers` workers, and ends it with the context.
+
+    Given the `job`, the agent's batch loader builds it at once, instead of waiting for the compiled program.
+    """
+    setup = AgentSetup(
+        coordinators=cluster.coordinators,
+        secret=secret,
+        machine=cluster.machine,
+        slots=cluster.workers or 0,
+        run_dir=os.path.abspath(run_dir),
+        engine=engine,
+        host=cluster.host,
+        ports=cluster.ports,
+        patience_s=patience_s,
+        likely_job=job,
+    )
+    with contextlib.closing(Supervised("agent")) as agent:
+        agent.begin(setup)
+        yield agent
+
+
+def wait_for_agent(agent: Supervised, signals: Signals) -> Done:
+    """Supervises the agent until it finishes, restarting it if it dies and passing signals on to it."""
+    return next(agent.done for _ in supervise([agent], signals, Timing()) if agent.done)
+
+
+def raise_if_failed(done: Done) -> None:
+    """Raises the error with which an agent, or the run that it served, ended."""
+    if message := done.error or (done.outcome and done.outcome.error):
+        raise (BadInput if done.exit_code == BadInput.exit_code else MeshcutError)(message)

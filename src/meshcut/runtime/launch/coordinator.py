@@ -1,0 +1,72 @@
+"""Configures this machine's coordinator, and supervises it until the run has an outcome."""
+
+import msgspec
+
+from meshcut import rpc
+from meshcut.runtime.config import CoordinatorSetup
+from meshcut.runtime.launch.agent import raise_if_failed
+from meshcut.runtime.launch.reporter import Reporter
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.run_record import PreparedRun
+from meshcut.runtime.os.supervisor import Signals, Supervised, supervise
+from meshcut.runtime.protocol import CoordinatorConfig, Timing
+from meshcut.runtime.protocol.messages import Outcome
+
+LAST_EVENTS_PATIENCE_S = 5.0
+"""Once the agent knows the outcome, the coordinator gets this long to write its last events and exit."""
+
+
+def coordinator_setup(
+    training: Training, cluster: Cluster, prepared: PreparedRun, secret: rpc.Secret, timeline_path: str | None
+) -> CoordinatorSetup:
+    """Returns everything that the coordinator process needs, including the program that it ships to agents."""
+    bundle, policy = prepared.program.bundle, prepared.policy
+    config = CoordinatorConfig(
+        program=prepared.program.id,
+        rank_order=tuple(bundle.target.placement(bundle.mesh)),
+        last_step=training.steps,
+        commit_every=policy.commit_every,
+        copies=policy.copies if cluster.etcd else None,
+        index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
+        num_coordinators=max(len(cluster.coordinators), 1),
+        stall_limit_s=policy.stall_limit_s,
+        stops_on_nan=policy.on_nan == "stop",
+        machine=cluster.machine,
+    )
+    return CoordinatorSetup(
+        config,
+        program=msgspec.msgpack.encode(prepared.program),
+        secret=secret,
+        machine=cluster.machine,
+        run_dir=str(training.run_dir),
+        keep=policy.keep,
+        etcd=cluster.etcd,
+        others=tuple(address for address in cluster.coordinators if address != cluster.listen),
+        timeline_path=timeline_path,
+    )
+
+
+def wait_for_outcome(
+    coordinator: Supervised, agent: Supervised | None, signals: Signals, reporter: Reporter
+) -> Outcome:
+    """Supervises both processes and reports their events, until either one learns how the run ended.
+
+    The agent may learn it first, or alone, when the leader is a coordinator on another machine.
+    """
+    children = [coordinator, *([agent] if agent else [])]
+    try:
+        for _ in supervise(children, signals, Timing()):
+            reporter.forward_new_events()
+            if agent and agent.done and agent.done.error:
+                raise_if_failed(agent.done)
+            if agent and agent.done and agent.done.outcome:
+                coordinator.wait(LAST_EVENTS_PATIENCE_S)
+                return agent.done.outcome
+            if coordinator.done:
+                outcome = coordinator.done.outcome or Outcome(error=coordinator.done.error)
+                # A standby that was stopped has an empty outcome, and its workers may be needed for a last commit.
+                if outcome != Outcome() or agent is None or agent.done:
+                    return outcome
+        raise AssertionError("supervision never ends by itself")
+    finally:
+        reporter.forward_new_events()

@@ -1,0 +1,110 @@
+"""Compiles a job into the program that workers run, and into the description that the commit log keeps of it."""
+
+import hashlib
+from collections.abc import Callable
+
+import jax
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from meshcut import checkpoint, compiler
+from meshcut.backends.executable import Bundle
+from meshcut.errors import BadInput
+from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.runtime.config import JobSource, Program
+from meshcut.runtime.input.data_sample import sample_first_batch
+from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.launch.policy import Policy, choose_policy, starts_afresh
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.resume_check import ResumeCheck
+from meshcut.runtime.launch.run_record import PreparedRun, open_run_log
+
+
+def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Callable[[str], None]) -> PreparedRun:
+    """Builds and compiles the job, and refuses it if it does not continue the run. Nothing on disk changes."""
+    log = open_run_log(training, cluster)
+    policy, inherited_flags = choose_policy(training, cluster, log)
+    job = _build_job(training, source, policy)
+    data_sample = sample_first_batch(job)
+    code = JobCode.capture(training.job_file) if training.job_file else None
+
+    options = compiler.Options(engine=training.engine, **training.compiler_options)
+    resume = ResumeCheck(training, log.run) if log.run else None
+    compiled = resume.compile(job, options) if resume else compiler.compile_job(job, options)
+    bundle, run = compiled.bundle, _describe_run(compiled, training.seed)
+    if resume:
+        data_sample = resume.check(run, bundle, data_sample)
+
+    if inherited_flags:
+        say(f"The run goes on with {' '.join(inherited_flags)}, as before.")
+    init_from = None
+    if policy.init_from and starts_afresh(training, log):
+        init_from, note = checkpoint.check_weights(policy.init_from, bundle.state)
+        policy = replace(policy, init_from=init_from)
+        say(note)
+
+    invocation = checkpoint.Invocation(
+        msgspec.to_builtins(policy), source.settings, code.hash if code else "", data_sample
+    )
+    program = Program(
+        id=_program_id(bundle, invocation, policy, training, cluster),
+        bundle=bundle,
+        job=source,
+        last_step=training.steps,
+        seed_key=np.asarray(jax.random.key_data(jax.random.key(training.seed))).tobytes(),
+        step_deadline_s=policy.step_deadline_s,
+        eval_every=policy.eval_every,
+        init_from=init_from,
+        traced_steps=training.tracing.window(bundle, _starting_step(training, log)) if training.tracing else None,
+        etcd=cluster.etcd,
+        code=code,
+        data_sample=data_sample,
+    )
+    return PreparedRun(replace(run, invocation=invocation), program, policy, replaces=log.run)
+
+
+def _build_job(training: Training, source: JobSource, policy: Policy) -> Job:
+    if training.job_file:
+        job = load_job(JobSpec(source.path, source.settings), source.mesh)
+    else:
+        job = Job.like(training.job, source.mesh)
+    if policy.eval_every and not job.evaluate:
+        raise BadInput("--eval-every needs a job with `evaluate` and `eval_batch`. Add them, or set it to never.")
+    return job
+
+
+def _describe_run(compiled: compiler.Compiled, seed: int) -> checkpoint.Run:
+    bundle = compiled.bundle
+    return checkpoint.Run(
+        program_hash=bundle.program_hash,
+        seed=seed,
+        numerics=bundle.numerics,
+        engine=bundle.engine,
+        plan_hash=bundle.plan_hash,
+        plan_file=compiled.plan_file,
+        target=bundle.target,
+        schema=checkpoint.Schema.of(bundle.mesh, bundle.state),
+    )
+
+
+def _program_id(
+    bundle: Bundle, invocation: checkpoint.Invocation, policy: Policy, training: Training, cluster: Cluster
+) -> str:
+    """Hashes everything that decides what agents and their processes do.
+
+    Agents outlive a command that is killed, and they keep its program unless the next command's id differs.
+    """
+    compiled = bundle.program_hash, bundle.numerics, bundle.engine, bundle.plan_hash
+    job = training.job_file, invocation.settings, invocation.code_hash, invocation.data_sample
+    start = training.seed, policy.init_from, training.from_step
+    steps = training.steps, policy.eval_every, policy.step_deadline_s
+    described = compiled, job, start, steps, cluster.etcd and cluster.etcd.name
+    return hashlib.blake2b(msgspec.msgpack.encode(described, order="sorted"), digest_size=8).hexdigest()
+
+
+def _starting_step(training: Training, log: checkpoint.CommitLog) -> int:
+    """Returns the step of the commit that training will go on from, or 0."""
+    if training.from_step is not None:
+        return training.from_step
+    return latest.step if (latest := log.latest) else 0

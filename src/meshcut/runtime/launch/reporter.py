@@ -1,0 +1,88 @@
+"""Passes a run's events to the observers of `train`, and builds the result from them."""
+
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from meshcut.backends.executable import Bundle
+from meshcut.runtime.launch.result import StepTimes, TrainResult
+from meshcut.runtime.protocol.messages import Outcome
+from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
+
+
+class Reporter:
+    """The command's view of the run. Other processes write events.jsonl, and this follows the file."""
+
+    def __init__(
+        self, run_dir: str | Path, observers: Sequence[Observer], started_at: float, has_standbys: bool
+    ) -> None:
+        self.saw_damage = False
+        """Whether the latest failure was caused by damaged shards."""
+        self._run_dir = run_dir
+        self._observers = observers
+        # A standby with its own disk is also sent the history from before it started, which is not news.
+        self._news_since = started_at if has_standbys else float("-inf")
+        self._tail: EventTail | None = None
+        self._step_times = StepTimes(started_at)
+        self._metrics: dict[str, object] | None = None
+        self._failures = 0
+
+    def note(self, text: str) -> None:
+        """Tells observers something that is meant for the user, and is not kept in events.jsonl."""
+        self._tell({"time": time.time(), "event": "note", "text": text})
+
+    def compiled(self, bundle: Bundle) -> None:
+        """Tells observers which plan will run. This is not kept in events.jsonl either."""
+        examples = next((leaf.shape[0] for leaf in bundle.batch if leaf.shape), None)
+        figures = {"plan_hash": bundle.plan_hash, "peak_bytes": bundle.peak_bytes, "examples_per_step": examples}
+        self._tell({"time": time.time(), "event": "compiled", **figures})
+
+    def record(self, event: str, **fields: object) -> None:
+        """Appends an event of the command's own to events.jsonl."""
+        append_lines(self._run_dir, encode_event(event, fields))
+
+    def start_following(self) -> None:
+        """Marks the present end of events.jsonl. Only later lines are forwarded."""
+        self._tail = EventTail(self._run_dir, from_end=True)
+
+    def forward_new_events(self) -> None:
+        """Passes on the events that have been written since the last call."""
+        for event in decode_events(self._tail.read() if self._tail else []):
+            if event["time"] >= self._news_since:
+                self._count(event)
+                self._tell(event)
+
+    def result(self, bundle: Bundle, outcome: Outcome, stopped_by: int | None) -> TrainResult:
+        """Combines the plan's figures, the coordinator's outcome and what the events showed."""
+        return TrainResult(
+            fits=True,
+            mesh=bundle.mesh.sizes,
+            plan_hash=bundle.plan_hash,
+            peak_bytes=bundle.peak_bytes,
+            process_bytes=bundle.process_bytes,
+            sent_bytes=bundle.sent_bytes,
+            collectives=bundle.collectives,
+            predicted_step_s=bundle.predicted_step_s,
+            committed_step=outcome.committed_step,
+            state_digest=outcome.state_digest,
+            metrics=self._metrics,
+            first_step_s=self._step_times.first_s,
+            median_step_s=self._step_times.median_s,
+            worst_step_s=self._step_times.worst_s,
+            measured_sent_bytes=outcome.measured_sent_bytes,
+            measured_process_bytes=outcome.measured_process_bytes,
+            failures=self._failures,
+            stopped_by=stopped_by,
+        )
+
+    def _count(self, event: Event) -> None:
+        if event["event"] == "step":
+            self._step_times.add(event["time"])
+            self._metrics = event["metrics"]
+        elif event["event"] == "failure":
+            self._failures += 1
+            self.saw_damage = event["cause"] == "damage"
+
+    def _tell(self, event: Event) -> None:
+        for observer in self._observers:
+            observer(event)

@@ -1,0 +1,63 @@
+"""A run directory that Meshcut 0.1 (commit 3c9765a) wrote can still be inspected, exported and resumed.
+
+The fixture was made with the command below. Never regenerate it with a later version.
+
+    meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine node0
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+import safetensors.flax
+
+import meshcut
+from meshcut import checkpoint
+from tests.runtime.commands import Command, files_of, train
+
+pytestmark = pytest.mark.processes
+
+FIXTURE = Path(__file__).with_name("run_from_0_1")
+
+
+@pytest.fixture
+def run_dir(tmp_path) -> Path:
+    return shutil.copytree(FIXTURE / "run", tmp_path / "run")
+
+
+def resume(run_dir: Path, *arguments, job: Path = FIXTURE / "job.py") -> Command:
+    return train(run_dir, *arguments, job=job, mesh="data=2", steps=5)
+
+
+def assert_exports_the_state_of(step: int, run_dir: Path) -> None:
+    meshcut.export(run_dir, path := run_dir.parent / f"{step}.safetensors", step=step)
+    state = safetensors.flax.load_file(path)
+    assert state["total"].tolist() == [start + step * (step + 1) // 2 for start in range(6)]
+    assert state["half"].dtype.name == "bfloat16" and float(state["half"]) == 0.5**step
+
+
+def test_every_commit_can_be_exported(run_dir):
+    for step in (1, 2, 3):
+        assert_exports_the_state_of(step, run_dir)
+
+
+def test_it_resumes_with_a_new_plan_only_on_request_and_keeps_its_history(run_dir):
+    before = files_of(run_dir)
+    with resume(run_dir) as run:
+        message = run.refusal()
+        assert "another version of Meshcut" in message and "--allow-change plan" in message
+    assert files_of(run_dir) == before
+    with resume(run_dir, "--allow-change", "plan") as run:
+        assert run.result()["committed_step"] == 5
+        assert [event["step"] for event in run.events("resume")] == [3]
+    assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [1, 2, 3, 5]
+    for step in (1, 5):
+        assert_exports_the_state_of(step, run_dir)
+    with resume(run_dir) as run:  # The new plan is the run's own now.
+        run.result()
+
+
+def test_a_job_with_another_state_is_refused_even_on_request(run_dir, tmp_path):
+    (job := tmp_path / "job.py").write_text((FIXTURE / "job.py").read_text().replace("arange(6)", "arange(8)"))
+    with resume(run_dir, "--allow-change", "plan", job=job) as run:
+        assert "total was int32[6], is now int32[8]" in run.refusal()
