@@ -20,14 +20,14 @@ from jax.experimental import topologies
 import meshcut
 from meshcut.backends.emit import emit
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.backend import Backend
+from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.compiler import Compiled
 from meshcut.sharding import Transfer
 
 DECODER = Path(__file__).parent.parent / "examples" / "decoder.py"
 
 
-class Alone(Backend):
+class Alone(ShardMapCollectives):
     """One device with no peers. A collective makes a block of the right shape from the device's own data, so
     arithmetic and memory are those of the real program, and the numbers are not."""
 
@@ -59,7 +59,7 @@ def compile_for_tpu(compiled: Compiled, topology: str) -> dict:
         jax.ShapeDtypeStruct((mesh.size, *leaf.block_shape), np.dtype(leaf.dtype), sharding=sharding)
         for leaf in step.inputs
     ]
-    function = axes.on_stacks(emit(compiled.program, Backend(mesh)), sharding)
+    function = axes.on_stacks(emit(compiled.program, ShardMapCollectives(mesh)), sharding)
     start = time.perf_counter()
     executable = jax.jit(function, out_shardings=sharding, donate_argnums=range(step.donated)).lower(*stacks).compile()
     return {

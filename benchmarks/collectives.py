@@ -12,7 +12,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.backends.cpu import determinism, device
+from meshcut.backends.cpu import determinism, patches
 from meshcut.backends.cpu.transport.ops import Collectives
 from meshcut.backends.cpu.transport.transport import Transport, Tuning
 from meshcut.sharding import Mesh, Sharding, Transfer, num_shards
@@ -72,7 +72,7 @@ def compile_case(buckets: Buckets, collectives: Collectives, transport: Transpor
 
 def work(rank: int, args, cases: dict[str, Buckets], pipe) -> None:
     os.sched_setaffinity(0, {args.cores[rank % len(args.cores)]})
-    device.warm()
+    patches.install_block_pool()
     transports = {}
     for name in args.variants:
         machine = rank if name == "tcp" else rank // args.per_machine

@@ -19,10 +19,11 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.backends.cpu import build
-from meshcut.backends.cpu.device import Device
+from meshcut.backends.cpu.backend import CpuBackend
+from meshcut.backends.cpu.runner import Runner
 from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.interface import DeviceFunction
 from meshcut.sharding import Layout, Mesh
 from meshcut.target import Target
 
@@ -123,8 +124,11 @@ def leaves(arrays) -> list[Leaf]:
 def native(function: Callable, arrays: list[np.ndarray], transport: Transport) -> Callable[[], list[np.ndarray]]:
     mesh, target, pinned = Mesh.of({"x": 1}), Target(), determinism.detect()
     outputs = leaves(jax.eval_shape(function, *arrays))
-    executable = build.build(lambda _: function, leaves(arrays), outputs, 0, mesh, target, pinned)
-    device = Device(Bundle("", "", "native", mesh, target, pinned, {"call": executable}, 0, 0, 0, 0), transport)
+    backend, local = CpuBackend(), DeviceFunction(lambda _: function, leaves(arrays), outputs, 0, mesh, target)
+    executable = backend.build(local, pinned).result()
+    device = Runner(
+        Bundle("", "", "native", mesh, target, pinned, {"call": executable}, 0, 0, 0, 0), transport, backend.platform
+    )
     blocks = [device.put(array) for array in arrays]
     return lambda: [device.view(block) for block in device.call("call", blocks)]
 

@@ -2,20 +2,17 @@
 
 import inspect
 import logging
-import os
 from collections.abc import Mapping
 from functools import cache, partial
 from typing import Any
 
 import jax
-import numpy as np
-from jax._src import config
+from jax._src import config, lib
 from jax._src.core import internal_mutable_array_effect
 from jax._src.interpreters import mlir
 from jax._src.interpreters.partial_eval import lower_jaxpr2
 from jax._src.lax import lax as lax_core
 from jax._src.lax.scaled_dot import _scaled_dot_impl
-from jax._src.lib import _jax, lapack, xla_client
 from jax._src.random import core as random_core
 from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
@@ -49,79 +46,11 @@ philox4x32_p = philox4x32.philox4x32_p
 unrolled_threefry = partial(threefry._threefry2x32_lowering, use_rolled_loops=False)
 
 
-class CpuRuntime:
-    """A client of our own, below `jax.jit`: calls return only when finished, whatever the process's JAX settings."""
+jaxlib_core, xla_client, lapack = lib._jax, lib.xla_client, lib.lapack
+"""jaxlib's bindings, with which workers load and run executables below `jax.jit`."""
 
-    def __init__(self, **distributed: Any) -> None:
-        self._client: Any = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
-        self._device = self._client.local_devices()[0]  # type: ignore[attr-defined]
-        self._sharding = jax.sharding.SingleDeviceSharding(self._device)
-
-    def load(self, code: bytes) -> xla_client.LoadedExecutable:
-        return self._client.deserialize_executable(code, [self._device])
-
-    @staticmethod
-    def load_lapack() -> None:
-        """JAX does this while it lowers, which a worker never does."""
-        lapack._lapack.initialize()
-
-    def put(self, array: np.ndarray, copy: bool = True) -> jax.Array:
-        """Without `copy`, an aligned array is used in place, and must never change."""
-        aval = jax.core.ShapedArray(array.shape, array.dtype)
-        kinds = xla_client.HostBufferSemantics
-        semantics = kinds.IMMUTABLE_ONLY_DURING_CALL if copy else kinds.ZERO_COPY
-        return xla_client.batched_device_put(
-            aval, self._sharding, [array], [self._device], host_buffer_semantics=semantics, enable_x64=True
-        )
-
-    @staticmethod
-    def execute(executable: xla_client.LoadedExecutable, arguments: list[jax.Array]) -> list[jax.Array]:
-        results = executable.execute_sharded(arguments).disassemble_into_single_device_arrays()
-        return [result.block_until_ready() for (result,) in results]
-
-    @staticmethod
-    def view(array: jax.Array) -> np.ndarray:
-        """`np.asarray` would cache the view in the array, which could then never be donated."""
-        with jax.enable_x64(True):
-            return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
-
-
-_NEVER_S = 2**31 - 1
-"""The longest timeout that JAX and XLA accept, which is 68 years.
-
-Meshcut's leases judge who is alive. JAX's and Gloo's own timeouts go by the wall clock, which can jump.
-"""
-
-
-def start_coordination_service(address: str, size: int) -> Any:
-    """What `jax.distributed.initialize` starts on rank 0. It runs for as long as the result is kept.
-
-    After the wall clock jumps back, the service finds every heartbeat overdue, whatever the timeout. Only because the
-    workers are marked as recoverable does it then leave them running.
-    """
-    return _jax.get_distributed_runtime_service(address, size, heartbeat_timeout=_NEVER_S, recoverable=True)
-
-
-class GlooRuntime(CpuRuntime):
-    """One device of a `jax.distributed` group. Unlike `initialize`, it can say which address Gloo listens on."""
-
-    def __init__(self, service_address: str, rank: int, size: int, own_host: str) -> None:
-        # XLA reads its flags once, when the process makes its first client.
-        os.environ["XLA_FLAGS"] = f"{os.environ.get('XLA_FLAGS', '')} --xla_cpu_collective_timeout_seconds={_NEVER_S}"
-        self._group = _jax.get_distributed_runtime_client(
-            service_address, rank, init_timeout=_NEVER_S, heartbeat_timeout=_NEVER_S, shutdown_on_destruction=False
-        )
-        self._group.connect()
-        gloo = _jax.make_gloo_tcp_collectives(self._group, hostname=own_host)
-        super().__init__(distributed_client=self._group, node_id=rank, num_nodes=size, collectives=gloo)
-
-    def load(self, code: bytes) -> xla_client.LoadedExecutable:
-        devices = sorted(self._client.devices(), key=lambda device: device.process_index)
-        options = xla_client.CompileOptions()
-        options.num_partitions = len(devices)
-        options.device_assignment = xla_client.DeviceAssignment.create(np.array([[device.id for device in devices]]))
-        return self._client.deserialize_executable(code, devices, options)
-
+LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
+"""Whether XLA's CPU loader can crash on a program with over a thousand kernels."""
 
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""

@@ -7,8 +7,8 @@ import pytest
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.backend import Backend
 from meshcut.backends.xla.primitives import CheckedPrimitives, Primitives
+from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer, Window
 from tests.support.transfers import check_on_jax
 
@@ -61,7 +61,7 @@ def test_every_device_learns_of_damage_to_what_one_received(monkeypatch, kind, f
         return deliver_with_damage
 
     def function(block):
-        backend = Backend(MESH, checksums=True)
+        backend = ShardMapCollectives(MESH, checksums=True)
         token, _ = backend.transfer(backend.start(), [(TRANSFERS[kind], block)])
         return backend.final_checks(token, may_diverge=False)
 

@@ -12,9 +12,12 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Leaf
+from meshcut.backends.host.platform import HostPlatform
+from meshcut.backends.interface import DeviceFunction
 from meshcut.backends.xla import axes, build
-from meshcut.backends.xla.backend import Backend
+from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer, Window, num_shards
+from meshcut.target import Target
 from tests.support.partitioned import planned_program, problem_of
 from tests.support.transfers import all_shardings, check_on_jax
 
@@ -66,7 +69,7 @@ def test_scalars_and_empty_arrays():
 
 
 def run_one(transfer):
-    backend = Backend(MESH)
+    backend = ShardMapCollectives(MESH)
     sharding = axes.stacked(MESH, jax.devices()[: MESH.size])
     return jax.jit(axes.on_stacks(lambda block: backend.transfer(backend.start(), [(transfer, block)])[1], sharding))
 
@@ -87,7 +90,7 @@ def test_a_dimension_smaller_than_its_axis_is_not_padded_out():
 
 def test_collectives_that_share_no_data_still_wait_for_each_other():
     """In the optimised code. Otherwise XLA may run them in a different order on each device, and deadlock."""
-    backend, swap = Backend(MESH), Transfer((8, 8), Sharding(((X,), (Z,))), Sharding(((Z,), (X,))))
+    backend, swap = ShardMapCollectives(MESH), Transfer((8, 8), Sharding(((X,), (Z,))), Sharding(((Z,), (X,))))
 
     def trip(_, carry):
         token, (block,) = backend.transfer(carry[0], [(swap, carry[1])])
@@ -115,7 +118,8 @@ def test_a_program_for_512_accelerators_needs_only_standard_collectives(platform
     shapes, mesh = [jax.ShapeDtypeStruct((1 << 14, 1 << 14), jnp.bfloat16)] * 2, {"data": 64, "model": 8}
     program = planned_program(problem_of(gradient, shapes, mesh, [P("data", "model"), P("data")], [P("data", "model")]))
     inputs = [Leaf("", each.type.shape, "bfloat16", each.sharding) for each in program.main.params]
-    code = str(build.lower(partial(emit, program), inputs, inputs[:1], 1, program.mesh, platform))
+    function = DeviceFunction(partial(emit, program), inputs, inputs[:1], 1, program.mesh, Target())
+    code = str(build.export(function, platform))
     assert "stablehlo.all_gather" in code and "stablehlo.reduce_scatter" in code and "custom_call" not in code
-    on_cpus = str(build.lower(partial(emit, program), inputs, inputs[:1], 1, program.mesh))
+    on_cpus = str(build.lower(function, HostPlatform()).module)
     assert "stablehlo.reduce_scatter" not in on_cpus, "Gloo's gives a wrong sum now and then"

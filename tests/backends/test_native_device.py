@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 
 from meshcut import _kernels
-from meshcut.backends.cpu import build, determinism
-from meshcut.backends.cpu.device import Device
+from meshcut.backends.cpu import determinism
+from meshcut.backends.cpu.backend import CpuBackend
+from meshcut.backends.cpu.runner import Runner
 from meshcut.backends.cpu.transport.transport import Aborted
 from meshcut.backends.executable import Leaf
+from meshcut.backends.interface import DeviceFunction
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
@@ -36,14 +38,14 @@ def add_ranks(backend):
 
 @pytest.fixture(scope="module")
 def bundle():
-    state = [Leaf("state", SHAPE, "float32", Sharding.replicated(2))]
-    step = build.build(add_ranks, state, state, 1, MESH, Target(), determinism.detect())
+    state = (Leaf("state", SHAPE, "float32", Sharding.replicated(2)),)
+    step = CpuBackend().build(DeviceFunction(add_ranks, state, state, 1, MESH, Target()), determinism.detect()).result()
     return msgspec.structs.replace(
         one_device.bundle_of(call=one_device.compile_local(lambda: [], [])), mesh=MESH, functions={"step": step}
     )
 
 
-def step_from_zero(device: Device) -> float:
+def step_from_zero(device: Runner) -> float:
     (state,) = device.call("step", [device.put(np.zeros(SHAPE, np.float32))])
     return float(device.view(state)[0, 0])
 
@@ -51,7 +53,8 @@ def step_from_zero(device: Device) -> float:
 def test_one_executable_serves_every_rank_and_survives_aborts(bundle):
     with Ranks(MESH, per_machine=2) as ranks:
         ranks.load(bundle.functions["step"].collectives)
-        devices = [Device(bundle, transport, rank) for rank, transport in enumerate(ranks.transports)]
+        platform = one_device.BACKEND.platform
+        devices = [Runner(bundle, transport, platform, rank) for rank, transport in enumerate(ranks.transports)]
         used_bytes = _kernels.pool_usage().used_bytes
         for _ in range(10):
             ranks.connect()

@@ -72,11 +72,16 @@ def compiled(function, *arguments, donated=0):
     return one_device.compile_local(lambda *arrays: jax.tree.leaves(function(*arrays)), arguments, donated)
 
 
-@pytest.mark.parametrize("family", CASES)
-def test_growth_stays_within_the_bound(family):
+def bound_of(executable):
+    return one_device.bundle_of(call=executable).peak_bytes
+
+
+@pytest.mark.parametrize(("family", "patched"), [*((family, "1") for family in CASES), ("others", "0")])
+def test_growth_stays_within_the_bound(family, patched, monkeypatch):
+    monkeypatch.setenv("MESHCUT_PATCH_XLA", patched)
     functions = {name: compiled(*case) for name, case in CASES[family].items()}
     measured = measure(one_device.bundle_of(**functions))
-    figures = {name: (measured[name]["growth_bytes"], each.peak_bytes) for name, each in functions.items()}
+    figures = {name: (measured[name]["growth_bytes"], bound_of(each)) for name, each in functions.items()}
     assert not {name: pair for name, pair in figures.items() if pair[0] > pair[1]}
 
 
@@ -92,7 +97,7 @@ def test_steps_reuse_their_memory_and_the_bound_is_tight():
     report = measure(one_device.bundle_of(step=executable), calls=30)["step"]
     assert report["mappings_made"][-1] == report["mappings_made"][0] > 0
     assert report["resident_bytes"][-1] - report["resident_bytes"][2] < MIB // 4
-    assert 0.9 * executable.peak_bytes < report["growth_bytes"] <= executable.peak_bytes
+    assert 0.9 * bound_of(executable) < report["growth_bytes"] <= bound_of(executable)
 
 
 def test_a_program_far_larger_than_the_machine_compiles():
@@ -108,7 +113,7 @@ def test_saved_bf16_activations_stay_narrow():
 
     weights = jax.ShapeDtypeStruct((layers, 512, 512), jnp.bfloat16)
     saved_bytes = layers * activation.size * 2
-    assert saved_bytes < compiled(jax.grad(loss), weights, activation).peak_bytes < 1.6 * saved_bytes
+    assert saved_bytes < bound_of(compiled(jax.grad(loss), weights, activation)) < 1.6 * saved_bytes
 
 
 def test_unrolled_layers_keep_only_what_checkpoint_saves():
@@ -126,4 +131,4 @@ def test_unrolled_layers_keep_only_what_checkpoint_saves():
 
     executable = compiled(lambda h, *weights: jax.grad(loss)(weights, h), activation, *[f32(1024, 64)] * layers)
     wide_bytes = 4096 * 1024 * 4
-    assert executable.peak_bytes < 6 * wide_bytes
+    assert bound_of(executable) < 6 * wide_bytes

@@ -1,5 +1,6 @@
 """Our dots and convolutions against JAX's, on small integers, for which every order of summing is exact."""
 
+import dataclasses
 import functools
 import random
 
@@ -11,7 +12,7 @@ from jax import lax
 from jax.extend.random import threefry2x32_p
 
 from meshcut import _kernels
-from meshcut.backends.cpu import build, determinism, kernels
+from meshcut.backends.cpu import determinism, kernels
 from tests.support import one_device
 
 SIZES = (1, 1, 2, 3, 5, 7, 16, 17, 32, 48, 65)
@@ -167,12 +168,10 @@ def test_ragged_dot_and_its_gradients(sizes):
         return with_kernels
 
     expected = function(*arrays)
-    signature = one_device.leaves(arrays), one_device.leaves(expected), 0, one_device.MESH, one_device.LINKS
-    module, _ = build.lower(trace, *signature)
-    assert str(module).count("meshcut_ragged_contract") == 3
-    for got, want in zip(
-        one_device.run(build.build(trace, *signature, determinism.detect()), arrays), expected, strict=True
-    ):
+    traced = dataclasses.replace(one_device.device_function(function, arrays), trace=trace)
+    assert one_device.lowered_text(traced).count("meshcut_ragged_contract") == 3
+    executable = one_device.BACKEND.build(traced, determinism.detect()).result()
+    for got, want in zip(one_device.run(executable, arrays), expected, strict=True):
         np.testing.assert_array_equal(got, want)
 
 

@@ -2,13 +2,11 @@
 
 import itertools
 
-import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.backends.cpu import build
 from tests.support import one_device
 
 
@@ -17,8 +15,7 @@ def run(function, *arrays):
 
 
 def lowered(function, *arrays) -> str:
-    inputs, outputs = one_device.leaves(arrays), one_device.leaves(jax.eval_shape(function, *arrays))
-    return str(build.lower(lambda _: function, inputs, outputs, 0, one_device.MESH, one_device.LINKS)[0])
+    return one_device.lowered_text(one_device.device_function(function, arrays))
 
 
 @pytest.mark.parametrize("shape", [(70, 33, 20), (3, 5003, 2), (2, 1, 10_007), (1100, 1, 40), (4, 0, 50)])

@@ -13,12 +13,13 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
+from meshcut.backends.xla.device import is_communication_failure
+from meshcut.backends.xla.monitors import gloo_progress
+from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
+from meshcut.backends.xla.monitors.tcp_counters import ESTABLISHED, TcpCounters
 from meshcut.rpc import LOOPBACK, Address
-from meshcut.runtime.os import processes
 from meshcut.runtime.protocol import Timing
-from meshcut.runtime.worker.xla.engine import is_communication_failure
-from meshcut.runtime.worker.xla.gloo_progress import GlooProgress
-from meshcut.runtime.worker.xla.tcp_counters import ESTABLISHED, TcpCounters
+from meshcut.threads import ThreadState
 from tests.runtime.commands import eventually
 
 TIMING = Timing()
@@ -31,10 +32,10 @@ class Kernel:
 
     def __init__(self, monkeypatch: pytest.MonkeyPatch, name: str = "python") -> None:
         self.received_bytes = 0
-        self._thread = processes.ThreadState(GLOO, name, runnable=True, paused=False, cpu_s=0.0)
+        self._thread = ThreadState(GLOO, name, runnable=True, paused=False, cpu_s=0.0)
         self._progress = GlooProgress([], CALLER)
-        monkeypatch.setattr(processes, "threads", lambda _: [self._thread])
-        monkeypatch.setattr(processes, "times_slept", lambda _: 0)
+        monkeypatch.setattr(gloo_progress, "thread_states", lambda _: [self._thread])
+        monkeypatch.setattr(gloo_progress, "times_slept", lambda _: 0)
         monkeypatch.setattr(
             self._progress, "_connections", lambda: [TcpCounters(ESTABLISHED, 0, self.received_bytes, 0)]
         )

@@ -12,7 +12,8 @@ import numpy as np
 
 from meshcut import _kernels
 from meshcut.backends.cpu import determinism
-from meshcut.backends.cpu.device import Device
+from meshcut.backends.cpu.platform import PinnedCpuPlatform
+from meshcut.backends.cpu.runner import Runner
 from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Leaf
 
@@ -38,7 +39,7 @@ def _random_block(leaf: Leaf) -> np.ndarray:
     return np.random.default_rng(0).uniform(0, 100, leaf.block_shape).astype(leaf.dtype)
 
 
-def _run(device: Device, bundle: Bundle, name: str, calls: int) -> dict:
+def _run(device: Runner, bundle: Bundle, name: str, calls: int) -> dict:
     executable = bundle.functions[name]
     arrays = [_random_block(leaf) for leaf in executable.inputs]
     _kernels.return_free_memory()
@@ -64,7 +65,7 @@ def _main(calls: int, cores: int) -> None:
     if cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
     bundle = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Bundle)
-    device = Device(bundle, Transport(b"secret" * 6, machine="here"))
+    device = Runner(bundle, Transport(b"secret" * 6, machine="here"), PinnedCpuPlatform())
     json.dump({name: _run(device, bundle, name, calls) for name in bundle.functions}, sys.stdout)
 
 

@@ -7,9 +7,11 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.backends.cpu import build, determinism
+from meshcut.backends.cpu import determinism
+from meshcut.backends.cpu.backend import CpuBackend
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.interface import DeviceFunction
 from meshcut.backends.xla.virtual import Disturb, poison_padding
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
 from meshcut.runtime import LocalPool
@@ -39,7 +41,8 @@ def run_on_workers(
         return function
 
     inputs, outputs, pinned = _leaves(program.main.params), _leaves(program.main.results), determinism.detect()
-    functions = {"call": build.build(trace, inputs, outputs, 0, program.mesh, target, pinned)}
+    function = DeviceFunction(trace, tuple(inputs), tuple(outputs), 0, program.mesh, target)
+    functions = {"call": CpuBackend().build(function, pinned).result()}
     workers.load(Bundle("plan", "program", "native", program.mesh, target, pinned, functions, 0, 0, 0, 0))
     return workers.call([to_stored(argument) for argument in arguments])
 

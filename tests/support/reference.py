@@ -14,13 +14,13 @@ from jax import lax
 from jax._src.interpreters import mlir
 from jax._src.lax.convolution import _conv_general_dilated_lower
 
-from meshcut.backends.xla.build import protect_slices
+from meshcut.backends.lowering import keep_slices_apart
 
 
 def call_on_one_device(function: Callable[..., Any], arguments: Sequence[Any], compiler_options: dict) -> Any:
     parameters = mlir.LoweringParameters(override_lowering_rules=((lax.conv_general_dilated_p, _lower_convolution),))
     lowered = jax.jit(function).trace(*arguments).lower(_private_parameters=parameters)
-    protect_slices(lowered.compiler_ir("stablehlo"))
+    keep_slices_apart(lowered.compiler_ir("stablehlo"))
     return lowered.compile(compiler_options)(*arguments)
 
 

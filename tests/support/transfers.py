@@ -11,7 +11,7 @@ import numpy as np
 
 from meshcut.backends import blocks
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.backend import Backend
+from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.sharding import Mesh, ReduceOp, Sharding, Transfer, block_index, num_shards
 from tests.support.partitioned import QUICK_COMPILE
 
@@ -84,7 +84,7 @@ def check_routes_on_jax(
     routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]], mesh: Mesh, checksums: bool = False
 ) -> None:
     """Each route's steps must add up to its transfer. All of them run in one compiled program."""
-    rng, backend = np.random.default_rng(0), Backend(mesh, checksums)
+    rng, backend = np.random.default_rng(0), ShardMapCollectives(mesh, checksums=checksums)
     terms = [draw_terms(transfer, dtype, rng) for transfer, _, dtype in routes]
 
     def follow_all(*held):

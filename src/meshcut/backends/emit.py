@@ -1,15 +1,16 @@
-"""Turns a per-device program into a JAX function of one device's blocks. Both engines compile its result."""
+"""Turns a per-device program into a JAX function of one device's blocks, which either backend can then compile."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.backends.emit_loops import emit_pipeline
-from meshcut.backends.emit_streams import Flowing, Streams, emit_streaming_scan
+from meshcut.backends.emit_loops import emit_pipelined_scan
+from meshcut.backends.emit_streams import Streamed, emit_streaming_scan
+from meshcut.backends.interface import Collectives
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
@@ -37,99 +38,84 @@ from meshcut.spmd import (
 
 Block = jax.Array
 Observer = Callable[[Array, Block], Block]
+"""Takes an instruction's result and its block, and returns the block to continue with."""
 
 
-class Backend(Protocol):
-    """What differs between engines. The token is threaded through every collective, which orders them."""
+def emit(program: Program, collectives: Collectives, observe: Observer | None = None) -> Callable[..., list[Block]]:
+    """Returns a function that runs the program when JAX traces it.
 
-    @property
-    def streams(self) -> Streams | None:
-        """Without them, the stacks of a Stream move whole, where it stands."""
-
-    def start(self) -> Any: ...
-
-    def rank(self) -> jax.Array: ...
-
-    def transfer(
-        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
-    ) -> tuple[Any, list[Block]]:
-        """If `when` is false, as it must then be on all devices, nothing needs to move: the results are not used."""
-
-    def begin(
-        self, token: Any, moves: list[tuple[Transfer, Block]], after: list[Block], when: Block | bool
-    ) -> tuple[Any, Any]: ...
-
-    def finish(self, token: Any, pending: Any, after: list[Block]) -> tuple[Any, list[Block]]: ...
-
-    def final_checks(self, token: Any, may_diverge: bool) -> list[Block]:
-        """Returns further results, from which the engine's worker learns whether the collectives went wrong."""
-
-    def kernel(self, primitive: str) -> Callable[..., Any] | None: ...
-
-
-def emit(program: Program, backend: Backend, observe: Observer | None = None) -> Callable[..., list[Block]]:
-    """Typed keys go in and come out as key data. Tests `observe` every result, to poison its padding."""
+    Typed keys go in and come out as key data. The results are followed by those of `Collectives.final_checks`. Tests
+    pass `observe` to poison the padding of every intermediate result.
+    """
 
     def function(*blocks: Block) -> list[Block]:
         typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
-        token, results = _Emitter(backend, observe, backend.rank(), backend.start()).run(program.main, typed)
-        return [*map(to_stored, results), *backend.final_checks(token, _may_diverge(program))]
+        token, results = _Emitter(collectives, observe, collectives.rank(), collectives.start()).run(
+            program.main, typed
+        )
+        return [*map(to_stored, results), *collectives.final_checks(token, _may_diverge(program))]
 
     return function
 
 
 def _may_diverge(program: Program) -> bool:
-    """Whether values decide which collectives are issued."""
+    """Returns whether data decides which collectives are issued, so that devices could disagree about them."""
     choices = (each for each in program.main.walk() if isinstance(each, WhileLoop | Branch))
     inside = (each for choice in choices for body in choice.bodies for each in body.walk())
     transfers = (transfer for each in inside if isinstance(each, Compute | Reshard) for transfer, _ in each.transfers)
     return any(transfer.kind is not Kind.SLICE for transfer in transfers)
 
 
-class _Flying(NamedTuple):
-    """Takes the place of each block between its AsyncStart and its AsyncDone."""
+class _InFlight(NamedTuple):
+    """A placeholder for a block between its AsyncStart and its AsyncDone."""
 
     pending: Any
 
 
 class _Emitter:
-    def __init__(self, backend: Backend, observe: Observer | None, device: jax.Array, token: Any):
-        self.backend = backend
+    """Emits the instructions of one body, and threads the token through its collectives."""
+
+    def __init__(self, collectives: Collectives, observe: Observer | None, rank: jax.Array, token: Any):
+        self.collectives = collectives
         self.observe = observe
-        self.device = device
+        self.rank = rank
         self.token = token
         self.latest_heavy_result: list[Block] = []
-        """Collectives wait for it. Otherwise XLA may issue every gather first, and hold all their results."""
+        """The next collective waits for this result. Otherwise XLA may issue every gather first, and hold them all."""
 
     def run(self, body: Body, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
+        """Emits a whole body, and returns the final token and the body's results."""
         blocks = dict(zip(body.params, operands, strict=True))
         for instruction in body.instructions:
             self.step(instruction, blocks)
         return self.token, [blocks[result] for result in body.results]
 
     def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
+        """Emits one instruction, and adds its results to `blocks`. Its transfers are needed only if `when` holds."""
         operands = [blocks[operand] for operand in instruction.operands]
         if isinstance(instruction, Stream):
             blocks.update(zip(instruction.results, self.stream(instruction, operands), strict=True))
             return
         if isinstance(instruction, AsyncStart):
             moves = _stored_moves([transfer for transfer, _ in instruction.transfers], operands)
-            self.token, pending = self.backend.begin(self.token, moves, self.latest_heavy_result, when)
-            blocks.update(dict.fromkeys(instruction.results, _Flying(pending)))
+            self.token, pending = self.collectives.begin(self.token, moves, self.latest_heavy_result, when)
+            blocks.update(dict.fromkeys(instruction.results, _InFlight(pending)))
             return
         for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
-            blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Flowing) else block
+            blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Streamed) else block
 
     def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
-        if not (streams := self.backend.streams):
+        """Opens an incoming stream, or moves the arrays in one transfer if the backend has no streams."""
+        if not (streams := self.collectives.streams):
             return self.move([transfer for transfer, _ in stream.transfers], blocks)
         if stream.is_outgoing:
             return blocks  # Its scan has opened it.
         self.token, opened = streams.open_stream(self.token, stream, blocks)
-        return [Flowing(opened, position) for position in range(len(blocks))]
+        return [Streamed(opened, position) for position in range(len(blocks))]
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
-        return _Emitter(self.backend, self.observe, self.device, token).run(body, operands)
+        """Emits the body of a loop or a branch, with an emitter of its own."""
+        return _Emitter(self.collectives, self.observe, self.rank, token).run(body, operands)
 
     def execute(self, instruction: Instruction, blocks: list[Block], when: Block | bool) -> Sequence[Block]:
         match instruction:
@@ -143,32 +129,34 @@ class _Emitter:
                 return self.finish(instruction, blocks)
             case MakePartial():
                 old, new = instruction.operands[0].sharding, instruction.results[0].sharding
-                is_first = (
-                    block_index([sub_axis for sub_axis in new.partial if sub_axis not in old.partial], self.device) == 0
-                )
+                added = [sub_axis for sub_axis in new.partial if sub_axis not in old.partial]
+                is_first = block_index(added, self.rank) == 0
                 return [jnp.where(is_first, blocks[0], jnp.zeros_like(blocks[0]))]
             case Control():
                 self.latest_heavy_result = []
                 return self.control(instruction, blocks)
 
     def finish(self, finish: AsyncDone, blocks: list[Any]) -> list[Block]:
+        """Waits for a background transfer or a stream."""
         match blocks[0]:
-            case _Flying(pending):
-                self.token, moved = self.backend.finish(self.token, pending, self.latest_heavy_result)
+            case _InFlight(pending):
+                self.token, moved = self.collectives.finish(self.token, pending, self.latest_heavy_result)
                 return [_received(block, array.type) for block, array in zip(moved, finish.results, strict=True)]
-            case Flowing(opened) if self.backend.streams:
-                self.token, blocks = self.backend.streams.close_stream(self.token, opened)
+            case Streamed(opened) if self.collectives.streams:
+                self.token, blocks = self.collectives.streams.close_stream(self.token, opened)
         return blocks
 
     def compute(self, instruction: Compute, blocks: list[Block]) -> list[Block]:
+        """Emits one operation through its rule, and checks that the rule made blocks of the planned types."""
+
         def transfer(transfer: Transfer, block: Block) -> Block:
             return self.move([transfer], [block])[0]
 
         op = instruction.op
-        local = ShardContext(
-            op, instruction.rule, instruction.strategy, self.device, transfer, self.backend.kernel, self.repeat
+        context = ShardContext(
+            op, instruction.rule, instruction.strategy, self.rank, transfer, self.collectives.kernel, self.repeat
         )
-        results = local.run(blocks)
+        results = context.run(blocks)
         made = [ArrayType(result.shape, result.dtype) for result in results]
         if made != (expected := [result.block_type for result in instruction.results]):
             raise BadInput(
@@ -180,6 +168,8 @@ class _Emitter:
         return results
 
     def repeat(self, count: jax.Array, body: Callable[[jax.Array, Any], Any], state: Any) -> Any:
+        """Emits a loop for a rule whose body may communicate, by carrying the token through it."""
+
         def step(number: jax.Array, carried: tuple[Any, Any]) -> tuple[Any, Any]:
             self.token, state = carried
             state = body(number, state)
@@ -189,23 +179,25 @@ class _Emitter:
         return state
 
     def move(self, transfers: Sequence[Transfer], blocks: Sequence[Block], when: Block | bool = True) -> list[Block]:
+        """Emits transfers as one collective, or as local slices if no data has to leave the device."""
         types = [ArrayType(transfer.shape, block.dtype) for transfer, block in zip(transfers, blocks, strict=True)]
         moves = _stored_moves(transfers, blocks)
         if all(transfer.kind is Kind.SLICE for transfer in transfers):
             moved = [self.slice(*move) for move in moves]
         else:
-            self.token, moved = self.backend.transfer(self.token, moves, self.latest_heavy_result, when)
+            self.token, moved = self.collectives.transfer(self.token, moves, self.latest_heavy_result, when)
             self.latest_heavy_result = []
         return [_received(block, type) for block, type in zip(moved, types, strict=True)]
 
     def slice(self, transfer: Transfer, block: Block) -> Block:
+        """Cuts out this device's part of a block that is being split further."""
         for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.destination.dims, strict=True)):
             size = transfer.destination_shape[dim]
             if added := new[len(old) :]:
                 # A short last block is padded, or the slice would slide back. Empty blocks may hold anything.
                 padding = [(0, -block.shape[dim] % size if axis == dim and size else 0) for axis in range(block.ndim)]
                 block = lax.dynamic_slice_in_dim(
-                    jnp.pad(block, padding), block_index(added, self.device) * size, size, dim
+                    jnp.pad(block, padding), block_index(added, self.rank) * size, size, dim
                 )
         # XLA would merge this slice with one that follows, and lose that one's clamping of its index.
         return lax.optimization_barrier(block)
@@ -223,9 +215,11 @@ class _Emitter:
         return self.branch(control, blocks)
 
     def scan(self, loop: ScanLoop, blocks: list[Block]) -> list[Block]:
-        if (streams := self.backend.streams) and (loop.outflow or any(isinstance(each, Flowing) for each in blocks)):
-            trip = partial(self.nested, loop.bodies[0])
-            self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, trip)
+        if (streams := self.collectives.streams) and (
+            loop.outflow or any(isinstance(each, Streamed) for each in blocks)
+        ):
+            iteration = partial(self.nested, loop.bodies[0])
+            self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, iteration)
             return results
         consts, initial, inputs = loop.op.split_operands(blocks)
 
@@ -238,8 +232,8 @@ class _Emitter:
         return [*carried, *stacks]
 
     def pipelined_scan(self, loop: PipelinedScan, blocks: list[Block]) -> list[Block]:
-        new_emitter = partial(_Emitter, self.backend, self.observe, self.device)
-        self.token, results = emit_pipeline(loop, blocks, self.token, new_emitter)
+        new_emitter = partial(_Emitter, self.collectives, self.observe, self.rank)
+        self.token, results = emit_pipelined_scan(loop, blocks, self.token, new_emitter)
         return results
 
     def while_loop(self, loop: WhileLoop, blocks: list[Block]) -> list[Block]:
@@ -271,17 +265,19 @@ def _stored_moves(transfers: Sequence[Transfer], blocks: Sequence[Block]) -> lis
 
 
 def _sendable(block: Block) -> Block:
-    """A message is whole bytes, so each element of a packed type travels in one of its own, which holds it exactly."""
+    """Returns a block as it travels. A sub-byte element is widened to a one-byte type that holds it exactly."""
     if ArrayType((), block.dtype).is_packed:
         return block.astype(jnp.float8_e4m3fn if jnp.issubdtype(block.dtype, jnp.floating) else jnp.int8)
     return to_stored(block)
 
 
 def _received(block: Block, type: ArrayType) -> Block:
+    """Undoes `_sendable`."""
     return block.astype(type.dtype) if type.is_packed else from_stored(block, type)
 
 
 def _on_stored(transfer: Transfer, type: ArrayType) -> Transfer:
+    """Returns the transfer of a typed key's data, which has extra trailing dimensions. Others are unchanged."""
     if not type.is_key:
         return transfer
     shape = stored_type(type).shape

@@ -1,4 +1,4 @@
-"""Everything that workers need to run a job, as plain data. It is compiled once, cached and shipped."""
+"""The output of a backend: everything that workers need to run a job, as plain data that can be cached and shipped."""
 
 import math
 
@@ -14,7 +14,7 @@ MAX_METRIC_SIZE = 1 << 14
 
 
 class Leaf(msgspec.Struct, frozen=True):
-    """An array as workers and the store see it. A typed key appears as its uint32 key data."""
+    """An input or output array as workers and checkpoints see it. A typed key appears as its uint32 key data."""
 
     name: str
     shape: tuple[int, ...]
@@ -23,24 +23,28 @@ class Leaf(msgspec.Struct, frozen=True):
 
     @property
     def block_shape(self) -> tuple[int, ...]:
+        """The shape of one device's block, including padding."""
         return self.sharding.block_shape(self.shape)
 
     @property
     def block_bytes(self) -> int:
+        """The size of one device's block."""
         return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
 
 
 class Move(msgspec.Struct, frozen=True):
+    """The transfer of one array between shardings, together with its dtype."""
+
     transfer: Transfer
     dtype: str
 
 
 class Bucket(msgspec.Struct, frozen=True):
-    """Moves that travel together, as one collective."""
+    """A group of moves that are carried out together, as one collective."""
 
     moves: tuple[Move, ...]
     background: bool = False
-    """Whether arithmetic goes on while they travel."""
+    """Whether arithmetic continues while the moves are in progress."""
 
 
 class Constant(msgspec.Struct, frozen=True):
@@ -55,72 +59,94 @@ class Constant(msgspec.Struct, frozen=True):
 
 
 class Executable(msgspec.Struct, frozen=True):
-    """One per-device function. It takes and returns each leaf's padded block."""
+    """One compiled per-device function. It takes and returns a padded block for each leaf."""
 
     code: bytes
+    """The executable, as XLA serializes it."""
     inputs: tuple[Leaf, ...]
     outputs: tuple[Leaf, ...]
     donated: int
-    """This many leading inputs are consumed, and their memory holds the same leading outputs."""
+    """The number of leading inputs whose memory is reused for the same leading outputs."""
     collectives: tuple[Bucket, ...]
-    """What the code's collective calls refer to, by index."""
+    """The collectives that the code refers to by index. It is empty if XLA runs them itself."""
     peak_bytes: int
-    """Bound on arguments, results, temporaries, kernel scratch and message buffers during one call."""
+    """A bound on the arguments, results, temporaries and scratch of one call.
+
+    It leaves out what functions share, such as constants and message buffers. `Backend.memory` adds those.
+    """
     loaded_bytes: int = 0
-    """Bound on the code once it is loaded, which is part of an idle worker."""
-    extensions: tuple[str, ...] = ()
-    """Of the processor, that the code's instructions need."""
-    fuses_f16: bool = False
-    """Whether it multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
+    """An estimate of the memory that the code takes once it is loaded."""
     constants: tuple[Constant, ...] = ()
-    """The code takes these as its last arguments. `peak_bytes` leaves them out, because functions may share them."""
+    """The arrays that the code takes as its last arguments."""
     embedded_bytes: int = 0
     """The size of the arrays that are part of the code itself."""
+    call_targets: tuple[str, ...] = ()
+    """The names of the functions that the code reaches through custom calls."""
+    kernels: int = 0
+    """The number of kernels that XLA generated."""
+    extensions: tuple[str, ...] = ()
+    """The processor extensions that the code needs."""
+    fuses_f16: bool = False
+    """Whether the code multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
+
+    @property
+    def uses_lapack(self) -> bool:
+        """Whether a worker must load LAPACK to run the code."""
+        return any(target.startswith("lapack_") for target in self.call_targets)
 
 
 class Bundle(msgspec.Struct, frozen=True):
-    """A training job has these functions; metrics are replicated.
+    """The compiled functions of a job, with the figures that the compiler promises about them.
 
-    init:      (key data) -> state
-    step:      (state..., batch...) -> (state..., metrics...), with the state donated
-    evaluate:  (state..., batch...) -> metrics, if the job has one
+    A training job has these functions, whose metrics are replicated:
 
-    A plain function is a bundle with the single function "call".
+        init:      (key data) -> state
+        step:      (state..., batch...) -> (state..., metrics...), with the state donated
+        evaluate:  (state..., batch...) -> metrics, if the job has one
+
+    A plain function becomes a bundle with the single function "call".
     """
 
     plan_hash: str
     program_hash: str
-    """Of the single-device program, whatever the mesh. A resumed run must match it."""
+    """The hash of the single-device program, whatever the mesh. A resumed run must match it."""
     engine: str
     mesh: Mesh
     target: Target
     numerics: dict[str, str]
     functions: dict[str, Executable]
     peak_bytes: int
-    """The worst function's peak, plus a snapshot of the state and the batches that are made ahead."""
+    """A bound on all that a worker holds beyond an idle one. The memory cap applies to this."""
     process_bytes: int
+    """A bound on a worker's resident memory: `peak_bytes` plus an estimate of an idle worker."""
     sent_bytes: int
     collectives: int
     predicted_step_s: float = 0.0
+    loaded_process_bytes: int = 0
+    """The most resident memory that a worker may have before its first step, if `process_bytes` is to hold."""
 
     @property
     def figures(self) -> dict[str, object]:
-        """What `--json` says about a plan."""
+        """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
         return {"fits": True, "mesh": self.mesh.sizes} | {name: getattr(self, name) for name in names}
 
     @property
     def extensions(self) -> set[str]:
+        """The processor extensions that any of the functions needs."""
         return {name for executable in self.functions.values() for name in executable.extensions}
 
     @property
     def state(self) -> tuple[Leaf, ...]:
+        """The leaves of the training state."""
         return self.functions["init"].outputs
 
     @property
     def batch(self) -> tuple[Leaf, ...]:
+        """The leaves of a training batch."""
         return self.functions["step"].inputs[len(self.state) :]
 
     @property
     def metrics(self) -> tuple[Leaf, ...]:
+        """The leaves of a step's metrics."""
         return self.functions["step"].outputs[len(self.state) :]

@@ -1,34 +1,293 @@
-"""What the compiler needs from an engine, and where each one lives."""
+"""The protocols through which the compiler and the workers use a backend.
 
-import importlib
+`Backend` is the entry point, with three main methods:
+
+    build         traces a function against the backend's `Collectives`, and compiles it on its `Platform`
+    memory        bounds the memory of a worker that holds the compiled functions
+    open_device   returns the `Device` on which a worker runs them
+
+This module does not import JAX, so that agents and coordinators stay small.
+"""
+
+from __future__ import annotations
+
+import enum
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
-from meshcut.backends.executable import Executable, Leaf
-from meshcut.errors import BadInput
-from meshcut.sharding import Mesh
+import numpy as np
+
+from meshcut.backends.executable import Bucket, Bundle, Constant, Executable, Leaf
+from meshcut.sharding import Mesh, Transfer
 from meshcut.target import Target
 
-ENGINES = ("native", "jax")
+if TYPE_CHECKING:
+    import jax
+    from jax.extend.mlir import ir
+
+    from meshcut.spmd import Stream
 
 Numerics = Mapping[str, str]
+"""Everything besides the program that decides a run's bits, such as the instruction set and library versions."""
+
+
+class Backend(Protocol):
+    """One way of compiling and running per-device programs."""
+
+    @property
+    def platform(self) -> Platform:
+        """The platform that compiles and loads this backend's executables."""
+
+    def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        """Traces a function now and compiles it in the background. This needs no device and allocates no array."""
+
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
+        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held_bytes` besides."""
+
+    def open_device(self, setup: DeviceSetup) -> Device:
+        """Returns this process's device. It is called once in each worker, before the program is known."""
+
+
+# Building.
 
 
 @dataclass(frozen=True)
-class Engine:
-    detect_numerics: Callable[[], dict[str, str]]
-    warm_up: Callable[[Numerics, int], None]
-    """Says that this many builds are coming."""
-    start_build: Callable[[Any, Sequence[Leaf], Sequence[Leaf], int, Mesh, Target, Numerics], Future[Executable]]
-    """(backend -> traceable function, inputs, outputs, how many are donated, ...). It may finish in the background."""
-    peak_bytes: Callable[[Mapping[str, Executable], Mesh, Target], int]
-    """For a worker that has all these functions loaded, and runs one at a time."""
-    process_bytes: Callable[[int, Mapping[str, Executable]], int]
+class DeviceFunction:
+    """A per-device function that is ready to be built. It takes and returns one padded block for each leaf."""
+
+    trace: Callable[[Any], Callable[..., Sequence[jax.Array]]]
+    """Takes the backend's `Collectives`, and returns a function that JAX can trace. See `emit.emit`."""
+    inputs: tuple[Leaf, ...]
+    outputs: tuple[Leaf, ...]
+    donated: int
+    """The number of leading inputs whose memory is reused for the same leading outputs."""
+    mesh: Mesh
+    target: Target
 
 
-def engine_named(name: str) -> Engine:
-    if name not in ENGINES:
-        raise BadInput(f'There is no engine "{name}". Choose one of: {", ".join(ENGINES)}.')
-    return importlib.import_module(f"meshcut.backends.{dict(native='cpu', jax='xla')[name]}.engine").ENGINE
+class Collectives(Protocol):
+    """The communication that a per-device program can use while JAX traces it.
+
+    Every method takes a token and returns the next one, which is how a backend keeps collectives in program order. A
+    move is a transfer together with this device's source block. A collective must not start before the arrays in
+    `after` are computed. If `when` is false, as it must then be on all devices, the results will not be used.
+    """
+
+    @property
+    def streams(self) -> Streams | None:
+        """The backend's support for streams. Without it, a stream's arrays move in one ordinary transfer."""
+
+    def start(self) -> Any:
+        """Returns the first token."""
+
+    def rank(self) -> jax.Array:
+        """Returns this device's rank, as a traced scalar."""
+
+    def transfer(
+        self, token: Any, moves: list[tuple[Transfer, jax.Array]], after: list[jax.Array], when: jax.Array | bool
+    ) -> tuple[Any, list[jax.Array]]:
+        """Carries out the moves as one collective, and returns their destination blocks."""
+
+    def begin(
+        self, token: Any, moves: list[tuple[Transfer, jax.Array]], after: list[jax.Array], when: jax.Array | bool
+    ) -> tuple[Any, Any]:
+        """Starts the moves in the background, and returns a handle for `finish`."""
+
+    def finish(self, token: Any, pending: Any, after: list[jax.Array]) -> tuple[Any, list[jax.Array]]:
+        """Waits for the moves that `begin` started, and returns their destination blocks."""
+
+    def final_checks(self, token: Any, may_diverge: bool) -> list[jax.Array]:
+        """Returns extra results, from which the backend's device learns whether the collectives went wrong."""
+
+    def kernel(self, primitive: str) -> Callable[..., Any] | None:
+        """Returns the backend's own implementation of a JAX primitive, if it has one."""
+
+
+class Streams(Protocol):
+    """Transfers of a scan's stacked inputs or outputs, a few rows at a time, while the scan runs."""
+
+    def open_stream(self, token: Any, stream: Stream, sources: Sequence[jax.Array]) -> tuple[Any, Any]:
+        """Starts a stream and returns a handle for it. An outgoing stream has no `sources` yet."""
+
+    def take(self, token: Any, opened: Any, row: jax.Array) -> tuple[Any, list[jax.Array]]:
+        """Waits for one row of each array of an incoming stream, and returns those rows."""
+
+    def give(self, token: Any, opened: Any, row: jax.Array, rows: Sequence[jax.Array]) -> Any:
+        """Hands one row of each array to an outgoing stream."""
+
+    def close_stream(self, token: Any, opened: Any) -> tuple[Any, list[jax.Array]]:
+        """Waits for the whole stream, and returns its destination blocks."""
+
+
+class Lowered(NamedTuple):
+    """A function as StableHLO, together with what its executable will need."""
+
+    module: ir.Module
+    constants: tuple[Constant, ...] = ()
+    """The arrays that the module takes as its last arguments."""
+    buckets: tuple[Bucket, ...] = ()
+    """The collectives that the module refers to by index."""
+    num_devices: int = 1
+    """How many devices XLA compiles for. It is 1 if the collectives are custom calls, which XLA cannot see into."""
+    collective_scratch_bytes: int = 0
+    """What the collectives library allocates during a call, outside XLA's buffers."""
+
+
+class MemoryBounds(NamedTuple):
+    """The bounds on a worker's memory. `Bundle` has the same fields, and defines them."""
+
+    peak_bytes: int
+    process_bytes: int
+    loaded_process_bytes: int
+
+
+class Platform(Protocol):
+    """A kind of device together with its compiler. It knows nothing of how devices communicate."""
+
+    name: str
+    """JAX's name for the platform: "cpu", "cuda" or "tpu"."""
+
+    def detect_numerics(self) -> dict[str, str]:
+        """Returns the numerics for a new run that is compiled on this machine."""
+
+    def compiler_identity(self) -> object:
+        """Returns what else on this machine affects the compiled code or its bounds. The cache's key includes it."""
+
+    def warm_up(self, numerics: Numerics, builds: int) -> None:
+        """Starts compilers for this many builds, so that they are ready when tracing ends."""
+
+    def lower(
+        self,
+        function: Callable[..., Sequence[jax.Array]],
+        arguments: Sequence[jax.ShapeDtypeStruct],
+        donated: int,
+        sharding: jax.sharding.NamedSharding | None = None,
+    ) -> Lowered:
+        """Traces a JAX function and applies the platform's rewrites. `sharding` is that of results that span a mesh."""
+
+    def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        """Compiles a module in the background, and bounds the memory of one call."""
+
+    def memory(self, functions: Mapping[str, Executable], held_bytes: int) -> MemoryBounds:
+        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held_bytes` besides."""
+
+    def prepare_worker(self) -> None:
+        """Sets up a worker's process. It must be called before the process creates an XLA client."""
+
+    def check_machine(self, bundle: Bundle) -> None:
+        """Raises BadInput if this machine cannot run the bundle, or would compute different bits."""
+
+    def release_free_memory(self) -> None:
+        """Returns to the system whatever memory the worker's allocators hold but do not use."""
+
+
+# Running.
+
+Block = Any
+"""One device's block of an array. Only that device's methods may touch it."""
+
+CollectiveTime = tuple[int, bool, float, float, float, int | None]
+"""A collective's index, whether it ran in the background, its start, its end, its wait, and the rank it waited for."""
+
+
+@dataclass(frozen=True)
+class DeviceSetup:
+    """What a device needs to know about the worker that it is part of."""
+
+    machine: str
+    """Equal for workers that can share memory."""
+    secret: bytes
+    """The key that peers must prove that they have."""
+    bind_host: str
+    advertised_host: str
+    ports: range | None
+    """The ports that the device may listen on, or None for any."""
+    heartbeat_s: float
+    """The interval between calls of `Device.sample_waits`."""
+    silence_s: float
+    """A link that is silent for this long counts as cut."""
+    wakeup_s: float
+    """The longest time for which `Device.progress_counter` may stay the same while the device waits for peers."""
+    workers_per_core: float = 1.0
+    cores_path: str = ""
+    """The file in which this machine's workers record which cores they are using."""
+
+
+class FaultKind(enum.Enum):
+    """The kinds of fault that a device can find by itself."""
+
+    LINK = enum.auto()
+    HANG = enum.auto()
+    DIVERGENCE = enum.auto()
+
+
+class DeviceFault(NamedTuple):
+    """A reason to abort the step, and the rank that seems to be at fault."""
+
+    kind: FaultKind
+    reason: str
+    suspect: int | None = None
+
+
+class Waits(NamedTuple):
+    """How long a device has been waiting for others. The coordinator finds deadlocks from these figures."""
+
+    link_silence_s: float = 0.0
+    """The longest time for which nothing has arrived from some other machine."""
+    stuck_s: float = 0.0
+    """The time for which the current call has made no progress."""
+
+
+class Device(Protocol):
+    """Runs a bundle's functions as one rank of the mesh, and lets another thread watch and abort them."""
+
+    endpoint: bytes
+    """The address at which peers reach this device, in the backend's own format."""
+    survives_abort: bool
+    """Whether the device can connect again after an abort. If not, its worker is replaced."""
+
+    def load(self, bundle: Bundle) -> None:
+        """Makes a bundle the one to run. Raises BadInput if this machine cannot reproduce its results."""
+
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
+        """Joins the mesh of one generation as `rank`. The bundle's code is loaded by the time this returns."""
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        """Runs a function and returns its results when they are ready. Donated blocks are gone even if it raises."""
+
+    def put(self, array: np.ndarray) -> Block:
+        """Copies an array to the device."""
+
+    def view(self, block: Block) -> np.ndarray:
+        """Returns a block as a read-only array, which must be dropped before the block is donated."""
+
+    def sent_bytes(self) -> int:
+        """Returns the bytes that the device has sent so far."""
+
+    def stalled_s(self) -> float:
+        """Returns the time that the device has spent waiting for others so far, or 0 if it cannot tell."""
+
+    def record_collectives(self, capacity: int) -> None:
+        """Starts keeping the times of the latest `capacity` collectives, if the backend can observe them."""
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        """Returns the recorded times, and forgets them."""
+
+    # The worker's control thread calls the following methods, which never block.
+
+    def extend_lease(self, until: float) -> None:
+        """Lets the device keep sending until this time on the monotonic clock."""
+
+    def halt(self, generation: int, reason: str) -> None:
+        """Ends a generation, even one that is not connected yet. Its `connect` and `call` raise from then on."""
+
+    def fault(self, generation: int) -> DeviceFault | None:
+        """Returns the fault that the device itself has found in this generation, if any."""
+
+    def sample_waits(self, generation: int) -> Waits:
+        """Measures how long the device has been waiting. The worker calls this once for each heartbeat."""
+
+    def progress_counter(self) -> int:
+        """Returns a number that keeps changing while a call waits for peers, which shows that it is not frozen."""

@@ -1,46 +1,52 @@
-"""Lowers a JAX function to StableHLO with the calling convention that workers use."""
+"""Lowers a traced JAX function to StableHLO, in the way that every platform needs."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import jax
-import numpy as np
 from jax.extend.mlir import ir
-from jax.sharding import NamedSharding, PartitionSpec
+from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends import constants, sub_byte
-from meshcut.backends.executable import Constant, Leaf
-from meshcut.jax_compat import to_stablehlo
+from meshcut import jax_compat
+from meshcut.backends import mlir
+from meshcut.backends.assumptions import expect
+from meshcut.backends.executable import Leaf
 
 
-def dtypes_of(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
+def keeping_dtypes(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
     """Returns a context in which JAX keeps the leaves' dtypes, even if they have 64 bits."""
     has_64_bits = any(jax.dtypes.canonicalize_dtype(leaf.dtype) != leaf.dtype for leaf in leaves)
     return jax.enable_x64(True) if has_64_bits else contextlib.nullcontext()
 
 
-def lower_for_workers(
-    function: Callable[..., Sequence[jax.Array]],
-    arguments: Sequence[jax.ShapeDtypeStruct],
-    donated: int,
-    sharding: NamedSharding | None = None,
-) -> tuple[ir.Module, tuple[Constant, ...]]:
-    """Returns a module for CPUs, and the constants that it takes after `arguments`.
+def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:
+    """Lowers a function for a platform, and checks that the module takes exactly the function's arguments."""
+    module = jax_compat.to_stablehlo(traced, platform)
+    targets = mlir.call_targets(module)
+    if not any("callback" in target for target in targets):  # Those may add a token, and are refused later.
+        arguments = mlir.main(module).regions[0].blocks[0].arguments
+        expect(len(arguments) == len(traced.jaxpr.in_avals), "a lowered function takes only its own arguments")
+    return module
 
-    Arrays with sub-byte elements are passed as uint8. `sharding` is that of the results, if the function spans a mesh.
+
+def keep_slices_apart(module: ir.Module) -> None:
+    """Puts an optimization barrier after every dynamic slice, without which XLA can give wrong answers.
+
+    XLA merges a dynamic slice of a dynamic slice into one, and forgets to clamp the second index. An index that is out
+    of range then reads elements from outside the first slice. XLA also makes such slices itself, out of a gather or a
+    scatter of one point, which is why every slice gets a barrier.
     """
+    with module.context, ir.Location.unknown():
+        for op in mlir.operations(module, "stablehlo.dynamic_slice"):
+            with ir.InsertionPoint.after(op):
+                barrier = stablehlo.OptimizationBarrierOp([op.result])
+            op.result.replace_all_uses_except(barrier.results[0], barrier.operation)
+    check_slices_are_apart(module)
 
-    def trace(function: Callable[..., Any], arguments: Sequence[jax.ShapeDtypeStruct]) -> Any:
-        on_bytes = sub_byte.on_bytes(function, [argument.dtype for argument in arguments])
-        jitted = jax.jit(on_bytes, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-        return jitted.trace(*(each.update(dtype=sub_byte.boundary_dtype(each.dtype)) for each in arguments))
 
-    traced = trace(function, arguments)
-    with_constants, arrays = constants.hoist(traced.jaxpr)
-    if arrays:
-        replicated = sharding and NamedSharding(sharding.mesh, PartitionSpec())
-        own = [each.update(dtype=sub_byte.boundary_dtype(each.dtype)) for each in arguments]
-        hoisted = [jax.ShapeDtypeStruct(array.shape, np.dtype(array.dtype), sharding=replicated) for array in arrays]
-        traced = trace(with_constants, [*own, *hoisted])
-    return to_stablehlo(traced, "cpu"), tuple(map(constants.pack, arrays))
+def check_slices_are_apart(module: ir.Module) -> None:
+    """Checks the postcondition of `keep_slices_apart`."""
+    slices = (op for op in mlir.walk(module) if op.name.endswith(".dynamic_slice"))
+    users = {user.name for op in slices for user in mlir.users(op.result)}
+    expect(users <= {"stablehlo.optimization_barrier"}, "only barriers use the result of a dynamic slice")

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
-from meshcut.backends.interface import engine_named
+from meshcut.backends.registry import backend_for
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
@@ -39,7 +39,7 @@ class Builder:
 
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
-        engine, main = engine_named(self.engine), planned[main_name(planned)]
+        backend, main = backend_for(self.engine), planned[main_name(planned)]
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
@@ -50,7 +50,7 @@ class Builder:
         # Which devices share a machine decides the order of reductions, and so the bits.
         plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
         executables = {name: future.result() for name, future in building.items()}
-        peak_bytes = engine.peak_bytes(executables, mesh, target) + _held_by_training(executables)
+        bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
         bundle = Bundle(
             plan_hash=plan_hash,
             program_hash=_joined(each.function.fingerprint for each in deciding),
@@ -59,8 +59,9 @@ class Builder:
             target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
-            peak_bytes=peak_bytes,
-            process_bytes=engine.process_bytes(peak_bytes, executables),
+            peak_bytes=bounds.peak_bytes,
+            process_bytes=bounds.process_bytes,
+            loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
@@ -71,7 +72,7 @@ class Builder:
         for earlier_name, earlier, build in self._builds:
             if earlier_name == name and earlier.hash == lowered.hash:
                 return build
-        build = lowered.start_build(engine_named(self.engine), self.numerics)
+        build = backend_for(self.engine).build(lowered.device_function, self.numerics)
         self._builds.append((name, lowered, build))
         return build
 

@@ -11,7 +11,6 @@ import msgspec
 import xxhash
 
 import meshcut
-from meshcut.backends.cpu import determinism
 from meshcut.backends.executable import Bundle
 from meshcut.ir import Region
 from meshcut.rules.registry import RULES
@@ -28,9 +27,7 @@ class Entry(msgspec.Struct, frozen=True):
 
 def key_for(*inputs: object) -> str:
     """`inputs` must have a repr that says everything about them."""
-    # XLA uses extensions of the compiling processor beyond the pinned instruction set, and machines may share a cache.
-    compiler = _own_code(Path(meshcut.__file__).parent), sorted(determinism.processor_flags())
-    return hashlib.sha256(repr((compiler, inputs)).encode()).hexdigest()[:32]
+    return hashlib.sha256(repr((_own_code(Path(meshcut.__file__).parent), inputs)).encode()).hexdigest()[:32]
 
 
 def can_hold(graph: Region) -> bool:

@@ -2,9 +2,8 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cached_property
 
-from meshcut.backends.emit import emit
 from meshcut.backends.executable import Bundle
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.planner.explain.explanation import Explanation
@@ -55,12 +54,9 @@ class Compiled:
 
     def stablehlo(self, platform: str) -> str:
         """Returns the main function as a StableHLO module with standard collectives."""
-        from meshcut.backends.xla.build import lower
+        from meshcut.backends.xla.build import export
 
-        built = self.bundle.functions[main_name(self.bundle.functions)]
-        return str(
-            lower(partial(emit, self.program), built.inputs, built.outputs, built.donated, self.bundle.mesh, platform)
-        )
+        return str(export(self.main.device_function, platform))
 
     def text(self) -> str:
         """Returns the main function's per-device program as text."""

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
-from meshcut.backends.interface import engine_named
+from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
 from meshcut.compiler.building import Builder
 from meshcut.compiler.compiled import Compiled
@@ -62,16 +62,18 @@ def compile_function(
 
 
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
-    engine = engine_named(options.engine)
-    numerics = options.numerics or engine.detect_numerics()
+    platform = backend_for(options.engine).platform
+    numerics = options.numerics or platform.detect_numerics()
     described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}
-    key = cache.key_for(described, mesh, cap_bytes, replace(options, memory=None, numerics=numerics))
+    key = cache.key_for(
+        platform.compiler_identity(), described, mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
+    )
     uses_cache = options.cache and all(cache.can_hold(each.graph) for each in functions.values())
     if uses_cache and (entry := cache.load(key)):
         text = entry.plan_file
         return Compiled(entry.bundle, text, cap_bytes, lambda: PlanFile.decode(text).replay(functions, mesh))
 
-    engine.warm_up(numerics, len(functions))
+    platform.warm_up(numerics, len(functions))
     builder = Builder(functions, options.engine, numerics, cap_bytes)
     if options.replay is not None:
         built = builder.build_planned(PlanFile.decode(options.replay).replay(functions, mesh))

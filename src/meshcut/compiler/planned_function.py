@@ -1,13 +1,12 @@
 """A function with all the compiler's choices made: first as a candidate, and then lowered to a per-device program."""
 
 from collections.abc import Mapping, Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import cached_property, partial
 
 from meshcut.backends.emit import emit
-from meshcut.backends.executable import Executable, Leaf
-from meshcut.backends.interface import Engine, Numerics
+from meshcut.backends.executable import Leaf
+from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.keys import stored_sharding, stored_type
@@ -67,12 +66,13 @@ class PlannedFunction(Candidate):
     def state_shardings(self) -> list[Sharding]:
         return [param.sharding for param in self.program.main.params[: self.function.carried]]
 
-    def start_build(self, engine: Engine, numerics: Numerics) -> Future[Executable]:
-        """Starts compiling the program to an executable, in the background."""
+    @property
+    def device_function(self) -> DeviceFunction:
+        """The program in the form in which a backend builds it."""
         function, main = self.function, self.program.main
         inputs, outputs = _leaves(function.inputs, main.params), _leaves(function.outputs, main.results)
         trace = partial(emit, self.program)
-        return engine.start_build(trace, inputs, outputs, function.carried, self.problem.mesh, self.target, numerics)
+        return DeviceFunction(trace, tuple(inputs), tuple(outputs), function.carried, self.problem.mesh, self.target)
 
 
 def main_name(functions: Mapping[str, object]) -> str:

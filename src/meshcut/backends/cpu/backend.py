@@ -1,53 +1,35 @@
-"""What `engines.emit` needs from the native engine while it traces a per-device program."""
+"""The CPU backend's implementation of `Backend`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping
+from concurrent.futures import Future
 
-import jax
-
-from meshcut.backends.cpu.hlo.ordering import placeholder
-from meshcut.backends.cpu.kernels import KERNELS
-from meshcut.backends.cpu.transport.ops import Collectives, Moves, Pending
-from meshcut.backends.cpu.transport.streams import NativeStreams
+from meshcut.backends.cpu.device import CpuDevice
+from meshcut.backends.cpu.platform import PinnedCpuPlatform
+from meshcut.backends.cpu.transport.message_plan import buffer_bytes
+from meshcut.backends.executable import Executable
+from meshcut.backends.interface import DeviceFunction, DeviceSetup, MemoryBounds, Numerics
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
 
-class Backend(Collectives):
-    """The rank and the transport's token are arguments of the executable, so one executable serves every device.
+class CpuBackend:
+    """Compiles one single-device executable for all ranks, whose collectives are calls into the C++ transport."""
 
-    Collectives already wait for every product before them (rewrite/order.py), so `after` is not needed.
-    """
+    def __init__(self) -> None:
+        self.platform = PinnedCpuPlatform()
 
-    def __init__(self, mesh: Mesh, target: Target, token: jax.Array, rank: jax.Array) -> None:
-        super().__init__(mesh, target)
-        self._first_token = token
-        self._rank = rank
-        self.streams = NativeStreams(self)
+    def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        from meshcut.backends.cpu.build import lower  # It imports most of the compiler, which workers do not need.
 
-    def start(self) -> jax.Array:
-        return self._first_token
+        self.platform.warm_up(numerics, 1)
+        return self.platform.compile(lower(function, self.platform), function, numerics)
 
-    def rank(self) -> jax.Array:
-        return self._rank
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
+        """Adds the transport's message buffers, which outlast a call and serve all the functions."""
+        buckets = [bucket for executable in functions.values() for bucket in executable.collectives]
+        message_bytes = buffer_bytes(buckets, mesh, target)
+        bounds = self.platform.memory(functions, held_bytes + message_bytes)
+        return bounds._replace(loaded_process_bytes=bounds.loaded_process_bytes + message_bytes)
 
-    def transfer(
-        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
-    ) -> tuple[jax.Array, list[jax.Array]]:
-        return super().transfer(token, moves, [placeholder()], when)
-
-    def begin(
-        self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
-    ) -> tuple[jax.Array, Pending]:
-        return super().begin(token, moves, [placeholder()], when)
-
-    def finish(
-        self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()
-    ) -> tuple[jax.Array, list[jax.Array]]:
-        return super().finish(token, pending, [placeholder()])
-
-    def final_checks(self, token: jax.Array, may_diverge: bool) -> list[jax.Array]:
-        """None are needed, since the transport checks every message against the collective that it arrives in."""
-        return []
-
-    def kernel(self, primitive_name: str) -> Callable[..., jax.Array] | None:
-        return KERNELS.get(primitive_name)
+    def open_device(self, setup: DeviceSetup) -> CpuDevice:
+        return CpuDevice(setup, self.platform)

@@ -1,80 +1,126 @@
-"""The worker's side: loads a bundle's executables, without tracing or compiling, and calls them.
-
-Importing this starts no thread and creates no backend, so workers can be forked afterwards.
-"""
+"""The CPU backend's implementation of `Device`."""
 
 import os
 from collections.abc import Sequence
-from functools import cache
 
-import jax
+import msgspec
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.backends.cpu import determinism, kernels, memory  # noqa: F401  (two register FFI targets)
-from meshcut.backends.cpu.transport import ops  # noqa: F401  (two register FFI targets)
-from meshcut.backends.cpu.transport.transport import Transport
+from meshcut.backends.cpu.runner import Runner, process_client
+from meshcut.backends.cpu.transport.transport import Address, Transport
 from meshcut.backends.executable import Bundle
-from meshcut.backends.loaded import Block, LoadedFunctions
-from meshcut.errors import MeshcutError
-from meshcut.jax_compat import CpuRuntime
+from meshcut.backends.interface import Block, CollectiveTime, DeviceFault, DeviceSetup, FaultKind, Platform, Waits
+from meshcut.errors import BadInput
+
+CONNECT_TIMEOUT_S = 8.0
+"""The first timeout, which lets a link that is cut during a recovery abort in time. It doubles after each failure."""
+MAX_CONNECT_DOUBLINGS = 3
+COMFORTABLE_WORKERS_PER_CORE = 4
+"""With more workers on each core than this, the timeout grows in proportion."""
 
 
-@cache
-def _runtime() -> CpuRuntime:
-    enlarge_loader_stacks()
-    return CpuRuntime()
+class CpuDevice:
+    """Runs executables on the C++ transport. After an abort it keeps its loaded code, and connects again."""
 
+    survives_abort = True
 
-def enlarge_loader_stacks() -> None:
-    """Lets clients that are created from now on load programs with thousands of kernels (native/cpu_kernels/stacks.h)."""  # noqa: E501
-    _kernels.enlarge_loader_stacks("libjax_common.so")
+    def __init__(self, setup: DeviceSetup, platform: Platform) -> None:
+        self._platform = platform
+        try:
+            self.transport = Transport(
+                setup.secret,
+                machine=setup.machine,
+                host=setup.bind_host,
+                advertise=setup.advertised_host,
+                ports=setup.ports,
+                silence_s=setup.silence_s,
+            )
+        except OSError as error:
+            raise BadInput(
+                f"A worker cannot listen on {setup.bind_host}: {error}. Give --ports a wider range."
+            ) from None
+        self.endpoint = msgspec.msgpack.encode(self.transport.address)
+        self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
+        self._failed_connects = 0
+        self._planned_rank: int | None = None
+        self._connected_generation = 0
+        self._beats = 0
+        platform.prepare_worker()
+        process_client()  # Created now, while the compiler is still at work.
+        if setup.cores_path and setup.workers_per_core <= 1:
+            share_cores(setup.cores_path, self.transport)
 
+    def load(self, bundle: Bundle) -> None:
+        self._bundle = bundle
+        self._runner = Runner(bundle, self.transport, self._platform)
+        self._planned_rank = None
 
-def warm() -> None:
-    """Does what needs no bundle, and takes over XLA's memory for the rest of the process's life."""
-    _kernels.route_to_pool("libjax_common.so")
-    _runtime()
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
+        if rank != self._planned_rank:
+            self.transport.load(self._bundle, rank)
+            self._runner.rank = self._planned_rank = rank
+        peers = [msgspec.msgpack.decode(endpoint, type=Address) for endpoint in endpoints]
+        timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
+        self._failed_connects += 1
+        try:
+            self.transport.connect(run, generation, peers, timeout_s)
+            self._failed_connects = 0
+        finally:
+            self._connected_generation = (
+                generation  # Until now, the transport's fault was that of the generation before.
+            )
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        return self._runner.call(function, blocks)
+
+    def put(self, array: np.ndarray) -> Block:
+        return self._runner.put(array)
+
+    def view(self, block: Block) -> np.ndarray:
+        return self._runner.view(block)
+
+    def sent_bytes(self) -> int:
+        return self.transport.progress().sent_bytes
+
+    def stalled_s(self) -> float:
+        return self.transport.progress().stalled_s
+
+    def record_collectives(self, capacity: int) -> None:
+        self.transport.record_spans(capacity)
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        return self.transport.take_spans()
+
+    def extend_lease(self, until: float) -> None:
+        self.transport.lease_until(until)
+
+    def halt(self, generation: int, reason: str) -> None:
+        self.transport.abort(reason, generation=generation)
+
+    def fault(self, generation: int) -> DeviceFault | None:
+        found = self.transport.fault() if generation == self._connected_generation else None
+        if found is None:
+            return None
+        kind = FaultKind.DIVERGENCE if found.kind == "diverged" else FaultKind.LINK
+        return DeviceFault(kind, found.reason, found.suspect)
+
+    def sample_waits(self, generation: int) -> Waits:
+        if generation != self._connected_generation:
+            return Waits()
+        # A thread that has not woken since the last sample may only be starved of a core.
+        progress = self.transport.progress()
+        has_woken, self._beats = progress.beats != self._beats, progress.beats
+        return Waits(self.transport.link_silence_s(), progress.waited_s if has_woken else 0.0)
+
+    def progress_counter(self) -> int:
+        progress = self.transport.progress()
+        return progress.sequence + progress.beats
 
 
 def share_cores(table_path: str, transport: Transport) -> None:
-    """Lends this worker's core while it waits, and borrows one for its products, among all who name this file."""
+    """Lets the workers that name the same file use each other's idle cores (native/cpu_kernels/spare_thread.h)."""
     if (os.cpu_count() or 1) <= _kernels.MOST_CORES:
         with open(table_path, "r+b") as table:
             table.truncate(_kernels.CORE_TABLE_BYTES)
             transport.offer_cores(_kernels.share_cores(table.fileno()))
-
-
-class Device:
-    """Runs a bundle's functions as one rank of the mesh."""
-
-    def __init__(self, bundle: Bundle, transport: Transport, rank: int = 0) -> None:
-        determinism.check(bundle.numerics, bundle.extensions)
-        warm()
-        _kernels.return_free_memory()  # What an earlier bundle left is not part of this one's bound.
-        self.rank = rank
-        self._transport = transport
-        if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
-            _runtime().load_lapack()
-        self._functions = LoadedFunctions(_runtime())
-        for name, executable in bundle.functions.items():
-            self._functions.load(name, executable)
-            _kernels.return_free_memory()
-
-    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
-        """Waits for the end, without the GIL. Donated blocks are gone afterwards, even if the call is aborted."""
-        extras = [self.put(self._transport.token), self.put(np.array(self.rank, np.int32))]
-        self._transport.next_invocation()
-        try:
-            return self._functions.call(name, [*blocks, *extras])
-        except jax.errors.JaxRuntimeError as error:
-            self._transport.raise_if_failed()
-            raise MeshcutError(f"Device {self.rank} could not run {name!r}: {error}") from None
-
-    def put(self, array: np.ndarray) -> Block:
-        """A copy, with the same dtype even if it has 64 bits."""
-        return self._functions.put(array)
-
-    def view(self, block: Block) -> np.ndarray:
-        """Read-only, and not a copy. Drop it before donating the block, or XLA will copy the block to keep it valid."""
-        return self._functions.view(block)

@@ -1,4 +1,4 @@
-"""Tells XLA about the C++ kernels, and offers those that replace a whole primitive."""
+"""Registers the C++ kernels with XLA, and wraps those that replace a whole JAX primitive."""
 
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -8,19 +8,24 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _kernels
+from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_product
 from meshcut.backends.cpu.hlo.ordering import placeholder
-from meshcut.backends.cpu.product import Axis, Strided, count, dense_strides, dot_product
 from meshcut.jax_compat import unrolled_threefry
 
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
 
+USING_THE_WORKSPACE = {"meshcut_contract", "meshcut_ragged_contract", "meshcut_transpose"}
+"""The kernels that pack their operands into a workspace of `_kernels.WORKSPACE_BYTES`."""
 MOST_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
 
 
 def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params) -> jax.Array:
-    """Multiplies each group by itself. JAX's lowering for CPUs multiplies every row with every group's matrix."""
+    """Multiplies each group of rows with its own matrix only.
+
+    JAX's lowering for CPUs multiplies every row with every group's matrix. It remains the fallback for unusual cases.
+    """
 
     def dense(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array) -> jax.Array:
         return jax.lax.ragged_dot_general(lhs, rhs, sizes, **params)
@@ -59,8 +64,11 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
 
 
 def threefry2x32(key0: jax.Array, key1: jax.Array, firsts: jax.Array, seconds: jax.Array) -> Sequence[jax.Array]:
-    """Spelled out, each draw is some 300 instructions to compile and to keep loaded. But a call stores its counters,
-    so large draws are still spelled out, for XLA to fuse."""
+    """Computes JAX's default random bits, by calling a kernel if the draw is small.
+
+    Written out in HLO, each draw is about 300 instructions to compile and to keep loaded. A kernel must store its
+    counters, however, so large draws are still written out, and XLA fuses them.
+    """
     if key0.size != 1 or key1.size != 1 or firsts.size > MOST_STORED_COUNTERS:
         return unrolled_threefry(*jnp.broadcast_arrays(key0, key1, firsts, seconds))
     call = jax.ffi.ffi_call("meshcut_threefry", [firsts, seconds], input_output_aliases={2: 0, 3: 1})

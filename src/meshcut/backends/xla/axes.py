@@ -1,4 +1,8 @@
-"""A Meshcut mesh as a JAX mesh, with one axis for each part, so that a collective can name any set of parts."""
+"""Presents a Meshcut mesh to JAX, with one JAX axis for each sub-axis, so that a collective can name any of them.
+
+For example, the mesh data=4, model=2 has three sub-axes of size 2, which JAX knows as "data@4", "data@2" and "model@1".
+The number is the sub-axis's stride in ranks.
+"""
 
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -12,16 +16,17 @@ from meshcut.sharding import Mesh, SubAxis
 
 
 def names(sub_axes: Iterable[SubAxis]) -> tuple[str, ...]:
+    """Returns the names of sub-axes in the JAX mesh."""
     return tuple(f"{sub_axis.axis}@{sub_axis.stride}" for sub_axis in sub_axes)
 
 
 def all_names(mesh: Mesh) -> tuple[str, ...]:
-    """Indexed by these, a device's position is its rank."""
+    """Returns all axes of the JAX mesh. A device's index along them is its rank."""
     return names(mesh.sub_axes) or ("only",)
 
 
 def stacked(mesh: Mesh, devices: Sequence[Any] | None = None) -> NamedSharding:
-    """JAX sees each array as a stack of blocks, one for each rank. It never learns what they are blocks of."""
+    """Returns the sharding of a stack of blocks with one block for each rank, on `devices` or on an abstract mesh."""
     shape, spec = tuple(sub_axis.size for sub_axis in mesh.sub_axes) or (1,), PartitionSpec(all_names(mesh))
     if devices is None:
         return NamedSharding(abstract_mesh(dict(zip(all_names(mesh), shape, strict=True))), spec)

@@ -1,94 +1,61 @@
-"""From a traceable per-device function to one executable for the whole mesh. No device and no array is needed."""
+"""Lowers a per-device function to one StableHLO module for the whole mesh.
 
-import io
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future
+Every argument and result is a stack of blocks, of which each device holds one, so XLA has nothing left to partition.
+"""
+
+from collections.abc import Callable
 
 import jax
 import numpy as np
 from jax.extend.mlir import ir
 
-from meshcut.backends import lowering
-from meshcut.backends.cpu import build as native_build
-from meshcut.backends.cpu import memory, xla
-from meshcut.backends.cpu.hlo import ordering, rewrite, util
-from meshcut.backends.executable import Constant, Executable, Leaf
+from meshcut.backends import lowering, mlir
+from meshcut.backends.assumptions import expect
+from meshcut.backends.interface import DeviceFunction, Lowered, Platform
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.backend import Backend
-from meshcut.jax_compat import to_stablehlo
-from meshcut.sharding import Mesh
-from meshcut.target import Target
-
-Trace = Callable[[Backend], Callable[..., Sequence[jax.Array]]]
+from meshcut.backends.xla.transfers import ShardMapCollectives
 
 GLOO_COPIES = 2
-"""Of the largest collective's operand, which Gloo may allocate while it reduces."""
+"""How many copies of a collective's operand Gloo is assumed to allocate at most."""
 COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "collective_permute", "reduce_scatter")
 
 
-def start(
-    trace: Trace,
-    inputs: Sequence[Leaf],
-    outputs: Sequence[Leaf],
-    donated: int,
-    mesh: Mesh,
-    target: Target,
-    numerics: Mapping[str, str],
-) -> Future[Executable]:
-    """Traces now and compiles in the background, so that several functions can compile at once."""
-    (module, constants), bytecode = _lower_for_workers(trace, inputs, outputs, donated, mesh), io.BytesIO()
-    module.operation.write_bytecode(bytecode)
-    scratch_bytes, targets = memory.scratch_bytes(module), native_build.ffi_targets(module)
-    messages = util.operations(module, *(f"stablehlo.{name}" for name in COLLECTIVES))
-    gloo_bytes = GLOO_COPIES * max((util.size_bytes(op.operands[0]) for op in messages), default=0)
-
-    def finish() -> Executable:
-        compiler = xla.Compiler.take(numerics)
-        try:
-            code = compiler.compile(bytecode.getvalue(), targets, mesh.size)
-        finally:
-            compiler.give_back()
-        allocated_bytes = scratch_bytes + gloo_bytes
-        return native_build.certified(code, inputs, outputs, donated, (), constants, allocated_bytes, mesh, target)
-
-    return native_build.in_background(finish)
+def lower(function: DeviceFunction, platform: Platform) -> Lowered:
+    """Returns the module that workers on this platform run."""
+    mesh, uses_gloo = function.mesh, platform.name == "cpu"
+    collectives = ShardMapCollectives(mesh, platform.name, checksums=uses_gloo)
+    with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
+        on_stacks = _on_stacks(function, collectives)
+        lowered = platform.lower(on_stacks, _stacked_inputs(function), function.donated, axes.stacked(mesh))
+    scratch_bytes = _gloo_scratch_bytes(lowered.module, mesh.size) if uses_gloo else 0
+    return lowered._replace(num_devices=mesh.size, collective_scratch_bytes=scratch_bytes)
 
 
-def lower(
-    trace: Trace, inputs: Sequence[Leaf], outputs: Sequence[Leaf], donated: int, mesh: Mesh, platform: str = "cpu"
-) -> ir.Module:
-    """Every argument and result is a stack of blocks, of which a device has one. XLA has nothing left to partition."""
-    if platform == "cpu":
-        return _lower_for_workers(trace, inputs, outputs, donated, mesh)[0]
-    sharding = axes.stacked(mesh)
-    function = axes.on_stacks(trace(Backend(mesh)), sharding)
-    with lowering.dtypes_of([*inputs, *outputs]):
-        jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-        module = to_stablehlo(jitted.trace(*_stacks(inputs, mesh)), platform)
-    protect_slices(module)
+def export(function: DeviceFunction, platform_name: str) -> ir.Module:
+    """Returns a self-contained module for "cpu", "cuda" or "tpu". That platform need not be installed."""
+    on_stacks = _on_stacks(function, ShardMapCollectives(function.mesh, platform_name))
+    sharding, donated = axes.stacked(function.mesh), range(function.donated)
+    with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
+        jitted = jax.jit(on_stacks, out_shardings=sharding, donate_argnums=donated, keep_unused=True)
+        module = lowering.to_stablehlo(jitted.trace(*_stacked_inputs(function)), platform_name)
+    lowering.keep_slices_apart(module)
     return module
 
 
-def _lower_for_workers(
-    trace: Trace, inputs: Sequence[Leaf], outputs: Sequence[Leaf], donated: int, mesh: Mesh
-) -> tuple[ir.Module, tuple[Constant, ...]]:
-    """On CPUs, local arithmetic is the native engine's, with its pinned numerics and its bounds on memory."""
-    sharding = axes.stacked(mesh)
-    function = axes.on_stacks(trace(Backend(mesh, checksums=True)), sharding)
-    with lowering.dtypes_of([*inputs, *outputs]):
-        module, constants = lowering.lower_for_workers(function, _stacks(inputs, mesh), donated, sharding)
-    rewrite(module)
-    return module, constants
+def _on_stacks(function: DeviceFunction, collectives: ShardMapCollectives) -> Callable[..., list[jax.Array]]:
+    return axes.on_stacks(function.trace(collectives), axes.stacked(function.mesh))
 
 
-def _stacks(leaves: Sequence[Leaf], mesh: Mesh) -> list[jax.ShapeDtypeStruct]:
-    sharding = axes.stacked(mesh)
+def _stacked_inputs(function: DeviceFunction) -> list[jax.ShapeDtypeStruct]:
+    mesh, sharding = function.mesh, axes.stacked(function.mesh)
     return [
-        jax.ShapeDtypeStruct((mesh.size, *leaf.block_shape), np.dtype(leaf.dtype), sharding=sharding) for leaf in leaves
+        jax.ShapeDtypeStruct((mesh.size, *leaf.block_shape), np.dtype(leaf.dtype), sharding=sharding)
+        for leaf in function.inputs
     ]
 
 
-def protect_slices(module: ir.Module) -> None:
-    """The one rewrite without which XLA gives wrong answers."""
-    with module.context, ir.Location.unknown():
-        ordering.keep_slices_apart(module)
+def _gloo_scratch_bytes(module: ir.Module, num_devices: int) -> int:
+    """Estimates what Gloo allocates for the module's largest collective."""
+    found = mlir.operations(module, *(f"stablehlo.{name}" for name in COLLECTIVES))
+    expect(found or num_devices == 1, "the collective that compares checksums can be found in the module")
+    return GLOO_COPIES * max((mlir.size_bytes(op.operands[0]) for op in found), default=0)

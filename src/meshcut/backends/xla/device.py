@@ -1,53 +1,189 @@
-"""The worker's side: joins `jax.distributed`, and calls a bundle's executables without tracing or compiling."""
+"""The XLA backend's implementation of `Device`.
 
-from collections.abc import Sequence
+A collective on Gloo or NCCL cannot be interrupted. So calls run on a separate thread, which the worker abandons when
+the step is aborted. The worker then reports the abort, and its agent replaces the process.
+"""
 
+import contextlib
+import functools
+import itertools
+import os
+import socket
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
+
+import jax
 import numpy as np
 
-from meshcut.backends.cpu import device as native_device
-from meshcut.backends.cpu import memory
 from meshcut.backends.executable import Bundle
-from meshcut.backends.loaded import Block, LoadedFunctions
-from meshcut.errors import MeshcutError
-from meshcut.jax_compat import GlooRuntime
+from meshcut.backends.interface import Block, CollectiveTime, DeviceFault, DeviceSetup, FaultKind, Platform, Waits
+from meshcut.backends.xla.coordination import start_relay
+from meshcut.backends.xla.gloo_client import start_coordination_service
+from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
+from meshcut.backends.xla.monitors.link_monitor import LinkMonitor, listen_for_probes
+from meshcut.backends.xla.monitors.paused_threads import PausedThreads
+from meshcut.backends.xla.runner import Corrupted, Diverged, Runner
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc.address import Address
+
+T = TypeVar("T")
+
+CONNECT_TIMEOUT_S = 120.0
+DIAGNOSIS_WAIT_S = 1.0
+"""How long a worker whose collective failed waits to hear from its agent, which may know which rank is at fault."""
+COMMUNICATION_CODES = ("UNKNOWN", "UNAVAILABLE", "DEADLINE_EXCEEDED")
+"""The status codes with which XLA passes on a failure of its collectives library or of the coordination service."""
 
 
-class Diverged(MeshcutError):
-    """The workers did not all issue the same collectives."""
+class _Monitors(NamedTuple):
+    """What the control thread samples with each heartbeat, once the worker knows its peers."""
+
+    links: LinkMonitor
+    threads: PausedThreads
+    progress: GlooProgress
 
 
-class Corrupted(MeshcutError):
-    """A message between two workers did not match its checksum."""
+class XlaDevice:
+    """Runs executables on `jax.distributed`. It connects once, and cannot be used again after an abort."""
 
+    survives_abort = False
 
-class Device:
-    """One for a process's whole life: JAX cannot leave a group whose other members may be gone."""
+    def __init__(self, setup: DeviceSetup, platform: Platform) -> None:
+        self._setup, self._platform = setup, platform
+        self._port = _reserve_port(setup)
+        self.endpoint = str(Address(setup.advertised_host, self._port.getsockname()[1])).encode()
+        self._thread = ThreadPoolExecutor(1, "jax")
+        self._changed = threading.Condition()
+        self._halted: str | None = None
+        self._fault: DeviceFault | None = None
+        self._progress_counter = 0
+        self._monitors: _Monitors | None = None
+        self._call_numbers = itertools.count()
+        self._running_call: int | None = None
+        platform.prepare_worker()
+        with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
+            os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
-    def __init__(self, bundle: Bundle, rank: int, service_address: str, own_host: str) -> None:
-        """Returns when every rank has joined."""
-        native_device.enlarge_loader_stacks()
-        self._runtime = GlooRuntime(service_address, rank, bundle.mesh.size, own_host)
-        if any(memory.uses_lapack(executable) for executable in bundle.functions.values()):
-            self._runtime.load_lapack()
-        self._functions = LoadedFunctions(self._runtime)
-        for name, executable in bundle.functions.items():
-            self._functions.load(name, executable)
-        self._output_counts = {name: len(each.outputs) for name, each in bundle.functions.items()}
+    def load(self, bundle: Bundle) -> None:
+        self._platform.check_machine(bundle)
+        self._bundle = bundle
 
-    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
-        """It cannot be interrupted."""
-        results, count = self._functions.call(name, blocks), self._output_counts[name]
-        agreed, intact = map(self.view, results[count:])  # See Backend.final_checks.
-        if not agreed:
-            raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
-        if not intact:
-            raise Corrupted(
-                f"a message between workers was damaged on the way in {name!r}: its checksum does not match"
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
+        addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
+        service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
+        self._rank, self._sampled_at = rank, time.monotonic()
+        progress = GlooProgress(addresses, calling_thread)
+        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), progress)
+        if rank == 0:
+            self._port.close()
+            self._service = start_coordination_service(
+                str(Address(self._setup.bind_host, service.port)), len(endpoints)
             )
-        return results[:count]
+        else:
+            listen_for_probes(self._port)  # Not sooner: on rank 0, the relays would take this socket for the service.
+        relay = str(start_relay(service))
+        join = functools.partial(Runner, self._bundle, self._platform, rank, relay, self._setup.advertised_host)
+        self._runner = self._run(join, CONNECT_TIMEOUT_S)
+
+    def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        try:
+            return self._run(lambda: self._runner.call(function, blocks), float("inf"))
+        except (Diverged, Corrupted) as error:
+            self._fault = DeviceFault(
+                FaultKind.DIVERGENCE if isinstance(error, Diverged) else FaultKind.LINK, str(error)
+            )
+            raise
 
     def put(self, array: np.ndarray) -> Block:
-        return self._functions.put(array[None])
+        return self._runner.put(array)
 
     def view(self, block: Block) -> np.ndarray:
-        return self._functions.view(block)[0, ...]
+        return self._runner.view(block)
+
+    def sent_bytes(self) -> int:
+        return self._monitors.progress.sent_bytes() if self._monitors else 0
+
+    def stalled_s(self) -> float:
+        return 0.0
+
+    def record_collectives(self, capacity: int) -> None:
+        """Does nothing, because XLA does not show when its collectives run."""
+
+    def take_collectives(self) -> Sequence[CollectiveTime]:
+        return []
+
+    def extend_lease(self, until: float) -> None:
+        """Does nothing, because collectives cannot check a lease. The control thread halts the device when it ends."""
+
+    def halt(self, generation: int, reason: str) -> None:
+        with self._changed:
+            self._halted = reason
+            self._changed.notify_all()
+
+    def fault(self, generation: int) -> DeviceFault | None:
+        return self._fault
+
+    def sample_waits(self, generation: int) -> Waits:
+        if self._monitors is None:
+            return Waits()
+        # Time is added up sample by sample, so that a pause of this process itself is blamed on nobody.
+        now, heartbeat_s = time.monotonic(), self._setup.heartbeat_s
+        elapsed_s, self._sampled_at = min(now - self._sampled_at, 2 * heartbeat_s), now
+        silence = self._monitors.links.longest_silence(elapsed_s)
+        if silence and silence.seconds >= self._setup.silence_s:
+            reason = f"nothing came over the link from the machine of rank {silence.peer} for {silence.seconds:.1f} s"
+            self._fault = DeviceFault(FaultKind.LINK, reason, silence.peer)
+        if self._monitors.threads.sample(elapsed_s) > self._setup.silence_s:
+            self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
+        # The last packet may have come at any time in the interval before the sample that saw it.
+        silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
+        return Waits(silence_s, self._monitors.progress.stalled_s(elapsed_s, self._running_call))
+
+    def progress_counter(self) -> int:
+        return self._progress_counter
+
+    def _run(self, work: Callable[[], T], timeout_s: float) -> T:
+        """Runs `work` on the calling thread of XLA, and waits for it until the step is aborted."""
+        deadline = time.monotonic() + timeout_s
+        future = self._thread.submit(work)
+        future.add_done_callback(self._wake)
+        with self._changed:
+            self._running_call = next(self._call_numbers)
+            while not future.done() and self._halted is None and time.monotonic() < deadline:
+                self._progress_counter += 1
+                self._changed.wait(self._setup.wakeup_s)
+            self._running_call = None
+            if self._halted is None:
+                error = future.exception() if future.done() else TimeoutError("the workers did not all connect in time")
+                if error is None:
+                    return future.result()
+                if not is_communication_failure(error):
+                    raise error
+                if not self._changed.wait_for(lambda: self._halted, DIAGNOSIS_WAIT_S):
+                    self._fault = DeviceFault(FaultKind.LINK, str(error).splitlines()[0])
+        raise MeshcutError(self._halted or str(error))
+
+    def _wake(self, _: Future) -> None:
+        with self._changed:
+            self._changed.notify_all()
+
+
+def is_communication_failure(error: BaseException) -> bool:
+    """Returns whether an error means that a peer or a link has failed, rather than this worker's own program."""
+    if isinstance(error, jax.errors.JaxRuntimeError):
+        return error.error_code_string in COMMUNICATION_CODES  # type: ignore[attr-defined]
+    return isinstance(error, TimeoutError)
+
+
+def _reserve_port(setup: DeviceSetup) -> socket.socket:
+    """Binds a port, for JAX's coordination service if this worker becomes rank 0, and otherwise for link monitors."""
+    reserved = socket.socket(socket.AF_INET6 if ":" in setup.bind_host else socket.AF_INET)
+    for port in setup.ports or [0]:
+        with contextlib.suppress(OSError):
+            reserved.bind((setup.bind_host, port))
+            return reserved
+    raise BadInput(f"A worker cannot listen on {setup.bind_host}. Check --host, or give --ports a wider range.")

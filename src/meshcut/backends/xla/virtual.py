@@ -10,11 +10,10 @@ import numpy as np
 from jax import lax
 from jax.extend.mlir import ir
 
-from meshcut.backends import blocks
+from meshcut.backends import blocks, lowering
 from meshcut.backends.emit import emit
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.backend import Backend
-from meshcut.backends.xla.build import protect_slices
+from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.errors import BadInput
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
 from meshcut.rules import ShardInfo
@@ -24,11 +23,11 @@ KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 """Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
 
 Disturb = Callable[[Any, Array, jax.Array], jax.Array]
-"""(backend, array, block) -> the block to go on with, after each instruction."""
+"""Takes the collectives, an instruction's result and its block, and returns the block to continue with."""
 
 
 def virtual_devices(count: int) -> list[Any]:
-    """JAX fixes its number of devices when it first computes, so call this before anything else does."""
+    """Returns `count` virtual CPU devices. JAX fixes their number when it first computes, so call this before that."""
     if jax.config.values["jax_num_cpu_devices"] < count:
         with contextlib.suppress(RuntimeError):
             jax.config.update("jax_num_cpu_devices", count)
@@ -42,9 +41,9 @@ def virtual_devices(count: int) -> list[Any]:
 
 
 class VirtualMesh:
-    """Call it with the program's arguments as NumPy arrays. Typed keys go in and come out as key data.
+    """A per-device program that can be called with whole NumPy arrays. Typed keys go in and come out as key data.
 
-    Padding in the arguments is NaN or wild integers. `disturb` may spoil that of every other array too.
+    The arguments' padding is filled with NaNs or random integers. `disturb` can do the same to every other array.
     """
 
     def __init__(
@@ -52,9 +51,9 @@ class VirtualMesh:
     ):
         self.program = program
         self.sharding = axes.stacked(program.mesh, virtual_devices(program.mesh.size))
-        backend = Backend(program.mesh)
-        observe = functools.partial(disturb, backend) if disturb else None
-        on_stacks = axes.on_stacks(emit(program, backend, observe), self.sharding)
+        collectives = ShardMapCollectives(program.mesh)
+        observe = functools.partial(disturb, collectives) if disturb else None
+        on_stacks = axes.on_stacks(emit(program, collectives, observe), self.sharding)
         self.lower = jax.jit(on_stacks).lower
         self.compiler_options = KEEPS_NANS | (compiler_options or {})
         self.function: Callable[..., list[jax.Array]] | None = None
@@ -68,7 +67,7 @@ class VirtualMesh:
         placed = jax.device_put(stacks, self.sharding)
         if self.function is None:
             lowered = self.lower(*placed)
-            protect_slices(cast(ir.Module, lowered.compiler_ir("stablehlo")))
+            lowering.keep_slices_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
             self.function = lowered.compile(self.compiler_options)
         results = jax.device_get(self.function(*placed))
         return [
@@ -77,13 +76,13 @@ class VirtualMesh:
         ]
 
 
-def poison_padding(backend: Any, array: Array, block: jax.Array) -> jax.Array:
-    """Overwrites a block's padding, on any engine. A right answer cannot depend on it."""
+def poison_padding(collectives: Any, array: Array, block: jax.Array) -> jax.Array:
+    """Overwrites a block's padding with values that would spoil any result that depended on them."""
     if array.sharding.is_even(array.type.shape):
         return block
     data = to_stored(block)
-    placed = ShardInfo(stored_type(array.type).shape, stored_sharding(array.sharding, array.type), backend.rank())
+    shard = ShardInfo(stored_type(array.type).shape, stored_sharding(array.sharding, array.type), collectives.rank())
     for dim, size in enumerate(array.type.shape):
-        if size % placed.num_shards(dim):
-            data = lax.select(placed.positions(dim) < size, data, blocks.poisonous(data.shape, data.dtype))
+        if size % shard.num_shards(dim):
+            data = lax.select(shard.positions(dim) < size, data, blocks.poisonous(data.shape, data.dtype))
     return from_stored(data, array.type)

@@ -33,6 +33,7 @@ from meshcut.runtime.input.ring import BatchRing, eval_leaves
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import BatchesReady, CannotLoad, Heartbeat, Load, MakeBatches, ToLoader
+from meshcut.threads import start_helper
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +54,7 @@ class BatchLoader:
 
     def run(self) -> None:
         """Serves the agent until it hangs up."""
-        processes.start_helper("heartbeat", self._send_heartbeats)
+        start_helper("heartbeat", self._send_heartbeats)
         try:
             program = self._load()
         except MeshcutError as error:

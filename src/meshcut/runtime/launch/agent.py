@@ -6,12 +6,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from meshcut import rpc
+from meshcut.backends.registry import check_engine
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, JobSource
 from meshcut.runtime.launch.request import Cluster
 from meshcut.runtime.os.supervisor import Done, Interrupted, Signals, Supervised, supervise
 from meshcut.runtime.protocol import Timing
-from meshcut.runtime.worker.engine import check_engine
 
 AGENT_PATIENCE_S = 3600.0
 """By default, `meshcut agent` gives up when no coordinator has answered for this long."""

@@ -9,12 +9,12 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import UNSET, UnsetType
 
+from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.telemetry.timeline import Tracing
-from meshcut.runtime.worker.engine import check_engine
 from meshcut.sharding import Mesh
 
 if TYPE_CHECKING:

@@ -15,6 +15,7 @@ import msgspec
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
+from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import JobSource
@@ -30,7 +31,6 @@ from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.telemetry.events import Observer
 from meshcut.runtime.telemetry.timeline import read_timeline
-from meshcut.runtime.worker.engine import check_engine
 
 
 class Stopped(MeshcutError):

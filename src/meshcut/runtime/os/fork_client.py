@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from meshcut.backends.cpu.determinism import worker_environment
+from meshcut.backends.registry import worker_environment
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
 

@@ -14,11 +14,11 @@ from typing import NoReturn
 
 import msgspec
 
+from meshcut.backends.registry import backend_for
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.fork_client import PACKET_BYTES, Exited, Fork, Forked, KillAll, KillChild, Notice
 from meshcut.runtime.worker import train_loop  # noqa: F401  (imported once, for all workers)
-from meshcut.runtime.worker.engine import import_engine
 
 ORPHAN_GRACE_S = 3.0
 """When the agent dies, its workers get this long to report their aborts."""
@@ -125,7 +125,7 @@ def main() -> None:
         return
     setup = msgspec.msgpack.decode(packet, type=ChildSetup)
     gc.disable()
-    import_engine(setup.engine)
+    backend_for(setup.engine)  # Imported once, for all workers.
     gc.freeze()  # Otherwise each child's collector would write to, and so copy, every page of these objects.
     gc.enable()
     server = Server(sock, setup)

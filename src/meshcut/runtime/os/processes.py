@@ -1,6 +1,5 @@
 """The Linux details of starting, watching and limiting processes."""
 
-import contextlib
 import ctypes
 import enum
 import mmap
@@ -13,18 +12,14 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+
+from meshcut.threads import HELPER_PREFIX, PAUSED_STATES, read_stat, read_status, thread_states
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-HELPER_PREFIX = "mc-"
-"""Threads with such a name do none of a worker's work, so their activity does not show that it is getting on."""
 
-_PAUSED = "Tt"
-"""A thread's state after a signal has stopped it, or a debugger."""
 _PR_SET_PDEATHSIG = 1
-_PR_SET_NAME = 15
 
 
 def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None) -> subprocess.Popen:
@@ -65,20 +60,6 @@ def wake_when_orphaned() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)
 
 
-def name_thread(name: str) -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_NAME, name.encode())
-
-
-def start_helper(name: str, target: Callable[[], None]) -> threading.Thread:
-    def run() -> None:
-        name_thread(HELPER_PREFIX + name)
-        target()
-
-    thread = threading.Thread(target=run, name=name, daemon=True)
-    thread.start()
-    return thread
-
-
 def describe_exit(code: int) -> str:
     """Describes a return code, which is negative for a signal. Most real-time signals have a number but no name."""
     if code >= 0:
@@ -87,32 +68,10 @@ def describe_exit(code: int) -> str:
     return f"was killed by {names.get(-code, f'signal {-code}')}"
 
 
-class ThreadState(NamedTuple):
-    id: int
-    name: str
-    runnable: bool
-    """It is running, or waiting for a core."""
-    paused: bool
-    cpu_s: float
-
-
-def threads(pid: int) -> Iterator[ThreadState]:
-    """Leaves out those that end meanwhile."""
-    try:
-        ids = os.listdir(f"/proc/{pid}/task")
-    except OSError:
-        return
-    for thread in ids:
-        with contextlib.suppress(OSError):
-            name, fields = _stat(f"/proc/{pid}/task/{thread}/stat")
-            cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-            yield ThreadState(int(thread), name, fields[0] == "R", fields[0] in _PAUSED, cpu_s)
-
-
 def activity(pid: int) -> tuple[bool, float]:
     """Whether any working thread is runnable, and if not, the processor seconds that they have used."""
     cpu_s = 0.0
-    for thread in threads(pid):
+    for thread in thread_states(pid):
         if not thread.name.startswith(HELPER_PREFIX):
             if thread.runnable:
                 return True, 0.0
@@ -163,7 +122,7 @@ class OwnThread:
 
 def is_paused(pid: int) -> bool:
     try:
-        return _stat(f"/proc/{pid}/stat")[1][0] in _PAUSED
+        return read_stat(f"/proc/{pid}/stat")[1][0] in PAUSED_STATES
     except OSError:
         return False
 
@@ -181,19 +140,14 @@ def own_sockets() -> Iterator[tuple[int, socket.socket]]:
                 yield status.st_ino, duplicate
 
 
-def times_slept(thread: int) -> int:
-    """Of a thread of this process. Waiting for a core does not count."""
-    return _status(f"/proc/self/task/{thread}/status", "voluntary_ctxt_switches")
-
-
 def process_age_s() -> float:
-    _, fields = _stat("/proc/self/stat")
+    _, fields = read_stat("/proc/self/stat")
     return time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")
 
 
 def memory_bytes(field: str) -> int:
     """A figure from the kernel's status of this process, such as VmHWM."""
-    return _status("/proc/self/status", field) * 1024
+    return read_status("/proc/self/status", field) * 1024
 
 
 def limit_memory_growth(growth_bytes: int) -> None:
@@ -230,13 +184,3 @@ class MemoryFile:
 
     def close(self) -> None:
         os.close(self.fd)
-
-
-def _status(path: str, field: str) -> int:
-    return next(int(line.split()[1]) for line in Path(path).read_text().splitlines() if line.startswith(f"{field}:"))
-
-
-def _stat(path: str) -> tuple[str, list[str]]:
-    with open(path, "rb", buffering=0) as file:
-        head, _, rest = file.read(1024).decode(errors="replace").rpartition(")")
-    return head.partition("(")[2], rest.split()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from meshcut.rpc import BlockingChannel, ChannelClosed
-from meshcut.runtime.os import processes
+from meshcut.threads import start_helper
 
 R = TypeVar("R")
 
@@ -21,7 +21,7 @@ class RequestQueue(Generic[R]):
 
     def __init__(self, channel: BlockingChannel, on_arrival: Callable[[R], None] = lambda _: None) -> None:
         self._requests: queue.SimpleQueue[R] = queue.SimpleQueue()
-        processes.start_helper("listen", lambda: self._listen(channel, on_arrival))
+        start_helper("listen", lambda: self._listen(channel, on_arrival))
 
     def next(self) -> R:
         """Waits for the next request."""

@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
@@ -21,7 +22,8 @@ from meshcut.runtime.protocol.messages import Cause, Failed, Fault, FromChild, H
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
 from meshcut.runtime.telemetry.events import append_lines, encode_event
 from meshcut.runtime.telemetry.timeline import Traced
-from meshcut.runtime.worker.engine import Engine, Waits
+from meshcut.runtime.worker.device import fault_of
+from meshcut.threads import start_helper
 
 T = TypeVar("T")
 
@@ -35,7 +37,7 @@ class GenerationOver(Exception):
 class AgentLink:
     def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
         self.lease = WorkerLease()
-        self.engine: Engine | None = None
+        self.device: Device | None = None
         self.disk_timer: DiskTimer | None = None
         self.saver: WriterWatchdog | None = None
         self._blocked = False
@@ -47,7 +49,7 @@ class AgentLink:
         self._unsent: deque[memoryview] = deque()
         self._progress_counter = 0
         self._congestion = CongestionGuard()
-        processes.start_helper("control", self._serve_agent)
+        start_helper("control", self._serve_agent)
 
     # For the working thread.
 
@@ -107,13 +109,13 @@ class AgentLink:
                 match effect:
                     case Tell(message):
                         self.tell(message)
-                    case Halt(generation, reason) if self.engine:
-                        self.engine.halt(generation, reason)
+                    case Halt(generation, reason) if self.device:
+                        self.device.halt(generation, reason)
                     case Record(name, fields):
                         append_lines(self._setup.run_dir, encode_event(name, fields))
             if (lease := self.lease.current) is not before:
-                if lease and self.engine:
-                    self.engine.extend_lease(lease.lease_until)
+                if lease and self.device:
+                    self.device.extend_lease(lease.lease_until)
                 self._changed.notify_all()
 
     # The thread itself.
@@ -161,13 +163,13 @@ class AgentLink:
     def _send_heartbeat(self) -> None:
         self.apply(Tick())
         lease, waits, looked_at = self.lease.current, Waits(), time.monotonic()
-        if lease and self.engine:
-            waits = self.engine.look(lease.generation)
-            if fault := self.engine.fault(lease.generation):
+        if lease and self.device:
+            waits = self.device.sample_waits(lease.generation)
+            if fault := fault_of(self.device, lease.generation):
                 self.apply(Failed(lease.generation, fault))
         if self._blocked and lease and not processes.is_paused(os.getpid()):  # That is the working thread's state.
             self._progress_counter += 1
-        progress_counter = self._progress_counter + (self.engine.pulse() if self.engine else 0)
+        progress_counter = self._progress_counter + (self.device.progress_counter() if self.device else 0)
         saver_hung_s = self.saver.hung_s() if self.saver else 0.0
         disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
         self.tell(

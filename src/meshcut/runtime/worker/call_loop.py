@@ -9,13 +9,14 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.executable import Bundle
+from meshcut.backends.interface import Device
 from meshcut.errors import MeshcutError
 from meshcut.rpc import BlockingChannel
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import Endpoint, Message
-from meshcut.runtime.worker.engine import Engine, start_engine
+from meshcut.runtime.worker.device import fault_of, open_device
 
 
 class LoadBundle(Message, frozen=True):
@@ -60,34 +61,34 @@ Request = LoadBundle | Call
 Reply = Listening | Returned | Raised
 
 
-def _call(engine: Engine, bundle: Bundle, call: Call) -> Returned:
+def _call(device: Device, bundle: Bundle, call: Call) -> Returned:
     leaves = bundle.functions[call.function].inputs
     inputs = [
-        engine.put(np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape))
+        device.put(np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape))
         for leaf, data in zip(leaves, call.blocks, strict=True)
     ]
-    sent_before = engine.sent_bytes()
-    blocks = [engine.view(block).tobytes() for block in engine.call(call.function, inputs)]
-    return Returned(tuple(blocks), engine.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
+    sent_before = device.sent_bytes()
+    blocks = [device.view(block).tobytes() for block in device.call(call.function, inputs)]
+    return Returned(tuple(blocks), device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs a pool's worker in a process that the fork server has just made."""
     channel = BlockingChannel(sock, Request)
     requests = RequestQueue[Request](channel)
-    engine = start_engine(setup)
-    channel.send(Listening(engine.endpoint, engine.survives_abort))
+    device = open_device(setup)
+    channel.send(Listening(device.endpoint, device.survives_abort))
     generation = 0
     while True:
         try:
             match requests.next():
                 case LoadBundle(generation, rank, endpoints):
                     bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
-                    engine.load(bundle)
-                    engine.connect(setup.agent, generation, rank, endpoints)
+                    device.load(bundle)
+                    device.connect(setup.agent, generation, rank, endpoints)
                     channel.send(Returned())
                 case Call() as call:
-                    channel.send(_call(engine, bundle, call))
+                    channel.send(_call(device, bundle, call))
         except Exception as error:
             reason = str(error) if isinstance(error, MeshcutError) else f"{type(error).__name__}: {error}"
-            channel.send(Raised(reason, is_consequence=engine.fault(generation) is not None))
+            channel.send(Raised(reason, is_consequence=fault_of(device, generation) is not None))

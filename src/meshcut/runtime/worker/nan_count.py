@@ -5,9 +5,9 @@ from collections.abc import Callable, Sequence
 import ml_dtypes
 import numpy as np
 
+from meshcut.backends.interface import Block
 from meshcut.checkpoint import Schema
 from meshcut.runtime.protocol.messages import NanChanges
-from meshcut.runtime.worker.engine import Block
 
 CHUNK_ELEMENTS = 1 << 14
 """Arrays are counted in chunks of this size, which bounds the scratch memory."""

@@ -19,6 +19,7 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.telemetry.timeline import Recorder
+from meshcut.threads import start_helper
 
 
 class Snapshot:
@@ -42,7 +43,7 @@ class Snapshot:
         self._watchdog = watchdog
         self._holds: tuple[int, Save] | None = None
         self._jobs: queue.SimpleQueue[tuple[int, Save, SaveReport]] = queue.SimpleQueue()
-        processes.start_helper("save", self._write_forever)
+        start_helper("save", self._write_forever)
 
     def holds(self, rank: int, save: Save) -> bool:
         """Returns whether the blocks are this rank's part of this save."""

@@ -20,6 +20,7 @@ import numpy as np
 
 from meshcut import checkpoint
 from meshcut.backends.executable import Leaf
+from meshcut.backends.interface import Block, Device
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup, Program
 from meshcut.runtime.input.ring import BatchReader, BatchRing
@@ -30,7 +31,7 @@ from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
-from meshcut.runtime.worker.engine import Block, Engine, start_engine
+from meshcut.runtime.worker.device import IdleMemoryTooLarge, check_idle_memory, fault_of, open_device
 from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.snapshot import Snapshot
 
@@ -43,10 +44,10 @@ BACKSTOP_SLACK_BYTES = 256 << 20
 class Worker:
     """Holds one rank's blocks of the state, and runs the compiled functions on them."""
 
-    def __init__(self, agent_link: AgentLink, setup: ChildSetup, engine: Engine, program: Program) -> None:
+    def __init__(self, agent_link: AgentLink, setup: ChildSetup, device: Device, program: Program) -> None:
         self._agent_link = agent_link
         self._setup = setup
-        self._engine = engine
+        self._device = device
         self._program = program
         self._bundle = bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
@@ -55,7 +56,7 @@ class Worker:
         """The most that any one step has sent."""
         self._busy_s = 0.0
         """A moving average of the time that a step takes, not counting waits for other workers."""
-        engine.load(bundle)
+        device.load(bundle)
         self._is_memory_limited = False
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
@@ -68,7 +69,7 @@ class Worker:
     def serve(self) -> None:
         """Takes part in one generation after another. It never returns."""
         while True:
-            self._agent_link.tell(m.Ready(self._engine.endpoint))
+            self._agent_link.tell(m.Ready(self._device.endpoint))
             join = self._agent_link.next_request()
             assert isinstance(join, m.Join)
             generation = join.lease.generation
@@ -76,23 +77,26 @@ class Worker:
                 self._run_generation(generation, join)
             except GenerationOver:
                 pass
+            except IdleMemoryTooLarge as error:
+                self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
+                self._agent_link.wait(lambda: None)
             except Exception as error:
                 self._agent_link.apply(m.Failed(generation, self._diagnose(generation, join.rank, error)))
             self._state = []
-            if not self._engine.survives_abort:
+            if not self._device.survives_abort:
                 self._agent_link.tell(m.NeedsRestart())
                 self._agent_link.wait(lambda: None)
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         rank, start = join.rank, join.start
-        """Trains until the generation is aborted, which raises GenerationOver or the engine's own error."""
+        """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         with self._agent_link.blocking_io(), span("connect", start.step + 1):
-            self._engine.connect(self._program.id, generation, rank, start.endpoints)
-        if (
-            not self._is_memory_limited
-        ):  # Only now, because the stacks of the threads that connecting starts would count.
+            self._device.connect(self._program.id, generation, rank, start.endpoints)
+        if not self._is_memory_limited:
+            check_idle_memory(self._bundle)
+            # The limit is set only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
             self._is_memory_limited = True
         with span("restore", start.step + 1):
@@ -100,7 +104,7 @@ class Worker:
                 self._restore(generation, rank, start.checkpoint)
             else:
                 self._initialise(generation, rank)
-        nans = NanCounter(self._schema, rank, self._engine.view)
+        nans = NanCounter(self._schema, rank, self._device.view)
         nans.changes(self._state)  # NaNs that the state starts with are not gained.
         step, saved = start.step, False
         while True:
@@ -108,7 +112,7 @@ class Worker:
                 turn = self._await_turn(generation, step, saved)
             if turn == "save":
                 with span("snapshot", step):
-                    views = map(self._engine.view, self._state)
+                    views = map(self._device.view, self._state)
                     self._snapshot.save(rank, checkpoint.Save(generation, step), views, self._sent_bytes, self._busy_s)
                 saved = True
             else:
@@ -130,12 +134,12 @@ class Worker:
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
-        engine, count = self._engine, len(self._state)
-        sent_before, stalled_before_s, began_at = engine.sent_bytes(), engine.stalled_s(), time.monotonic()
+        device, count = self._device, len(self._state)
+        sent_before, stalled_before_s, began_at = device.sent_bytes(), device.stalled_s(), time.monotonic()
         results = self._call("step", step, batches)
         self._state = results[:count]
-        self._sent_bytes = max(self._sent_bytes, engine.sent_bytes() - sent_before)
-        busy_s = time.monotonic() - began_at - (engine.stalled_s() - stalled_before_s)
+        self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
+        busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
         metrics, evaluation = self._metrics(rank, self._bundle.metrics, results[count:]), None
         del results
@@ -146,17 +150,17 @@ class Worker:
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""
-        engine = self._engine
-        inputs = [*self._state, *map(engine.put, batches.read(step, function))]
+        device = self._device
+        inputs = [*self._state, *map(device.put, batches.read(step, function))]
         if not self._recorder.wants(step):
-            return engine.call(function, inputs)
-        engine.record_collectives(MAX_COLLECTIVES_A_CALL)
-        stalled_before_s, start_s = engine.stalled_s(), time.monotonic()
-        results = engine.call(function, inputs)
-        call = Span("call", step, start_s, time.monotonic(), function, waited_s=engine.stalled_s() - stalled_before_s)
+            return device.call(function, inputs)
+        device.record_collectives(MAX_COLLECTIVES_A_CALL)
+        stalled_before_s, start_s = device.stalled_s(), time.monotonic()
+        results = device.call(function, inputs)
+        call = Span("call", step, start_s, time.monotonic(), function, waited_s=device.stalled_s() - stalled_before_s)
         collectives = [
             Span("transfer" if background else "collective", step, began_s, ended_s, function, index, waited_s, peer)
-            for index, background, began_s, ended_s, waited_s, peer in engine.take_collectives()
+            for index, background, began_s, ended_s, waited_s, peer in device.take_collectives()
         ]
         self._recorder.add([call, *collectives])
         return results
@@ -164,13 +168,13 @@ class Worker:
     def _metrics(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
         """Converts metrics for sending. They are replicated, so only rank 0 reports them."""
         reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
-        return {leaf.name or "value": to_message(self._engine.view(block)) for leaf, block in reported}
+        return {leaf.name or "value": to_message(self._device.view(block)) for leaf, block in reported}
 
     def _initialise(self, generation: int, rank: int) -> None:
         """Runs the job's `init`, and then replaces the leaves that `--init-from` has weights for."""
         (key,) = self._bundle.functions["init"].inputs
         key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
-        self._state = self._engine.call("init", [self._engine.put(key_data)])
+        self._state = self._device.call("init", [self._device.put(key_data)])
         if self._program.init_from is None:
             return
         with self._reading(generation), checkpoint.open_weights(self._program.init_from) as weights:
@@ -179,13 +183,13 @@ class Worker:
                 if leaf.name in weights.names:
                     weights.read_block(leaf, rank, block)
                     self._state[index] = None  # The old block is freed first, so that the memory bound holds.
-                    self._state[index] = self._engine.put(block)
+                    self._state[index] = self._device.put(block)
 
     def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
         if not self._snapshot.holds(rank, latest.commit.save):
             with self._reading(generation):
                 self._snapshot.read(rank, latest, self._setup.secret)
-        self._state = [self._engine.put(block) for block in self._snapshot.blocks]
+        self._state = [self._device.put(block) for block in self._snapshot.blocks]
 
     @contextlib.contextmanager
     def _reading(self, generation: int) -> Iterator[None]:
@@ -199,13 +203,13 @@ class Worker:
         self._agent_link.wake()
 
     def _diagnose(self, generation: int, rank: int, error: Exception) -> Fault:
-        """Classifies an exception. If the engine has seen a fault, the exception is only its consequence."""
+        """Classifies an exception. If the device has seen a fault, the exception is only its consequence."""
         if isinstance(error, checkpoint.Unreachable):
             return Fault(Cause.MACHINE, str(error))
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"
-        return self._engine.fault(generation) or Fault(Cause.ERROR, reason, rank)
+        return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
@@ -214,10 +218,10 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     if setup.workers_per_core > 1:
         os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
-        agent_link.engine = engine = start_engine(setup)
+        agent_link.device = device = open_device(setup)
         agent_link.next_request()
         program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
-        worker = Worker(agent_link, setup, engine, program)
+        worker = Worker(agent_link, setup, device, program)
     except MeshcutError as error:
         agent_link.tell(m.CannotLoad(str(error), error.exit_code))
         agent_link.wait(lambda: None)

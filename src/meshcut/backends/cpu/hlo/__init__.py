@@ -1,31 +1,34 @@
-"""Rewrites of the StableHLO that JAX produces, before XLA compiles it.
+"""Rewrites the StableHLO that JAX produces, before XLA compiles it for the CPU backend.
 
-Working here, and not on primitives, catches every product, including those that appear only when JAX lowers
-something else.
+Working on StableHLO, and not on JAX's primitives, catches every matmul, including those that appear only when JAX
+lowers something else. `postconditions` checks the result, so a rewrite cannot silently stop matching.
 """
 
 from jax.extend.mlir import ir
 
-from meshcut.backends.cpu.hlo import bf16, convolution, copies, matmul, ordering, reduction, util
+from meshcut.backends import lowering, mlir
+from meshcut.backends.cpu.hlo import bf16, convolution, copies, matmul, ordering, postconditions, reduction
 
 
 def rewrite(module: ir.Module) -> None:
+    """Applies all the rewrites in place, and checks their postconditions."""
     with module.context, ir.Location.unknown():
-        util.inline_calls(module)
+        mlir.inline_calls(module)
         ordering.fence_barriers(module)
+        postconditions.check_no_barriers(module)
         matmul.replace_dots(module)
         convolution.replace_convolutions(module)
-        util.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
+        mlir.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
         copies.replace_transposes(module)
         copies.store_broadcast_sines(module)
         copies.skip_filling_stacks(module)
         reduction.stage_reductions(module)
-        ordering.chain_calls(
-            module
-        )  # Before merging, or a product that is recomputed on purpose would be kept instead.
-        util.merge_equal(module)
+        # Chaining comes before merging, or a matmul that is recomputed on purpose would be merged with the first.
+        ordering.chain_calls(module)
+        mlir.merge_equal(module)
         bf16.move_as_integers(module)
-        ordering.keep_slices_apart(module)
-        util.merge_equal(module)
+        lowering.keep_slices_apart(module)
+        mlir.merge_equal(module)
         # Source lines would be shipped and loaded with the code, and nothing reads them.
-        util.run_pass(module, "strip-debuginfo")
+        mlir.run_pass(module, "strip-debuginfo")
+        postconditions.check(module)

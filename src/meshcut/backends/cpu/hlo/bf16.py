@@ -7,7 +7,7 @@ arrays that a loop carries, such as every layer's saved activations. Moved as in
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import util
+from meshcut.backends import mlir
 
 _CONTROL = ("stablehlo.while", "stablehlo.case")
 _MOVES = tuple(
@@ -25,14 +25,16 @@ _MOVES = tuple(
         "broadcast_in_dim",
     )
 )
+MOVING_OPERATIONS = (*_CONTROL, *_MOVES)
+"""The operations that move or carry data without computing on it."""
 
 
 def move_as_integers(module: ir.Module) -> None:
     """Our own calls take the integers too, since XLA would copy an array to change its type."""
     calls = [
-        op for op in util.operations(module, "stablehlo.custom_call") if util.call_target(op).startswith("meshcut_")
+        op for op in mlir.operations(module, "stablehlo.custom_call") if mlir.call_target(op).startswith("meshcut_")
     ]
-    ops = util.operations(module, *_CONTROL, *_MOVES) + calls
+    ops = mlir.operations(module, *MOVING_OPERATIONS) + calls
     blocks = [block for op in ops for region in op.regions for block in region.blocks]
     for op in ops:
         for result in op.results:
@@ -40,23 +42,23 @@ def move_as_integers(module: ir.Module) -> None:
     for block in blocks:
         for argument in block.arguments:
             _produce_bits(argument, ir.InsertionPoint.at_block_begin(block))
-    for op in (*ops, *(util.terminator(block) for block in blocks)):
+    for op in (*ops, *(mlir.terminator(block) for block in blocks)):
         for index, operand in enumerate(op.operands):
-            if _is_bf16(operand):
+            if is_bf16(operand):
                 with ir.InsertionPoint(op):
                     op.operands[index] = _bits_of(operand)
 
 
-def _is_bf16(value: ir.Value) -> bool:
-    return isinstance(value.type, ir.RankedTensorType) and isinstance(util.element(value), ir.BF16Type)
+def is_bf16(value: ir.Value) -> bool:
+    return isinstance(value.type, ir.RankedTensorType) and isinstance(mlir.element(value), ir.BF16Type)
 
 
 def _bits_type(value: ir.Value) -> ir.Type:
-    return util.tensor(util.shape(value), ir.IntegerType.get_unsigned(16))
+    return mlir.tensor(mlir.shape(value), ir.IntegerType.get_unsigned(16))
 
 
 def _produce_bits(value: ir.Value, just_after: ir.InsertionPoint) -> None:
-    if _is_bf16(value):
+    if is_bf16(value):
         with just_after:
             floats = stablehlo.BitcastConvertOp(value.type, value)
         value.replace_all_uses_except(floats.result, floats.operation)
@@ -64,7 +66,7 @@ def _produce_bits(value: ir.Value, just_after: ir.InsertionPoint) -> None:
 
 
 def _bits_of(value: ir.Value) -> ir.Value:
-    cast = util.producer(value, "stablehlo.bitcast_convert")
+    cast = mlir.producer(value, "stablehlo.bitcast_convert")
     if cast and cast.operands[0].type == _bits_type(value):
         return cast.operands[0]
     return stablehlo.bitcast_convert(_bits_type(value), value)

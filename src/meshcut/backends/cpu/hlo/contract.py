@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import util
+from meshcut.backends import mlir
+from meshcut.backends.cpu.contraction import Product
 from meshcut.backends.cpu.hlo.ordering import ordered_call
 from meshcut.backends.cpu.hlo.views import View
-from meshcut.backends.cpu.product import Product
 
 
 def multiply(
@@ -23,19 +23,19 @@ def multiply(
     """With an `addend`, the product is added to those of its elements that it reaches."""
     if isinstance(kind, ir.ComplexType):
         return _multiply_complex(lhs, rhs, product, dims, kind, addend, out_start)
-    operand_kind, out_kind = kernel_types(util.element(lhs.array), util.element(rhs.array), kind)
+    operand_kind, out_kind = kernel_types(mlir.element(lhs.array), mlir.element(rhs.array), kind)
     if product.is_better_swapped():
         lhs, rhs, product = rhs, lhs, product.swapped()
-    operands = [util.convert(lhs.array, operand_kind), util.convert(rhs.array, operand_kind)]
-    operands += [lhs.start, rhs.start, util.index(out_start)]
+    operands = [mlir.convert(lhs.array, operand_kind), mlir.convert(rhs.array, operand_kind)]
+    operands += [lhs.start, rhs.start, mlir.index(out_start)]
     aliases = {}
     if addend is not None:
         aliases[len(operands)] = 0
-        operands.append(util.convert(addend, out_kind))
-    attributes = {name: util.dense(axes) for name, axes in (product.lanewise() or product).attributes().items()}
+        operands.append(mlir.convert(addend, out_kind))
+    attributes = {name: mlir.dense(axes) for name, axes in (product.lanewise() or product).attributes().items()}
     attributes["accumulate"] = ir.BoolAttr.get(addend is not None)
-    (result,) = ordered_call("meshcut_contract", operands, [util.tensor(dims, out_kind)], attributes, aliases)
-    return util.convert(result, kind)
+    (result,) = ordered_call("meshcut_contract", operands, [mlir.tensor(dims, out_kind)], attributes, aliases)
+    return mlir.convert(result, kind)
 
 
 def _multiply_complex(
@@ -52,7 +52,7 @@ def _multiply_complex(
         return multiply(*operands, product, dims, kind.element_type, total, out_start)
 
     def parts(value: ir.Value) -> tuple[ir.Value, ir.Value]:
-        return stablehlo.real(util.convert(value, kind)), stablehlo.imag(util.convert(value, kind))
+        return stablehlo.real(mlir.convert(value, kind)), stablehlo.imag(mlir.convert(value, kind))
 
     (a, b), (c, d) = parts(lhs.array), parts(rhs.array)
     real, imag = (None, None) if addend is None else parts(addend)
@@ -61,10 +61,10 @@ def _multiply_complex(
 
 def kernel_types(lhs: ir.Type, rhs: ir.Type, out: ir.Type) -> tuple[ir.Type, ir.Type]:
     """For the operands and the result. Integer sums wrap, so a wider sum has the right low bits."""
-    widest = max(util.bits(kind) for kind in (lhs, rhs, out))
+    widest = max(mlir.bits(kind) for kind in (lhs, rhs, out))
     wide: ir.Type = ir.F64Type.get() if widest > 32 else ir.F32Type.get()
     if all(isinstance(kind, ir.IntegerType) for kind in (lhs, rhs, out)):
         wide = ir.IntegerType.get_signless(max(32, widest))
-    if lhs == rhs and util.is_half(lhs) and widest <= 32:
+    if lhs == rhs and mlir.is_half(lhs) and widest <= 32:
         return lhs, out if out == lhs else wide
     return wide, wide

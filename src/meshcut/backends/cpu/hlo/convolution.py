@@ -7,16 +7,17 @@ import numpy as np
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import contract, util, views
-from meshcut.backends.cpu.product import Phase, convolution_product, phases
+from meshcut.backends import mlir
+from meshcut.backends.cpu.contraction import Phase, convolution_product, phases
+from meshcut.backends.cpu.hlo import contract, views
 
 
 def replace_convolutions(module: ir.Module) -> None:
-    for op in util.operations(module, "stablehlo.convolution"):
+    for op in mlir.operations(module, "stablehlo.convolution"):
         transposes, _ = views.look_past(op)
         last = (op, *transposes)[-1].result
         with ir.InsertionPoint(op):
-            util.replace_chain([op, *transposes], _convolve(op, util.shape(last), util.element(last)))
+            mlir.replace_chain([op, *transposes], _convolve(op, mlir.shape(last), mlir.element(last)))
 
 
 def _convolve(op: ir.Operation, dims: tuple[int, ...], kind: ir.Type) -> ir.Value:
@@ -25,8 +26,8 @@ def _convolve(op: ir.Operation, dims: tuple[int, ...], kind: ir.Type) -> ir.Valu
     kernel = views.look_behind(op.operands[1], slices=False)
     taps = kernel.elements.transposed(kernel_order)
     sweeps = _sweeps(op, out.shape[2:], taps.shape[2:])
-    if not all(sweeps) or any(util.size(value) == 0 for value in (op.result, op.operands[1])):
-        return util.zeros(dims, kind)
+    if not all(sweeps) or any(mlir.size(value) == 0 for value in (op.result, op.operands[1])):
+        return mlir.zeros(dims, kind)
     padded, margins = _padded(op.operands[0], image_order[2:], sweeps)
     image = views.look_behind(padded, slices=False)
     pixels = image.elements.transposed(image_order)
@@ -34,8 +35,8 @@ def _convolve(op: ir.Operation, dims: tuple[int, ...], kind: ir.Type) -> ir.Valu
 
     # Phases write every so many elements, and may leave some out.
     is_whole = all(sweep[0].outputs == size for sweep, size in zip(sweeps, out.shape[2:], strict=True))
-    total_kind = kind if is_whole else util.widened(kind)
-    total = None if is_whole else util.zeros(dims, total_kind)
+    total_kind = kind if is_whole else mlir.widened(kind)
+    total = None if is_whole else mlir.zeros(dims, total_kind)
     for phase in itertools.product(*sweeps):
         product = convolution_product(pixels, taps, out, phase, *groups)
         lhs = image.shifted(pixels.offset([0, 0, *(p.first_input + m for p, m in zip(phase, margins, strict=True))]))
@@ -43,7 +44,7 @@ def _convolve(op: ir.Operation, dims: tuple[int, ...], kind: ir.Type) -> ir.Valu
         out_start = out.offset([0, 0, *(p.first_output for p in phase)])
         total = contract.multiply(lhs, rhs, product, dims, total_kind, total, out_start)
     assert total is not None
-    return util.convert(total, kind)
+    return mlir.convert(total, kind)
 
 
 def _orders(op: ir.Operation) -> tuple[list[int], list[int], list[int]]:
@@ -61,7 +62,7 @@ def _sweeps(op: ir.Operation, outputs: Sequence[int], taps: Sequence[int]) -> li
     rank = len(outputs)
     low = np.array(op.attributes["padding"])[:, 0].tolist() if rank and "padding" in op.attributes else [0] * rank
     steps, image_dilations, tap_dilations = (
-        util.integers(op, name) if name in op.attributes else [1] * rank
+        mlir.integers(op, name) if name in op.attributes else [1] * rank
         for name in ("window_strides", "lhs_dilation", "rhs_dilation")
     )
     return list(map(phases, outputs, taps, steps, low, image_dilations, tap_dilations))
@@ -69,11 +70,11 @@ def _sweeps(op: ir.Operation, outputs: Sequence[int], taps: Sequence[int]) -> li
 
 def _padded(image: ir.Value, spatial: list[int], sweeps: list[list[Phase]]) -> tuple[ir.Value, list[int]]:
     """With zeros wherever a window reaches outside it. Also returns how many come first in each spatial dimension."""
-    shape = util.shape(image)
+    shape = mlir.shape(image)
     low, high = [0] * len(shape), [0] * len(shape)
     for dim, sweep in zip(spatial, sweeps, strict=True):
         low[dim] = max(0, *(-phase.first_input for phase in sweep))
         high[dim] = max(0, *(phase.last_input + 1 - shape[dim] for phase in sweep))
     if any(low) or any(high):
-        image = stablehlo.pad(image, util.zeros((), util.element(image)), low, high, [0] * len(shape))
+        image = stablehlo.pad(image, mlir.zeros((), mlir.element(image)), low, high, [0] * len(shape))
     return image, [low[dim] for dim in spatial]

@@ -3,18 +3,19 @@
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import contract, util, views
-from meshcut.backends.cpu.product import Pair, Product, count, dot_product
+from meshcut.backends import mlir
+from meshcut.backends.cpu.contraction import Pair, Product, count, dot_product
+from meshcut.backends.cpu.hlo import contract, views
 
 LEAST_MULTIPLIES = 512
 """For one matrix of a batch. Below this, the kernel takes longer to set up than to multiply."""
 
 
 def replace_dots(module: ir.Module) -> None:
-    for op in util.operations(module, "stablehlo.dot_general"):
+    for op in mlir.operations(module, "stablehlo.dot_general"):
         with ir.InsertionPoint(op):
-            if any(util.size(operand) == 0 for operand in op.operands):
-                util.replace(op, [util.zeros(util.shape(op.result), util.element(op.result))])
+            if any(mlir.size(operand) == 0 for operand in op.operands):
+                mlir.replace(op, [mlir.zeros(mlir.shape(op.result), mlir.element(op.result))])
             else:
                 _replace(op)
 
@@ -23,20 +24,20 @@ def _replace(op: ir.Operation) -> None:
     numbers = stablehlo.DotDimensionNumbers(op.attributes["dot_dimension_numbers"])
     contracted = numbers.lhs_contracting_dimensions, numbers.rhs_contracting_dimensions
     batch = numbers.lhs_batching_dimensions, numbers.rhs_batching_dimensions
-    lhs_kind, rhs_kind, kind = (util.element(value) for value in (*op.operands, op.result))
+    lhs_kind, rhs_kind, kind = (mlir.element(value) for value in (*op.operands, op.result))
     as_they_are = lhs_kind == rhs_kind == contract.kernel_types(lhs_kind, rhs_kind, kind)[0]
     lhs, rhs = (views.look_behind(operand, slices=as_they_are) for operand in op.operands)
     transposes, out = views.look_past(op)
     product = dot_product(lhs.elements, rhs.elements, out.strides, contracted, batch)
     if _is_better_fused(product):
-        return util.replace(op, [_multiply_and_sum(op, contracted, batch)])
+        return mlir.replace(op, [_multiply_and_sum(op, contracted, batch)])
 
     absorbed = [op, *transposes]
     last = absorbed[-1].result
     addend = _addend(op, last)
     if addend is not None:
-        absorbed += util.users(last)
-    util.replace_chain(absorbed, contract.multiply(lhs, rhs, product, util.shape(last), kind, addend))
+        absorbed += mlir.users(last)
+    mlir.replace_chain(absorbed, contract.multiply(lhs, rhs, product, mlir.shape(last), kind, addend))
 
 
 def _is_better_fused(product: Product) -> bool:
@@ -52,27 +53,27 @@ def _is_better_fused(product: Product) -> bool:
 
 def _multiply_and_sum(op: ir.Operation, contracted: Pair, batch: Pair) -> ir.Value:
     """XLA fuses these into one loop, so the products never exist as an array."""
-    out_shape, kind = util.shape(op.result), util.element(op.result)
+    out_shape, kind = mlir.shape(op.result), mlir.element(op.result)
     wide = kind
     if not isinstance(kind, ir.ComplexType):
-        wide = util.widened(contract.kernel_types(util.element(op.operands[0]), util.element(op.operands[1]), kind)[1])
-    shape = [*out_shape, *(util.shape(op.operands[0])[dim] for dim in contracted[0])]
+        wide = mlir.widened(contract.kernel_types(mlir.element(op.operands[0]), mlir.element(op.operands[1]), kind)[1])
+    shape = [*out_shape, *(mlir.shape(op.operands[0])[dim] for dim in contracted[0])]
     summed = list(range(len(out_shape), len(shape)))
     free = iter(range(len(batch[0]), len(out_shape)))
     factors = []
     for operand, its_contracted, its_batch in zip(op.operands, contracted, batch, strict=True):
         known = dict(zip(its_contracted, summed, strict=True)) | {dim: place for place, dim in enumerate(its_batch)}
-        places = [known[dim] if dim in known else next(free) for dim in range(len(util.shape(operand)))]
-        factors.append(util.broadcast(util.convert(operand, wide), shape, places))
-    return util.convert(util.plain_sum(stablehlo.multiply(*factors), summed), kind)
+        places = [known[dim] if dim in known else next(free) for dim in range(len(mlir.shape(operand)))]
+        factors.append(mlir.broadcast(mlir.convert(operand, wide), shape, places))
+    return mlir.convert(mlir.plain_sum(stablehlo.multiply(*factors), summed), kind)
 
 
 def _addend(op: ir.Operation, result: ir.Value) -> ir.Value | None:
     """What the result is added to, if that is in memory by now and nothing else needs it."""
-    add = util.only_user(result, "stablehlo.add")
-    if not add or add.block != op.block or not isinstance(util.element(result), ir.F32Type | ir.F64Type):
+    add = mlir.only_user(result, "stablehlo.add")
+    if not add or add.block != op.block or not isinstance(mlir.element(result), ir.F32Type | ir.F64Type):
         return None
     (other,) = (operand for operand in add.operands if operand != result)
-    call = util.producer(other, "stablehlo.custom_call")
+    call = mlir.producer(other, "stablehlo.custom_call")
     is_ready = other.owner == op.block or (call and call.block == op.block and call.is_before_in_block(op))
-    return other if is_ready and len(util.users(other)) == 1 else None
+    return other if is_ready and len(mlir.users(other)) == 1 else None

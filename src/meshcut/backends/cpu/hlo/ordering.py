@@ -11,13 +11,14 @@ from collections.abc import Mapping, Sequence
 import jax
 import jax.numpy as jnp
 from jax.extend.mlir import ir
-from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import util
+from meshcut.backends import mlir
 
 _KERNELS = ("contract", "ragged_contract", "transpose", "fence")
 _COLLECTIVES = ("transfer", "begin", "finish", "open_stream", "take", "give", "close_stream")
 ORDERED = {f"meshcut_{name}" for name in (*_KERNELS, *_COLLECTIVES)}
+UNORDERED = {"meshcut_threefry", "meshcut_store"}
+"""The calls that XLA may move and merge as it likes."""
 _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 
 
@@ -33,16 +34,16 @@ def ordered_call(
     attributes: Mapping[str, ir.Attribute],
     aliases: Mapping[int, int],
 ) -> list[ir.Value]:
-    """Like `util.ffi_call`, with the stamps added and hidden."""
-    stamp = util.zeros((1,), ir.IntegerType.get_signless(32))
+    """Like `mlir.ffi_call`, with the stamps added and hidden."""
+    stamp = mlir.zeros((1,), ir.IntegerType.get_signless(32))
     aliases = {operand: result + 1 for operand, result in aliases.items()}
-    return util.ffi_call(target, [*operands, stamp], [stamp.type, *results], attributes, aliases)[1:]
+    return mlir.ffi_call(target, [*operands, stamp], [stamp.type, *results], attributes, aliases)[1:]
 
 
 def chain_calls(module: ir.Module) -> None:
     latest: dict[ir.Block, ir.Value] = {}
-    for call in util.operations(module, "stablehlo.custom_call"):
-        if util.call_target(call) in ORDERED:
+    for call in mlir.operations(module, "stablehlo.custom_call"):
+        if mlir.call_target(call) in ORDERED:
             if call.block in latest and latest[call.block] != call.operands[0]:  # A token is also a stamp.
                 call.operands[len(call.operands) - 1] = latest[call.block]
             latest[call.block] = call.results[0]
@@ -50,7 +51,7 @@ def chain_calls(module: ir.Module) -> None:
 
 def fence_barriers(module: ir.Module) -> None:
     """XLA removes barriers before it last merges equal operations, and before it schedules. A call stays."""
-    for barrier in util.operations(module, "stablehlo.optimization_barrier"):
+    for barrier in mlir.operations(module, "stablehlo.optimization_barrier"):
         results = list(barrier.operands)
         held = [index for index, result in enumerate(barrier.results) if _could_be_merged(results[index], result)]
         if held:
@@ -60,22 +61,13 @@ def fence_barriers(module: ir.Module) -> None:
                 fenced = ordered_call("meshcut_fence", operands, [value.type for value in operands], {}, aliases)
             for index, value in zip(held, fenced, strict=True):
                 results[index] = value
-        util.replace(barrier, results)
+        mlir.replace(barrier, results)
 
 
 def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
     """Fencing may cost a copy, so it is only for arrays that XLA's own operations use on both sides."""
 
     def used_by_xla(value: ir.Value) -> bool:
-        return any(user.name not in _NEVER_MERGED for user in util.users(value))
+        return any(user.name not in _NEVER_MERGED for user in mlir.users(value))
 
     return used_by_xla(before) and used_by_xla(after)
-
-
-def keep_slices_apart(module: ir.Module) -> None:
-    """XLA merges a dynamic slice of a dynamic slice and forgets to clamp the second, which then reads its neighbour's
-    elements. It also makes such slices itself, out of a gather or scatter of one point."""
-    for op in util.operations(module, "stablehlo.dynamic_slice"):
-        with ir.InsertionPoint.after(op):
-            barrier = stablehlo.OptimizationBarrierOp([op.result])
-        op.result.replace_all_uses_except(barrier.results[0], barrier.operation)

@@ -10,9 +10,10 @@ import math
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
-from meshcut.backends.cpu.hlo import contract, util
+from meshcut.backends import mlir
+from meshcut.backends.cpu.contraction import Axis, Product, dense_strides
+from meshcut.backends.cpu.hlo import contract
 from meshcut.backends.cpu.hlo.views import View
-from meshcut.backends.cpu.product import Axis, Product, dense_strides
 
 LONGEST_SUM = 2048
 """Terms that are added one after another. The rounding error grows with this, and only slowly with the stages."""
@@ -21,18 +22,18 @@ WINDOW = 32
 
 
 def stage_reductions(module: ir.Module) -> None:
-    for op in util.operations(module, "stablehlo.reduce"):
-        if len(op.results) > 1 or util.size(op.operands[0]) == 0:
+    for op in mlir.operations(module, "stablehlo.reduce"):
+        if len(op.results) > 1 or mlir.size(op.operands[0]) == 0:
             continue
         array, start = op.operands
-        dims = sorted(util.integers(op, "dimensions"))
+        dims = sorted(mlir.integers(op, "dimensions"))
         with ir.InsertionPoint(op):
             if _is_float_sum(op):
-                wide = util.widened(util.element(array))
+                wide = mlir.widened(mlir.element(array))
                 total = _sum(array, dims, wide)
-                start = util.broadcast(util.convert(start, wide), util.shape(total))
-                util.replace(op, [util.convert(stablehlo.add(total, start), util.element(array))])
-            elif _keeps_columns(util.shape(array), dims):
+                start = mlir.broadcast(mlir.convert(start, wide), mlir.shape(total))
+                mlir.replace(op, [mlir.convert(stablehlo.add(total, start), mlir.element(array))])
+            elif _keeps_columns(mlir.shape(array), dims):
                 op.operands[0] = _reduce_windows(op, dims)
 
 
@@ -40,7 +41,7 @@ def _is_float_sum(op: ir.Operation) -> bool:
     block = op.regions[0].blocks[0]
     first, *others = (inner.operation for inner in block.operations)
     adds = first.name == "stablehlo.add" and len(others) == 1 and set(first.operands) == set(block.arguments)
-    return adds and isinstance(util.element(op.result), ir.FloatType | ir.ComplexType)
+    return adds and isinstance(mlir.element(op.result), ir.FloatType | ir.ComplexType)
 
 
 def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
@@ -50,34 +51,34 @@ def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
 
 
 def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
-    shape = util.shape(array)
+    shape = mlir.shape(array)
     if not isinstance(wide, ir.ComplexType):
         if rows := _rows_to_sum_at_once(shape, dims):
             partial_sums = _sum_columns(array, _split(shape, dims[-1], rows), dims, wide)
-            return util.plain_sum(partial_sums, [dims[-1] + 1 - len(dims)])
+            return mlir.plain_sum(partial_sums, [dims[-1] + 1 - len(dims)])
         if _keeps_columns(shape, dims):
             return _sum_columns(array, shape, dims, wide)
-    array = util.convert(array, wide)
+    array = mlir.convert(array, wide)
     if math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
-        return util.plain_sum(array, dims)
+        return mlir.plain_sum(array, dims)
     if shape[dims[-1]] > LONGEST_SUM:
         array, dims = _cut(array, dims[-1]), [*dims, dims[-1] + 1]
-    shape, later = util.shape(array), len(dims) - 1
+    shape, later = mlir.shape(array), len(dims) - 1
     while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
         later -= 1
     # Without the barrier, XLA would join the stages again.
-    stage = stablehlo.OptimizationBarrierOp([util.plain_sum(array, dims[later:])])
+    stage = stablehlo.OptimizationBarrierOp([mlir.plain_sum(array, dims[later:])])
     return _sum(stage.results[0], dims[:later], wide)
 
 
 def _cut(array: ir.Value, dim: int) -> ir.Value:
     """Makes two dimensions of one, the second no longer than LONGEST_SUM. Pads with zeros if it has to."""
-    shape, kind = util.shape(array), util.element(array)
+    shape, kind = mlir.shape(array), mlir.element(array)
     run = next((run for run in range(LONGEST_SUM, 127, -1) if shape[dim] % run == 0), LONGEST_SUM)
     none = [0] * len(shape)
     high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
-    padded = stablehlo.pad(array, util.zeros((), kind), none, high, none) if any(high) else array
-    return stablehlo.reshape(util.tensor(_split(shape, dim, run), kind), padded)
+    padded = stablehlo.pad(array, mlir.zeros((), kind), none, high, none) if any(high) else array
+    return stablehlo.reshape(mlir.tensor(_split(shape, dim, run), kind), padded)
 
 
 def _rows_to_sum_at_once(shape: tuple[int, ...], dims: list[int]) -> int | None:
@@ -94,8 +95,8 @@ def _split(shape: tuple[int, ...], dim: int, run: int) -> tuple[int, ...]:
 
 def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide: ir.Type) -> ir.Value:
     """As a product with ones, which our kernel streams through."""
-    if (widened := util.producer(array, "stablehlo.convert")) and util.is_half(util.element(widened.operands[0])):
-        array = widened.operands[0] if wide == util.element(array) else array
+    if (widened := mlir.producer(array, "stablehlo.convert")) and mlir.is_half(mlir.element(widened.operands[0])):
+        array = widened.operands[0] if wide == mlir.element(array) else array
     strides = dense_strides(shape)
     kept = [dim for dim in range(len(shape)) if dim not in dims]
     out_shape = [shape[dim] for dim in kept]
@@ -104,23 +105,23 @@ def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide:
     ]
     product = Product([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
     return contract.multiply(
-        View.whole(array), View.whole(util.full((), util.element(array), 1)), product, out_shape, wide
+        View.whole(array), View.whole(mlir.full((), mlir.element(array), 1)), product, out_shape, wide
     )
 
 
 def _reduce_windows(op: ir.Operation, dims: list[int]) -> ir.Value:
     """Shortens the reduced dimensions, a few rows at a time, until what is left fits in the cache."""
     array, start = op.operands
-    while _keeps_columns(shape := util.shape(array), dims):
+    while _keeps_columns(shape := mlir.shape(array), dims):
         dim = max(dims, key=lambda dim: shape[dim])
         window = [min(size, WINDOW) if index == dim else 1 for index, size in enumerate(shape)]
         padding = [(0, -size % length) for size, length in zip(shape, window, strict=True)]
-        shorter = util.tensor(
-            [-(-size // length) for size, length in zip(shape, window, strict=True)], util.element(array)
+        shorter = mlir.tensor(
+            [-(-size // length) for size, length in zip(shape, window, strict=True)], mlir.element(array)
         )
         stage = stablehlo.ReduceWindowOp(
-            [shorter], [array], [start], window, window_strides=window, padding=util.dense(padding)
+            [shorter], [array], [start], window, window_strides=window, padding=mlir.dense(padding)
         )
-        util.copy_region(op, stage.operation)
+        mlir.copy_region(op, stage.operation)
         array = stage.result
     return array

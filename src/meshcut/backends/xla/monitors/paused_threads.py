@@ -5,7 +5,7 @@ The worker's heartbeats come from one thread, and would continue although XLA or
 
 import os
 
-from meshcut.runtime.os import processes
+from meshcut.threads import thread_states
 
 
 class PausedThreads:
@@ -16,6 +16,6 @@ class PausedThreads:
 
     def sample(self, elapsed_s: float) -> float:
         """Looks at every thread, `elapsed_s` after the last sample, and returns the length of the pause so far."""
-        is_paused = any(thread.paused for thread in processes.threads(os.getpid()))
+        is_paused = any(thread.paused for thread in thread_states(os.getpid()))
         self._paused_s = self._paused_s + elapsed_s if is_paused else 0.0
         return self._paused_s

@@ -1,4 +1,4 @@
-"""The worker of the XLA backend, whose collectives are JAX's own and can be neither watched nor interrupted.
+"""Fault detection for the XLA backend, whose collectives are JAX's own and can be neither watched nor interrupted.
 
 Every worker must still abort within 10 seconds of a fault. Each kind of fault is found in its own way:
 
@@ -7,5 +7,5 @@ Every worker must still abort within 10 seconds of a fault. Each kind of fault i
     a cut between two machines        `link_monitor`, with connections of its own
     a deadlock, or a blocked thread   `gloo_progress`, which is the only module that depends on Gloo
 
-After a fault the worker reports its abort and the process is replaced (see `engine`).
+After a fault the worker reports its abort and the process is replaced (see `xla.device`).
 """

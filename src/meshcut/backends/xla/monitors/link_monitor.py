@@ -17,8 +17,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from meshcut.backends.xla.monitors.tcp_counters import ESTABLISHED, SYN_SENT, tcp_counters
 from meshcut.rpc import Address
-from meshcut.runtime.worker.xla.tcp_counters import ESTABLISHED, SYN_SENT, tcp_counters
 
 PROBE_INTERVAL_S = 1
 """The shortest keepalive interval that Linux allows."""

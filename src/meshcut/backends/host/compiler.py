@@ -1,48 +1,55 @@
-"""Runs XLA's compiler in a process of its own.
+"""Runs XLA's compiler in a child process, and keeps idle ones for reuse.
 
 XLA reads the instruction set and the thread count once, from the environment, and silently ignores the same options
-when they are passed with a program. In the user's process it is too late to set them, and the user's own XLA_FLAGS
-would leak into the bits of the run.
+when they are passed with a program. In the user's process it is too late to set them, and the user's own `XLA_FLAGS`
+would change the run's bits. Separate processes also let several functions compile at once.
 """
 
 import json
+import logging
 import os
 import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import ClassVar, NamedTuple
 
-from meshcut.backends.cpu.determinism import compiler_environment
 from meshcut.errors import MeshcutError
 
+logger = logging.getLogger(__name__)
+
 IDLE_S = 5.0
-"""How long a compiler that has finished waits for more work."""
+"""How long an idle compiler waits for more work before it is ended."""
 
 
 class Code(NamedTuple):
+    """A serialized executable, with XLA's own figures about it."""
+
     serialized: bytes
     array_bytes: int
-    """Arguments and results, counting once those that share memory."""
+    """The size of the arguments and the results. Those that share memory count once."""
     temp_bytes: int
+    constant_bytes: int | None
+    """The size of the arrays in the code, including those that XLA has folded. It is None if it could not be read."""
     instructions: int
+    opcodes: dict[str, int]
+    """How often each HLO opcode, such as "kSort", occurs."""
     unfused_instructions: int
-    kernels: int
-    constant_bytes: int
 
 
 class Compiler:
-    """Starts in the background, so take one before tracing. It compiles one module at a time."""
+    """A handle on a child process that compiles one module at a time. The process starts in the background."""
 
     _idle: ClassVar[list["Compiler"]] = []
     _idle_lock = threading.Lock()
 
     @classmethod
-    def take(cls, numerics: Mapping[str, str]) -> "Compiler":
-        environment = compiler_environment(numerics)
+    def acquire(cls, environment: dict[str, str]) -> "Compiler":
+        """Returns an idle compiler that has this environment, or starts a new one. Call `release` afterwards."""
         with cls._idle_lock:
             for compiler in cls._idle:
                 if compiler._environment == environment and compiler._process.poll() is None:
@@ -63,10 +70,16 @@ class Compiler:
         self._connection = Connection(ours.detach())
         self._timer: threading.Timer | None = None
 
-    def compile(self, module: bytes, ffi_targets: Sequence[str], devices: int = 1) -> Code:
+    def compile(self, bytecode: bytes, num_devices: int, handler_tables: Sequence[str]) -> Code:
+        """Compiles a StableHLO module.
+
+        Each of `handler_tables` names a function, as "module:function", that returns FFI handlers by their targets.
+        """
+        began_at = time.monotonic()
         try:
-            self._connection.send_bytes(json.dumps({"ffi_targets": ffi_targets, "devices": devices}).encode())
-            self._connection.send_bytes(module)
+            request = {"num_devices": num_devices, "handler_tables": handler_tables}
+            self._connection.send_bytes(json.dumps(request).encode())
+            self._connection.send_bytes(bytecode)
             reply, serialized = json.loads(self._connection.recv_bytes()), self._connection.recv_bytes()
         except (EOFError, OSError):
             raise MeshcutError(
@@ -75,9 +88,11 @@ class Compiler:
             ) from None
         if "error" in reply:
             raise MeshcutError(f"XLA could not compile the per-device program: {reply['error']}")
+        logger.debug("XLA compiled %d instructions in %.1f s", reply["instructions"], time.monotonic() - began_at)
         return Code(serialized, **reply)
 
-    def give_back(self) -> None:
+    def release(self) -> None:
+        """Makes the compiler available to others, and ends it if nobody wants it within `IDLE_S`."""
         if self._timer:
             self._timer.cancel()
         self._timer = threading.Timer(IDLE_S, self._end_if_idle)

@@ -11,7 +11,7 @@ import socket
 import time
 
 from meshcut.rpc import LOOPBACK, Address
-from meshcut.runtime.os import processes
+from meshcut.threads import start_helper
 
 RETRY_S = 0.02
 
@@ -29,7 +29,7 @@ def start_relay(service: Address) -> Address:
         while near.recv(1 << 16):
             pass
 
-    processes.start_helper("relay", relay)
+    start_helper("relay", relay)
     return Address(*listener.getsockname())
 
 

@@ -17,10 +17,9 @@ import os
 import socket
 from collections.abc import Iterator, Sequence
 
+from meshcut.backends.xla.monitors.tcp_counters import TcpCounters, tcp_counters
 from meshcut.rpc import Address
-from meshcut.runtime.os import processes
-from meshcut.runtime.os.processes import ThreadState
-from meshcut.runtime.worker.xla.tcp_counters import TcpCounters, tcp_counters
+from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states, times_slept
 
 XLA_THREAD_PREFIX = "tf_XLA"
 TIME_SLICE_S = 0.05
@@ -51,7 +50,7 @@ class GlooProgress:
         `call` is the number of the call that is running, if one is. The result is zero while a thread is starved of a
         core, since that thread may have work. If it turns out to have had none, the whole time counts after all.
         """
-        threads = list(processes.threads(os.getpid()))
+        threads = list(thread_states(os.getpid()))
         is_idle = call is not None and not self._has_progressed(threads, call)
         self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
         # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.
@@ -79,12 +78,12 @@ class GlooProgress:
         and has not had a time slice. One that has had its slice is only spinning, as Gloo's does while bytes wait for
         a receive to be posted.
         """
-        runnable = [each for each in threads if each.runnable and not each.name.startswith(processes.HELPER_PREFIX)]
+        runnable = [each for each in threads if each.runnable and not each.name.startswith(HELPER_PREFIX)]
         sleeps_before, self._sleeps = self._sleeps, {}
         for thread in runnable:
             if self._cpu_s_since_progress(thread) < TIME_SLICE_S:
                 with contextlib.suppress(OSError):
-                    self._sleeps[thread.id] = processes.times_slept(thread.id)
+                    self._sleeps[thread.id] = times_slept(thread.id)
         return any(map(self._computes, runnable)) or bool(self._sleeps.items() & sleeps_before.items())
 
     def _computes(self, thread: ThreadState) -> bool:

@@ -1,0 +1,43 @@
+"""Two optional patches to jaxlib's library, each of which rebinds functions that it imports from the C library.
+
+jaxlib has no option for either (native/cpu_kernels/imports.h). A worker runs without a patch that cannot be applied,
+for example because the library was renamed, and `MESHCUT_PATCH_XLA=0` switches both off.
+"""
+
+import functools
+import logging
+import os
+from collections.abc import Callable
+
+from meshcut import _kernels
+
+logger = logging.getLogger(__name__)
+
+XLA_LIBRARY = "libjax_common.so"
+
+
+@functools.cache
+def install_block_pool() -> bool:
+    """Makes XLA allocate large arrays from a pool that reuses their pages, and returns whether that worked.
+
+    Without the pool, the memory bound holds only because every array is unmapped when it is freed. Each step then
+    faults its memory in again, which is slower.
+    """
+    return _apply(_kernels.route_to_pool, "steps will be slower")
+
+
+@functools.cache
+def enlarge_loader_stacks() -> bool:
+    """Lets clients that are created later load thousands of kernels, and returns whether that worked."""
+    return _apply(_kernels.enlarge_loader_stacks, "a program with over 1,000 kernels may be refused")
+
+
+def _apply(patch: Callable[[str], None], consequence: str) -> bool:
+    if os.environ.get("MESHCUT_PATCH_XLA") == "0":
+        return False
+    try:
+        patch(XLA_LIBRARY)
+    except RuntimeError as error:
+        logger.warning("Meshcut could not patch jaxlib, so %s: %s.", consequence, error)
+        return False
+    return True

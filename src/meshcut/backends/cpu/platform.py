@@ -1,0 +1,60 @@
+"""The `Platform` for CPUs with Meshcut's own kernels, allocator and pinned numerics."""
+
+from collections.abc import Mapping
+
+import msgspec
+from jax.extend.mlir import ir
+
+from meshcut import _kernels
+from meshcut.backends.cpu import determinism, extensions, hlo, kernels, patches
+from meshcut.backends.executable import Bundle, Executable
+from meshcut.backends.host.compiler import Code
+from meshcut.backends.host.platform import HostPlatform
+from meshcut.backends.interface import Lowered, MemoryBounds, Numerics
+
+
+class PinnedCpuPlatform(HostPlatform):
+    """Gives the same bits on Intel and AMD processors, and bounds all scratch memory.
+
+    Matmuls and convolutions go to Meshcut's kernel in place of Eigen's, and XLA is held to one instruction set.
+    """
+
+    def detect_numerics(self) -> dict[str, str]:
+        return determinism.detect()
+
+    def compiler_identity(self) -> object:
+        """Includes the processor's extensions, because XLA uses some that the pinned instruction set lacks."""
+        return super().compiler_identity(), sorted(determinism.processor_flags())
+
+    def memory(self, functions: Mapping[str, Executable], held_bytes: int) -> MemoryBounds:
+        """Adds the workspace of the matmul kernel, which outlasts a call and serves all the functions."""
+        targets = {target for executable in functions.values() for target in executable.call_targets}
+        workspace_bytes = _kernels.WORKSPACE_BYTES if targets & kernels.USING_THE_WORKSPACE else 0
+        return super().memory(functions, held_bytes + workspace_bytes)
+
+    def prepare_worker(self) -> None:
+        self.has_large_loader_stacks = patches.enlarge_loader_stacks()
+        if not patches.install_block_pool():
+            super().prepare_worker()
+
+    def release_free_memory(self) -> None:
+        _kernels.return_free_memory()
+
+    def rewrite(self, module: ir.Module) -> None:
+        hlo.rewrite(module)
+
+    def compiler_environment(self, numerics: Numerics) -> dict[str, str]:
+        return determinism.compiler_environment(numerics)
+
+    def handler_tables(self, lowered: Lowered) -> list[str]:
+        return ["meshcut._kernels:handlers", "meshcut._transport:ffi_targets"]
+
+    def count_kernels(self, code: Code) -> int:
+        return len(extensions.object_files(code.serialized)) or super().count_kernels(code)
+
+    def with_requirements(self, executable: Executable) -> Executable:
+        needed = extensions.needed_by(executable.code, has_kernels=executable.kernels > 0)
+        return msgspec.structs.replace(executable, extensions=needed.extensions, fuses_f16=needed.fuses_f16)
+
+    def differences(self, bundle: Bundle) -> list[str]:
+        return determinism.differences(bundle.numerics, bundle.extensions)

@@ -1,0 +1,48 @@
+"""A PJRT client for one CPU device. It uses jaxlib's private API, because workers run below `jax.jit`."""
+
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.jax_compat import lapack, xla_client
+
+
+class CpuClient:
+    """Loads and runs serialized executables. Its calls return only when finished, whatever JAX's settings are."""
+
+    def __init__(self, **distributed: Any) -> None:
+        client: Any = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
+        self._client: Any = client
+        self._device = client.local_devices()[0]
+        self._sharding = jax.sharding.SingleDeviceSharding(self._device)
+
+    def load(self, code: bytes) -> Any:
+        """Loads a serialized executable, without compiling anything."""
+        return self._client.deserialize_executable(code, [self._device])
+
+    @staticmethod
+    def load_lapack() -> None:
+        """Loads SciPy's LAPACK for XLA's custom calls. JAX does that while it lowers, which a worker never does."""
+        lapack._lapack.initialize()
+
+    def put(self, array: np.ndarray, copy: bool = True) -> jax.Array:
+        """Puts an array on the device. Without `copy`, an aligned array is used in place, and must never change."""
+        aval = jax.core.ShapedArray(array.shape, array.dtype)
+        kinds = xla_client.HostBufferSemantics
+        semantics = kinds.IMMUTABLE_ONLY_DURING_CALL if copy else kinds.ZERO_COPY
+        return xla_client.batched_device_put(
+            aval, self._sharding, [array], [self._device], host_buffer_semantics=semantics, enable_x64=True
+        )
+
+    @staticmethod
+    def execute(executable: Any, arguments: list[jax.Array]) -> list[jax.Array]:
+        """Runs an executable to its end, without the GIL."""
+        results = executable.execute_sharded(arguments).disassemble_into_single_device_arrays()
+        return [result.block_until_ready() for (result,) in results]
+
+    @staticmethod
+    def view(array: jax.Array) -> np.ndarray:
+        """Returns a view of an array's memory. `np.asarray` would cache it, and the array could never be donated."""
+        with jax.enable_x64(True):
+            return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]

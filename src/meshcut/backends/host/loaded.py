@@ -1,0 +1,64 @@
+"""A bundle's executables and constants, loaded in a worker."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import jax
+import numpy as np
+
+from meshcut.backends.executable import Bundle, Executable
+from meshcut.backends.host import constants, sub_byte
+from meshcut.backends.host.client import CpuClient
+from meshcut.backends.interface import Platform
+
+
+class Block(NamedTuple):
+    """One device's block of an array. `dtype` differs from the buffer's if the elements are narrower than a byte."""
+
+    buffer: jax.Array
+    dtype: np.dtype
+
+
+class _Function(NamedTuple):
+    code: Any
+    constants: list[jax.Array]
+    output_dtypes: list[np.dtype]
+
+
+class LoadedFunctions:
+    """Loads a bundle's functions and calls them. Functions that close over the same array share one copy of it."""
+
+    def __init__(self, bundle: Bundle, client: CpuClient, platform: Platform) -> None:
+        self._client = client
+        self._constants: dict[str, jax.Array] = {}
+        self._functions: dict[str, _Function] = {}
+        platform.release_free_memory()  # What an earlier bundle left behind is not part of this one's bound.
+        if any(executable.uses_lapack for executable in bundle.functions.values()):
+            client.load_lapack()
+        for name, executable in bundle.functions.items():
+            self._functions[name] = self._load(executable)
+            platform.release_free_memory()
+
+    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
+        """Runs a function to its end. Results beyond its declared outputs come last."""
+        function = self._functions[name]
+        buffers = self._client.execute(function.code, [*(block.buffer for block in blocks), *function.constants])
+        extra_dtypes = [buffer.dtype for buffer in buffers[len(function.output_dtypes) :]]
+        return list(map(Block, buffers, [*function.output_dtypes, *extra_dtypes]))
+
+    def put(self, array: np.ndarray) -> Block:
+        """Copies an array to the device. It keeps its dtype, even one of 64 bits."""
+        return Block(self._client.put(array.view(sub_byte.boundary_dtype(array.dtype))), array.dtype)
+
+    def view(self, block: Block) -> np.ndarray:
+        """Returns a block as a read-only array, without a copy. XLA copies a donated block whose view is still held."""
+        return self._client.view(block.buffer).view(block.dtype)
+
+    def _load(self, executable: Executable) -> _Function:
+        code = self._client.load(executable.code)
+        for constant in executable.constants:
+            if constant.identity not in self._constants:
+                array = constants.unpack(constant).view(sub_byte.boundary_dtype(constant.dtype))
+                self._constants[constant.identity] = self._client.put(array, copy=False)
+        own_constants = [self._constants[constant.identity] for constant in executable.constants]
+        return _Function(code, own_constants, [np.dtype(leaf.dtype) for leaf in executable.outputs])

@@ -1,0 +1,79 @@
+"""Bounds the memory of a worker on CPUs. The figures follow from the program alone, so every machine gets the same.
+
+`peak_bytes` is a bound: XLA's buffer assignment, plus what this module and `scratch` add. The rest of `process_bytes`
+is an estimate of an idle worker, fitted to measurements (journal/worker-memory.md). A worker compares the estimate with
+the kernel's figure once it has loaded the program, and refuses to take a step if the estimate was too low.
+"""
+
+import os
+from collections.abc import Collection
+
+from meshcut.backends.executable import Executable
+from meshcut.backends.host.compiler import Code
+from meshcut.backends.interface import MemoryBounds
+from meshcut.errors import BadInput
+
+MIB = 1 << 20
+
+IDLE_BYTES = 136 * MIB
+"""The estimate for a worker with nothing loaded: Python, JAX, and the pages of their libraries that it touches."""
+
+LAPACK_BYTES = 40 * MIB
+"""The same for SciPy and its OpenBLAS, which are loaded only for a program that uses them."""
+
+CALL_OVERHEAD_BYTES = 256 << 10
+"""What a call needs for stacks and for the executor's own state."""
+
+ARRAY_OVERHEAD_BYTES = 10 << 10
+"""What each array needs for being rounded up to a page, and for the objects that describe it."""
+
+EMBEDDED_COPIES = 4
+"""How many copies a worker keeps of an array that is part of the code: the bundle's, the HLO's and the runtime's, and
+one for what malloc cannot return. Large arrays are arguments instead (see `constants`)."""
+
+LOADING_COPIES = 5
+"""How many more copies of such an array exist while XLA loads the code."""
+
+
+def call_bytes(code: Code, scratch_bytes: int, num_arrays: int) -> int:
+    """Bounds the arguments, results, temporaries and scratch of one call."""
+    return code.array_bytes + code.temp_bytes + scratch_bytes + CALL_OVERHEAD_BYTES + num_arrays * ARRAY_OVERHEAD_BYTES
+
+
+def loaded_code_bytes(code: Code, kernels: int) -> int:
+    """Estimates the memory of loaded code, which keeps its HLO and gives each kernel pages of its own.
+
+    This is a linear regression over 29 executables, scaled up to at least 1.14 times what each of them took.
+    """
+    return 4400 * code.instructions + 2800 * code.unfused_instructions + 15_000 * kernels + MIB // 2
+
+
+def worker_bounds(executables: Collection[Executable], held_bytes: int) -> MemoryBounds:
+    """Bounds a worker that has loaded these executables, runs one at a time, and holds `held_bytes` besides."""
+    running = max(each.peak_bytes for each in executables)
+    loading_constants = LOADING_COPIES * max(each.embedded_bytes for each in executables)
+    constants = _constant_bytes(executables)
+    peak_bytes = max(running, loading_constants) + constants + held_bytes
+
+    code = [each.loaded_bytes for each in executables]
+    idle = idle_bytes() + (LAPACK_BYTES if any(each.uses_lapack for each in executables) else 0) + sum(code)
+    # Loading code briefly takes about as much again, but the worker has no state yet.
+    process_bytes = idle + max(peak_bytes, constants + max(code) * 5 // 4)
+    # Of `peak_bytes`, the constants and some of the objects that describe arrays exist as soon as the code is loaded.
+    descriptions = ARRAY_OVERHEAD_BYTES * max(len(each.inputs) + len(each.outputs) for each in executables)
+    return MemoryBounds(peak_bytes, process_bytes, process_bytes - peak_bytes + constants + descriptions // 2)
+
+
+def idle_bytes() -> int:
+    """Returns the estimate for a worker with nothing loaded, which `MESHCUT_IDLE_MIB` overrides."""
+    given = os.environ.get("MESHCUT_IDLE_MIB", str(IDLE_BYTES // MIB))
+    if not given.isdecimal():
+        raise BadInput(f"MESHCUT_IDLE_MIB is {given!r}. Set it to a whole number of MiB, such as 200.")
+    return int(given) * MIB
+
+
+def _constant_bytes(executables: Collection[Executable]) -> int:
+    """Returns the memory of the arrays that the functions close over, which stay loaded while any of them runs."""
+    hoisted = {constant.identity: constant.data.nbytes for each in executables for constant in each.constants}
+    embedded = sum(each.embedded_bytes for each in executables)
+    return sum(hoisted.values()) + len(hoisted) * ARRAY_OVERHEAD_BYTES + EMBEDDED_COPIES * embedded

@@ -1,0 +1,57 @@
+"""Finds the backend for a value of `--engine`. This is the only module that knows both backends."""
+
+import importlib.util
+
+from meshcut.backends.interface import Backend, Platform
+from meshcut.errors import BadInput
+
+ENGINES = ("native", "jax")
+
+
+def check_engine(engine: str) -> None:
+    """Raises BadInput unless this installation has the engine."""
+    if engine not in ENGINES:
+        raise BadInput(f'There is no engine "{engine}". Choose one of: {", ".join(ENGINES)}.')
+    if engine == "native" and not _has_cpu_backend():
+        raise BadInput(
+            "This installation of Meshcut was built without the native engine's C++. "
+            "Use --engine jax, or install Meshcut again with all its modules."
+        )
+
+
+def backend_for(engine: str) -> Backend:
+    """Imports and returns an engine's backend. That starts no thread, so workers can still be forked afterwards."""
+    check_engine(engine)
+    if engine == "native":
+        from meshcut.backends.cpu.backend import CpuBackend
+
+        return CpuBackend()
+    from meshcut.backends.xla.backend import XlaBackend
+
+    return XlaBackend(_cpu_platform())
+
+
+def worker_environment() -> dict[str, str]:
+    """Returns the environment variables that a worker needs from before it imports NumPy or JAX."""
+    if _has_cpu_backend():
+        from meshcut.backends.cpu import determinism
+
+        return determinism.worker_environment()
+    from meshcut.backends.host import environment
+
+    return environment.worker_environment()
+
+
+def _cpu_platform() -> Platform:
+    """Prefers the CPU backend's platform, whose bits do not depend on the processor and whose scratch is bounded."""
+    if _has_cpu_backend():
+        from meshcut.backends.cpu.platform import PinnedCpuPlatform
+
+        return PinnedCpuPlatform()
+    from meshcut.backends.host.platform import HostPlatform
+
+    return HostPlatform()
+
+
+def _has_cpu_backend() -> bool:
+    return all(importlib.util.find_spec(f"meshcut.{name}") for name in ("_kernels", "_transport"))
