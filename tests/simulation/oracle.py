@@ -56,7 +56,7 @@ class Oracle:
         for index in range(self._entries_checked, backend.last() + 1):
             entry = entries.decode(backend.read(index), index)
             self._entries_checked = index + 1
-            if isinstance(entry.body, entries.Generation) and entry.head.generation > self._writer[0]:
+            if isinstance(entry.body, entries.NewGeneration) and entry.head.generation > self._writer[0]:
                 self._writer = entry.head.generation, entry.writer
             elif (entry.head.generation, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")

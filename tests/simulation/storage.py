@@ -109,7 +109,7 @@ class SimulatedDisk(FragileDisk):
 
 
 class SimulatedEtcd:
-    """A store.entries.Backend. Consensus is etcd's business, so this is one linearizable table."""
+    """An EntryStore. Consensus is etcd's business, so this is one linearizable table."""
 
     def __init__(self, world: "World") -> None:
         self.entries: dict[int, bytes] = {}

@@ -169,7 +169,7 @@ class World:
             *course, index, setup.num_coordinators, self.timing, *policy, self.coordinator_hosts[index].name
         )
 
-    def backend(self) -> entries.Backend:
+    def backend(self) -> entries.EntryStore:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd
 
     def open_log(self) -> checkpoint.CommitLog:
