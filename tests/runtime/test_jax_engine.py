@@ -14,8 +14,8 @@ from jax.sharding import PartitionSpec as P
 from checker.lab import shim
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import LocalPool
-from meshcut.runtime.os.processes import threads
 from meshcut.runtime.protocol import Timing
+from meshcut.threads import thread_states
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike
@@ -101,7 +101,7 @@ def test_a_thread_that_blocks_for_ever_inside_xla(tmp_path, slowly, hurry, on_ja
     with train(tmp_path / "run", *JAX, *slowly, prefix=with_handler) as run:
         run.await_event("commit")
         pid, struck_at = run.pid("worker_started", rank=1), time.time()
-        in_xla = [thread.id for thread in threads(pid) if thread.name.startswith("tf_XLA")]
+        in_xla = [thread.id for thread in thread_states(pid) if thread.name.startswith("tf_XLA")]
         assert in_xla and not any(ctypes.CDLL(None).tgkill(pid, thread, signal.SIGUSR1) for thread in in_xla)
         run.await_aborts(RANKS, struck_at)
         run.await_recovery(struck_at)
