@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from meshcut import checkpoint
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.wal import log_end
+from meshcut.cli.etcd import etcd_settings_with_standbys
 from meshcut.errors import BadInput
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import assert_holds_step, save_step, small_schema, start_run
@@ -190,6 +191,17 @@ def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
         damaged.seek(data.rindex(b"meshcut/run/log"))
         damaged.write(bytes(8))
     assert log_end(cluster.data_dir(0)) == (term, position - 1)
+
+
+def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_gets(cluster, tmp_path):
+    def name(run_dir, machine, secret="secret"):
+        endpoints = ",".join(cluster.members.endpoints)
+        return etcd_settings_with_standbys(tmp_path / run_dir, endpoints, "", None, tmp_path / secret, machine).name
+
+    assert name("a/run", "m0") == name("elsewhere/run", "m1") == name("a/run", "m0")
+    assert name("b/run", "m0", secret="another") != name("a/run", "m0")
+    with pytest.raises(BadInput, match=r"would share its log in etcd with .*a/run"):
+        name("b/run", "m0")
 
 
 def test_a_directory_with_its_own_log_refuses_etcd(tmp_path):

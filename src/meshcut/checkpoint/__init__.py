@@ -1,7 +1,13 @@
 """Saved state: shard files, and the one log that says which of them count. See docs/storage.md."""
 
 from meshcut.checkpoint.disk import Disk, UncachedDisk
-from meshcut.checkpoint.etcd_settings import Etcd, default_etcd_name, remember_etcd, remembered_etcd
+from meshcut.checkpoint.etcd_settings import (
+    Etcd,
+    default_etcd_name,
+    name_among_coordinators,
+    remember_etcd,
+    remembered_etcd,
+)
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
 from meshcut.checkpoint.formats.weights import check_weights, open_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
@@ -45,6 +51,7 @@ __all__ = [
     "digest",
     "is_live",
     "lock_run",
+    "name_among_coordinators",
     "open_log",
     "open_weights",
     "read_saved",

@@ -10,6 +10,7 @@ import msgspec
 from meshcut.checkpoint.disk import Disk, publish, read_whole
 from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.errors import BadInput
+from meshcut.rpc import Secret
 
 _ETCD_FILE = "etcd.json"
 
@@ -36,10 +37,37 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def default_etcd_name(run_dir: str | Path) -> str:
     """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
+    return _remembered_name(run_dir) or f"{os.getuid()}-{os.path.abspath(run_dir)}"
+
+
+def name_among_coordinators(run_dir: str | Path, etcd: Etcd, secret: Secret, machine: str) -> str:
+    """Returns the default name for a run that has standby coordinators, which must all arrive at the same one.
+
+    Their run directories may have different paths, so the name holds only the last part of the path, and a fingerprint
+    of the job's secret. Two runs can agree in both. So each machine also records in etcd the path for which it uses the
+    name, and is refused if it comes with another.
+    """
+    from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra, which most runs do without.
+
+    if remembered := _remembered_name(run_dir):
+        return remembered
+    path = os.path.abspath(run_dir)
+    name = f"{os.getuid()}-{os.path.basename(path)}-{secret.derive('name in etcd')[:6].hex()}"
+    paths = EtcdLog(msgspec.structs.replace(etcd, name=f"{name} on {machine}"))
+    paths.create(0, os.fsencode(path))
+    if (first := os.fsdecode(paths.read(0) or b"")) != path:
+        raise BadInput(
+            f"{path} would share its log in etcd with {first}, which has the same name and secret. For a new run, give "
+            f"every coordinator an --etcd-name of your choice. If the run has only moved, give --etcd-name {name}."
+        )
+    return name
+
+
+def _remembered_name(run_dir: str | Path) -> str | None:
     with contextlib.suppress(Damaged):
         if remembered := remembered_etcd(run_dir):
             return remembered.name
-    return f"{os.getuid()}-{os.path.abspath(run_dir)}"
+    return None
 
 
 def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:

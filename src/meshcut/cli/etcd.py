@@ -5,9 +5,9 @@ from typing import Annotated
 
 import typer
 
-from meshcut.checkpoint import Etcd, default_etcd_name
+from meshcut.checkpoint import Etcd, default_etcd_name, name_among_coordinators
 from meshcut.errors import BadInput
-from meshcut.rpc import LOOPBACK, Address
+from meshcut.rpc import LOOPBACK, Address, Secret
 
 _PANEL = "Machines with only local disks"
 
@@ -16,9 +16,7 @@ EtcdEndpoints = Annotated[
 ]
 EtcdName = Annotated[
     str,
-    typer.Option(
-        "--etcd-name", help="The run's name in etcd. By default from your uid and DIR's path.", rich_help_panel=_PANEL
-    ),
+    typer.Option("--etcd-name", help="The run's name in etcd. By default it is made from DIR.", rich_help_panel=_PANEL),
 ]
 EtcdTls = Annotated[
     Path | None,
@@ -30,6 +28,17 @@ def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None
     if not endpoints:
         return None
     return Etcd.of(endpoints.split(","), name or default_etcd_name(run_dir), tls_dir)
+
+
+def etcd_settings_with_standbys(
+    run_dir: Path, endpoints: str, name: str, tls_dir: Path | None, secret_file: Path, machine: str
+) -> Etcd | None:
+    """Does the same for one of several coordinators, whose default name must not depend on its own path."""
+    settings = etcd_settings(run_dir, endpoints, name, tls_dir)
+    if settings is None or name:
+        return settings
+    name = name_among_coordinators(run_dir, settings, Secret.read_or_create(secret_file), machine)
+    return etcd_settings(run_dir, endpoints, name, tls_dir)
 
 
 def etcd(

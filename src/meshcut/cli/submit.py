@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from meshcut import rpc
+from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.runtime.launch import slurm
@@ -48,6 +49,8 @@ def submit(
     if queued := slurm.queued_jobs(run_dir):
         raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
     arguments = [*arguments, "--workers-per-machine", str(workers_per_machine)]
+    if "--etcd" in given and "--etcd-name" not in given:  # DIR has one path on all nodes, so that can name the run.
+        arguments += ["--etcd-name", default_etcd_name(run_dir)]
     plan = _plan([*arguments, "--run-dir", str(run_dir), "--engine", engine])
     workers = Mesh.of(plan["mesh"]).size
     request = slurm.Request(

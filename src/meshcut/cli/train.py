@@ -116,15 +116,20 @@ def train(
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),
     )
+    machine = machine or socket.gethostname()
+    if secret_file and machines.addresses(coordinators)[1:]:
+        log_in_etcd = disks.etcd_settings_with_standbys(run_dir, etcd, etcd_name, etcd_tls, secret_file, machine)
+    else:
+        log_in_etcd = disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls)
     cluster = runtime.Cluster(
         listen=Address.parse(listen),
         coordinators=machines.addresses(coordinators),
         secret_file=secret_file,
         workers=given.workers_per_machine if workers is None and secret_file else workers,
-        machine=machine or socket.gethostname(),
+        machine=machine,
         host=host,
         ports=parse_ports(ports),
-        etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+        etcd=log_in_etcd,
         copies=_if_given(copies),
     )
     if dry_run:
