@@ -105,7 +105,8 @@ class EventTail:
         try:
             with open(self._path, "rb") as file:
                 file.seek(self._offset)
-                lines = [line for line in file if line.endswith(b"\n")]
+                # One read, because iterating could meet the end of the file inside a line and then go on after it.
+                lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
         except OSError:
             return []
         self._offset += sum(map(len, lines))

@@ -1,0 +1,44 @@
+"""Large metrics must neither hold up the coordinator nor be lost by those who follow the history."""
+
+import io
+
+import numpy as np
+
+from meshcut.runtime.protocol.metrics import to_json, to_message
+from meshcut.runtime.telemetry import events
+
+
+def test_the_largest_arrays_are_left_out_once_an_event_has_too_many_numbers_or_lists():
+    for shape, most_kept in (((1 << 14,), 64), ((1 << 14, 1), 4)):
+        arrays = {f"large{index}": np.ones(shape, np.float32) for index in range(100)}
+        arrays |= {"small": np.arange(3), "loss": np.array(0.5)}
+        reported = to_json({name: to_message(array) for name, array in arrays.items()})
+        assert list(reported) == list(arrays) and (reported["small"], reported["loss"]) == ([0, 1, 2], 0.5)
+        assert most_kept // 2 <= sum(isinstance(value, list) for value in reported.values()) <= most_kept
+        assert reported["large99"] == f"float32{list(shape)} is too large to report"
+
+
+def test_a_line_that_is_finished_during_a_read_is_returned_whole(tmp_path, monkeypatch):
+    path = events.events_path(tmp_path)
+    path.write_bytes(b'{"a":1}\n{"b"')
+    rest = [b":2}\n"]
+
+    class GrowsAtItsEnd(io.FileIO):
+        def readinto(self, buffer):
+            count = super().readinto(buffer)
+            if not count:
+                self.grow()
+            return count
+
+        def readall(self):
+            data = super().readall()
+            self.grow()
+            return data
+
+        def grow(self):
+            with path.open("ab") as file:
+                file.write(rest.pop() if rest else b"")
+
+    monkeypatch.setattr(events, "open", lambda name, _: io.BufferedReader(GrowsAtItsEnd(name)), raising=False)
+    tail = events.EventTail(tmp_path)
+    assert tail.read() + tail.read() == [b'{"a":1}\n', b'{"b":2}\n']
