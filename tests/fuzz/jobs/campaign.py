@@ -5,6 +5,7 @@ import shutil
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass, field
@@ -37,12 +38,21 @@ def run_case(case: Case, python: str = sys.executable, preamble: str = "", keep:
             history = History(case, workspace)
             history.run()
             return Verdict(case, CLEAN, notes=history.notes)
-        except (Finding, NoReference) as error:
-            lines = [f"Seed {case.seed}: {error}", *(f"# {part}" for part in case.parts if part), *workspace.script]
+        except Exception as error:
+            kind, detail = _explain(error)
+            lines = [f"Seed {case.seed}: {detail}", *(f"# {part}" for part in case.parts if part), *workspace.script]
             if keep:
                 shutil.rmtree(keep / str(case.seed), ignore_errors=True)
                 shutil.copytree(directory, keep / str(case.seed))
-            return Verdict(case, error.kind if isinstance(error, Finding) else NO_REFERENCE, "\n".join(lines))
+            return Verdict(case, kind, "\n".join(lines))
+
+
+def _explain(error: Exception) -> tuple[str, str]:
+    if isinstance(error, Finding):
+        return error.kind, str(error)
+    if isinstance(error, NoReference):
+        return NO_REFERENCE, f"{NO_REFERENCE}: {error}"
+    return "unexpected output", "".join(traceback.format_exception(error))
 
 
 def shrink(verdict: Verdict, python: str, keep: Path | None) -> Verdict:

@@ -118,7 +118,7 @@ class Workspace:
         try:
             with (self.run_dir / "events.jsonl").open("rb") as file:
                 file.seek(self._events_read)
-                lines = [line for line in file if line.endswith(b"\n")]
+                lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
         except FileNotFoundError:
             return []
         self._events_read += sum(map(len, lines))
