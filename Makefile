@@ -8,10 +8,15 @@ BUILD_INPUTS := pyproject.toml constraints.txt $(shell find native -type f)
 # How many tests run at once follows from the machine's cores and memory. Those that start workers need more of both.
 JOBS ?= $(word 1,$(shell $(BIN)/python -m tests.support.machine jobs))
 PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
+# The newest JAX needs a later Python than the oldest does, so it has an environment of its own.
+NEWEST := $(VENV)/newest
+NEWEST_INSTALLED := $(NEWEST)/.installed
+# These tests do not depend on the release of JAX, so `make test` runs them on the oldest alone.
+NOT_ON_NEWEST := checker checkpoint rpc runtime simulation
 DEMO_RUN := runs/demo
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo test lint system-packages clean
+.PHONY: demo quick test test-oldest test-newest run-on-newest lint system-packages clean
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -19,9 +24,30 @@ demo: $(INSTALLED_FOR_DEMO)
 	$(BIN)/meshcut export $(DEMO_RUN) $(DEMO_RUN)/weights.safetensors
 	$(BIN)/python examples/demo.py $(DEMO_RUN)/weights.safetensors
 
-test: lint system-packages
-	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "not processes"
-	$(BIN)/pytest -q -n $(PROCESS_JOBS) --dist worksteal -m processes
+# $(call run-tests,ENVIRONMENT,PYTEST ARGUMENTS)
+define run-tests
+$(1)/bin/pytest -q -n $(JOBS) --dist worksteal -m "not processes" $(2)
+$(1)/bin/pytest -q -n $(PROCESS_JOBS) --dist worksteal -m processes $(2)
+endef
+
+# The linters and a cross-section of the tests, in under two minutes.
+quick: lint
+	$(BIN)/pytest -q -n $(JOBS) --dist worksteal $$(grep -v '^#' tests/quick.txt)
+
+test: lint
+	$(MAKE) test-oldest
+	$(MAKE) test-newest
+
+test-oldest: system-packages
+	$(call run-tests,$(VENV))
+
+# Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
+test-newest: $(INSTALLED)
+	@python=$$($(BIN)/python -m tests.support.newest_python) && \
+	  if [ -n "$$python" ]; then $(MAKE) run-on-newest NEWEST_PYTHON="$$python"; fi
+
+run-on-newest: $(NEWEST_INSTALLED)
+	$(call run-tests,$(NEWEST),$(NOT_ON_NEWEST:%=--ignore tests/%))
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
@@ -39,6 +65,11 @@ $(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
 $(INSTALLED): $(BUILD_INPUTS) | $(BIN)/pip
 	$(BIN)/pip install -q -c constraints.txt -e ".[dev]"
 	touch $@ $(INSTALLED_FOR_DEMO)
+
+$(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
+	test -x $(NEWEST)/bin/pip || "$(NEWEST_PYTHON)" -m venv $(NEWEST)
+	$(NEWEST)/bin/pip install -q -c constraints-newest.txt -e ".[dev]"
+	touch $@
 
 $(BIN)/pip:
 	$(PYTHON) -m venv $(VENV)

@@ -46,6 +46,7 @@ def attention():
 
     def loss(w, x):
         scores = (x @ w["up"]) @ (x @ w["key"] + w["key_bias"]).T
+        scores = meshcut.constrain(scores, P("data"))  # Left whole, the sums would round exactly as on one device.
         return ((jax.nn.softmax(scores) @ x - jnp.sin(x)) ** 2).mean()
 
     return training_job(loss, {"up": (16, 8), "key": (16, 8), "key_bias": (8,)}, optax.adam(1e-3))

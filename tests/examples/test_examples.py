@@ -10,11 +10,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
+from tests.support.examples import EXAMPLES, SIZED
+
 MESHCUT = Path(sys.executable).with_name("meshcut")
 sys.path.insert(0, str(EXAMPLES))
-
-SIZED = sorted(path.stem for path in EXAMPLES.glob("*.py") if re.search(r"^MESHES = ", path.read_text(), re.MULTILINE))
 
 
 pytestmark = pytest.mark.processes

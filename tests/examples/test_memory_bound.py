@@ -1,16 +1,13 @@
 """The kernel's figure for a real worker's memory stays within the bound that was printed at compile time."""
 
 import os
-import re
 import signal
 from pathlib import Path
 
 import pytest
 
 from tests.runtime.commands import Command
-
-EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
-SIZED = sorted(path.stem for path in EXAMPLES.glob("*.py") if re.search(r"^MESHES = ", path.read_text(), re.MULTILINE))
+from tests.support.examples import EXAMPLES, SIZED
 
 pytestmark = pytest.mark.processes
 

@@ -15,12 +15,12 @@ import pytest
 
 import meshcut
 from meshcut.ir.printer import print_region
+from tests.support.examples import EXAMPLES, SIZED
+from tests.support.jax_versions import IS_OLDEST
 
 HERE = Path(__file__).resolve().parent
-EXAMPLES = HERE.parents[1] / "examples"
 sys.path.insert(0, str(EXAMPLES))
 
-SIZED = sorted(path.stem for path in EXAMPLES.glob("*.py") if re.search(r"^MESHES = ", path.read_text(), re.MULTILINE))
 RECORDED_IN_FULL = ("quickstart", "decoder")
 """The other examples' graphs and programs are thousands of lines each, so only a summary of them is recorded."""
 
@@ -51,6 +51,11 @@ def summary(plan: meshcut.Plan) -> str:
 @pytest.mark.parametrize("example", ["quickstart", *SIZED])
 def test_the_graph_and_the_plan_are_as_recorded(example, request):
     plan = plan_of(example)
+    if not IS_OLDEST:
+        # Other releases of JAX trace other graphs. Their plans may differ, but an operation that lost its rule shows.
+        sent = re.search(r"([\d,]+) bytes sent", (HERE / f"{example}.plan.txt").read_text())[1]
+        assert plan.sent_bytes <= 1.5 * int(sent.replace(",", "")) and not any("no rule" in w for w in plan.warnings)
+        return
     texts = {"plan": summary(plan)}
     if example in RECORDED_IN_FULL:
         texts |= {"graph": print_region(plan.compiled.main.function.graph), "program": plan.text()}

@@ -1,0 +1,73 @@
+"""The supported releases of JAX: how they are declared, tested and told apart from the others."""
+
+import re
+import tomllib
+from pathlib import Path
+
+import jax
+import pytest
+
+from meshcut import jax_compat
+from tests.support import newest_python
+from tests.support.jax_versions import why_no_nnx
+
+ROOT = Path(__file__).parent.parent
+
+
+def pinned(file, package):
+    version = re.search(rf"^{package}==(.*)$", (ROOT / file).read_text(), re.MULTILINE)[1]
+    return tuple(map(int, version.split(".")))
+
+
+@pytest.mark.parametrize("package", ["jax", "jaxlib"])
+def test_the_releases_that_are_called_tested_are_those_that_the_tests_run_on(package):
+    assert pinned("constraints.txt", package) == jax_compat.OLDEST_TESTED
+    assert pinned("constraints-newest.txt", package) == jax_compat.NEWEST_TESTED
+
+
+def test_the_package_accepts_the_oldest_release_and_is_built_with_its_headers():
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())
+    oldest = ".".join(map(str, jax_compat.OLDEST_TESTED))
+    assert f"jax>={oldest}" in project["project"]["dependencies"]
+    assert f"jaxlib=={oldest}" in project["build-system"]["requires"]
+
+
+def test_only_an_untested_release_gets_a_warning_and_only_once(monkeypatch):
+    warnings = []
+    monkeypatch.setattr(jax_compat.logger, "warning", warnings.append)
+    for version in (jax_compat.OLDEST_TESTED, (0, 11, 1), jax_compat.NEWEST_TESTED, (1, 0, 0), (1, 0, 0)):
+        jax_compat.warn_if_untested(version)
+    (warning,) = warnings
+    assert "this is JAX 1.0.0" in warning and "meshcut check" in warning
+
+
+def test_only_jax_compat_imports_private_modules_or_asks_for_the_release():
+    private = re.compile(r"^\s*(from|import) jax\._src|jax\.__version_info__", re.MULTILINE)
+    files = [path.name for path in (ROOT / "src").rglob("*.py") if private.search(path.read_text())]
+    assert files == ["jax_compat.py"]
+
+
+def test_no_example_is_left_out():
+    if reason := why_no_nnx():
+        pytest.skip(f"The examples that use it are left out, because {reason}")
+
+
+def test_constants_never_become_hidden_arguments():
+    table = jax.numpy.arange(10_000.0)
+    module = jax_compat.to_stablehlo(jax.jit(lambda x: x + table).trace(table), "cpu")
+    assert len(module.body.operations[0].arguments) == 1
+
+
+@pytest.mark.parametrize("ci", ["", "true"])
+@pytest.mark.parametrize("has_python", [True, False])
+def test_a_later_python_is_found_through_pyenv_or_else_missed_aloud(tmp_path, monkeypatch, capsys, ci, has_python):
+    shim, installed = tmp_path / "shims" / "python3.13", tmp_path / "versions" / "3.13.0" / "bin" / "python3"
+    for path, exit_code in ((shim, 127), (installed, 0 if has_python else 1)):
+        path.parent.mkdir(parents=True)
+        path.write_text(f"#!/bin/sh\nexit {exit_code}")
+        path.chmod(0o755)
+    for name, value in {"PATH": shim.parent, "PYENV_ROOT": tmp_path, "CI": ci}.items():
+        monkeypatch.setenv(name, str(value))
+    assert newest_python.main() == (bool(ci) and not has_python)
+    said = capsys.readouterr()
+    assert (said.out.strip(), "Left out" in said.err) == ((str(installed), False) if has_python else ("", True))
