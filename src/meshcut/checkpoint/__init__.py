@@ -1,4 +1,15 @@
-"""Saved state: shard files, and the one log that says which of them count. See docs/storage.md."""
+"""Checkpoints: the shard files that hold a saved state, and the commit log that says which of them count.
+
+To save a step, each worker writes one shard file, and the coordinator then appends a commit to the log. Only then is
+the step saved. To restore, a worker reads the parts of the shards that it needs, on whatever mesh, and verifies them
+against the commit's checksums. docs/storage.md describes the files and the failures.
+
+    log/          the commit log, which also fences a coordinator that has been replaced
+    shards/       which rank saves which elements, the file format, and reading
+    replication/  copies of shards on other machines, where there is no shared file system
+    etcd/         the commit log in etcd, for the same case (an optional extra)
+    formats/      safetensors and Orbax, for exports and for initial weights
+"""
 
 from meshcut.checkpoint.disk import Disk, UncachedDisk
 from meshcut.checkpoint.etcd_settings import (

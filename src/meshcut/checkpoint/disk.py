@@ -1,4 +1,4 @@
-"""Every file operation that durability depends on, so that a simulator can crash the real code at each one."""
+"""The file operations that durability depends on, behind one class, so that tests can cut the power at each of them."""
 
 import contextlib
 import errno
@@ -15,24 +15,28 @@ Bytes = bytes | bytearray | memoryview
 
 
 class Disk:
-    """The real file system. Each method is one system call or so, and fails with OSError."""
+    """The real file system. Each method is about one system call, and raises OSError if that fails."""
 
     def create(self, path: Path) -> int:
+        """Creates a file that must not exist yet, and returns a descriptor for writing."""
         return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
 
     def append(self, file: int, data: Bytes) -> None:
+        """Writes all of `data`, however many calls that takes."""
         rest = memoryview(data)
         while rest:
             rest = rest[os.write(file, rest) :]
 
     def sync(self, file: int) -> None:
+        """Makes the file's contents durable. Its name is durable only after `sync_directory`."""
         os.fsync(file)
 
     def close(self, file: int) -> None:
+        """Closes a descriptor that `create` returned."""
         os.close(file)
 
     def read_into(self, path: Path, offset: int, buffer: memoryview) -> int:
-        """Fills the buffer unless the file ends first, and returns the count."""
+        """Fills the buffer from `offset` on, unless the file ends first, and returns the number of bytes read."""
         with open(path, "rb", buffering=0) as file:
             file.seek(offset)
             count = 0
@@ -41,32 +45,38 @@ class Disk:
             return count
 
     def size(self, path: Path) -> int:
+        """Returns the file's length in bytes."""
         return os.stat(path).st_size
 
     def link(self, old: Path, new: Path) -> None:
+        """Gives a file a second name, or raises FileExistsError if that name is taken."""
         os.link(old, new)
 
     def rename(self, old: Path, new: Path) -> None:
+        """Renames a file atomically, replacing any that has the new name."""
         os.replace(old, new)
 
     def remove(self, path: Path) -> None:
+        """Deletes a file."""
         os.unlink(path)
 
     def names(self, directory: Path) -> list[str]:
-        """Empty if there is no such directory."""
+        """Lists a directory. One that does not exist counts as empty."""
         try:
             return with_retries(lambda: os.listdir(directory))
         except (FileNotFoundError, NotADirectoryError):
             return []
 
     def make_directory(self, directory: Path) -> None:
-        """With its parents, if they are missing."""
+        """Creates a directory and its parents, unless they exist."""
         os.makedirs(directory, exist_ok=True)
 
     def remove_directory(self, directory: Path) -> None:
+        """Deletes an empty directory."""
         os.rmdir(directory)
 
     def sync_directory(self, directory: Path) -> None:
+        """Makes the names in a directory durable."""
         file = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         try:
             os.fsync(file)
@@ -75,21 +85,26 @@ class Disk:
 
 
 class UncachedDisk(Disk):
-    """Writes past the page cache, which takes a third of the processor time. For one file at a time."""
+    """A `Disk` that writes with O_DIRECT, which takes a third of the processor time of the page cache.
+
+    It copies through one aligned buffer, so it can write only one file at a time.
+    """
 
     BUFFER_BYTES = 1 << 19
 
     def __init__(self) -> None:
-        self._buffer = memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))  # Aligned, as O_DIRECT needs.
+        self._buffer = memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))  # O_DIRECT needs alignment.
         self._filled = 0
 
     def create(self, path: Path) -> int:
+        """Creates the file, and turns on O_DIRECT if the file system supports it."""
         file, self._filled = super().create(path), 0
-        with contextlib.suppress(OSError):  # Not every file system can.
+        with contextlib.suppress(OSError):  # Not every file system supports it.
             fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
         return file
 
     def append(self, file: int, data: Bytes) -> None:
+        """Copies `data` into the buffer, and writes the buffer each time it fills."""
         rest = memoryview(data)
         while rest:
             count = min(len(rest), self.BUFFER_BYTES - self._filled)
@@ -99,17 +114,19 @@ class UncachedDisk(Disk):
                 self._drain(file)
 
     def sync(self, file: int) -> None:
+        """Writes what is left in the buffer, and makes the file's contents durable."""
         self._drain(file)
         super().sync(file)
 
     def _drain(self, file: int) -> None:
+        """Writes the buffer. O_DIRECT takes only whole blocks, so a ragged end goes through the page cache."""
         rest, self._filled = self._buffer[: self._filled], 0
         try:
             rest = rest[os.write(file, rest) :]
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
-        if rest:  # It is not whole blocks, like the end of most files.
+        if rest:  # The data is not a whole number of blocks, as at the end of most files.
             fcntl.fcntl(file, fcntl.F_SETFL, 0)
             super().append(file, rest)
 
@@ -125,9 +142,11 @@ def read_whole(disk: Disk, path: Path) -> bytes:
 
 
 def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -> None:
-    """Makes a file appear whole, and survive power loss. Without `replace`, one that exists is FileExistsError.
+    """Writes a file so that it appears whole or not at all, and survives a power cut once this returns.
 
-    A failed sync is never retried: the kernel may have dropped the pages, and would then report success.
+    It writes and syncs a temporary file, gives that the final name, and syncs the directory. Without `replace`, it
+    raises FileExistsError if the name is taken. A failed sync is never retried: the kernel may have dropped the pages,
+    and would then report success.
     """
     draft = path.with_name(f".{path.name}.{secrets.token_hex(6)}")
     try:
@@ -146,7 +165,7 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
 
 
 def sync_ancestors(disk: Disk, directory: Path) -> None:
-    """Makes the path to `directory` durable, whoever created it."""
+    """Syncs the directories above `directory`, up to its mount point, so that the path survives a power cut."""
     for parent in directory.absolute().parents:
         try:
             disk.sync_directory(parent)

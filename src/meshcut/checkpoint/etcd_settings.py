@@ -16,17 +16,19 @@ _ETCD_FILE = "etcd.json"
 
 
 class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The address and credentials of an etcd cluster, and the name of one run's commit log in it."""
+
     endpoints: tuple[str, ...]
-    """Such as "http://host1:2379". Name every member."""
+    """The URL of every member, such as "http://host1:2379"."""
     name: str
-    """Tells this run's log from others in the same cluster."""
+    """The name that tells this run's log from the others in the cluster."""
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None
 
     @staticmethod
     def of(endpoints: Iterable[str], name: str, tls_dir: Path | None = None) -> "Etcd":
-        """`tls_dir` holds ca.pem, and cert.pem with key.pem if etcd asks clients for a certificate."""
+        """Returns settings whose TLS files are in `tls_dir`: ca.pem, and optionally cert.pem with key.pem."""
         if tls_dir is None:
             return Etcd(tuple(endpoints), name)
         files = [tls_dir.absolute() / file for file in ("ca.pem", "cert.pem", "key.pem")]
@@ -64,6 +66,7 @@ def name_among_coordinators(run_dir: str | Path, etcd: Etcd, secret: Secret, mac
 
 
 def _remembered_name(run_dir: str | Path) -> str | None:
+    """Returns the name that the directory remembers. Damaged settings are ignored, since --etcd is their remedy."""
     with contextlib.suppress(Damaged):
         if remembered := remembered_etcd(run_dir):
             return remembered.name
@@ -71,13 +74,14 @@ def _remembered_name(run_dir: str | Path) -> str | None:
 
 
 def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
-    """Lets later commands on this directory find the log without being told."""
+    """Stores the settings in the run directory, so that later commands need no --etcd flags."""
     disk = Disk()
     disk.make_directory(Path(run_dir))
     publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
 
 
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:
+    """Returns the settings that `remember_etcd` stored, or None if there are none."""
     path = Path(run_dir) / _ETCD_FILE
     try:
         return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)

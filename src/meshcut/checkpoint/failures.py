@@ -1,10 +1,10 @@
-"""The ways in which saving and restoring fail."""
+"""The errors that saving and restoring raise. Callers tell by the type whether to retry, skip the save, or stop."""
 
 from meshcut.errors import MeshcutError
 
 
 class Damaged(MeshcutError):
-    """Something that was confirmed as saved is missing, or is not what was written."""
+    """Data that was confirmed as saved is missing, or differs from what was written. Retrying will not help."""
 
 
 class Unreachable(MeshcutError):
@@ -12,19 +12,22 @@ class Unreachable(MeshcutError):
 
 
 class SaveFailed(MeshcutError):
-    """This save must not be committed. Earlier commits are untouched."""
+    """A shard could not be written or copied, so its step must not be committed. Earlier commits are unharmed."""
 
 
 class Fenced(MeshcutError):
-    """Another coordinator has begun a later generation, so this one may write nothing more."""
+    """Another coordinator has begun a later generation, so this one may not write to the log again."""
 
 
 class LogUnavailable(MeshcutError):
-    """The log could not be reached. A write may or may not have landed; the next one finds out."""
+    """The commit log could not be reached. A write may or may not have landed, and the next write finds out."""
 
 
 class BadCopy(Exception):
-    """One copy of one shard is unusable. Another may do."""
+    """One copy of one shard is unusable, so the reader tries the next copy.
+
+    The message continues a sentence that begins with the copy's place, as in "is missing".
+    """
 
 
 class UnreadableCopy(BadCopy):

@@ -94,7 +94,7 @@ class SavePin:
 
     @property
     def holds(self) -> bool:
-        """Whether the garbage collector can see this pin."""
+        """Whether the pin holds anything, which it does not if the lock file could not be opened."""
         return self._file is not None
 
     def narrow(self, save: Save) -> None:

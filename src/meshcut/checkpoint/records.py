@@ -1,4 +1,7 @@
-"""What the commit log says, as plain data that can be sent to agents and workers."""
+"""The records that the commit log holds, as plain data that can also be sent to agents and workers.
+
+Some fields are renamed when serialised, because run directories from version 0.1.0 spell them that way.
+"""
 
 import struct
 from collections.abc import Sequence
@@ -15,31 +18,39 @@ _CHECKSUM = struct.Struct("<Q")
 
 
 class Save(NamedTuple):
-    """One attempt to save a step. A fenced worker's files carry its old generation, so they can replace nothing."""
+    """The identity of one attempt to save a step, which also names the directory of its shards.
+
+    It includes the generation, so a worker of a fenced coordinator writes to another directory and can overwrite
+    nothing. Saves are ordered by generation and then by step.
+    """
 
     generation: int
     step: int
 
 
 class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "epoch"}):
+    """The log's record that every shard of a save is on disk, with the checksums that identify those shards."""
+
     generation: int
     step: int
     checksums: bytes
-    """Eight bytes for each rank. The schema says what each shard holds."""
+    """The checksum of each rank's shard, as eight bytes a rank."""
     digest: str = ""
-    """Of the whole state: see digest.py."""
+    """A hash of the whole state that does not depend on the mesh (see shards/digest.py)."""
 
     @staticmethod
     def of(save: Save, checksums: Sequence[int], digest: str = "") -> "Commit":
+        """Returns the commit of a save whose shards have these checksums, in the order of their ranks."""
         return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest)
 
     @property
     def save(self) -> Save:
+        """The save that this commit confirms."""
         return Save(self.generation, self.step)
 
     @property
     def shards(self) -> dict[int, int]:
-        """The checksum of each rank that wrote a file."""
+        """The checksum of each shard by rank, leaving out the ranks that had nothing to save."""
         by_rank = enumerate(_CHECKSUM.iter_unpack(self.checksums))
         return {rank: checksum for rank, (checksum,) in by_rank if checksum != NO_FILE}
 
@@ -52,52 +63,64 @@ class Nan(msgspec.Struct, frozen=True, tag="nan"):
 
 
 class Machine(msgspec.Struct, frozen=True):
+    """A machine with its own disk, and the ranks that run on it."""
+
     name: str
     address: Address
-    """Of its copy service."""
+    """The address of its `CopyService`."""
     ranks: tuple[int, ...]
 
 
 class Placement(msgspec.Struct, frozen=True, tag="placement"):
-    """Where shards are kept when machines have only local disks: on the writer's machine and the next ones."""
+    """The assignment of shards to machines, when machines have only local disks.
+
+    The machines form a ring, and a shard is kept on `copies` consecutive ones, starting with its writer's. With
+    machines A, B and C and two copies, the shards of C's ranks are on C and A.
+    """
 
     machines: tuple[Machine, ...]
     copies: int = 2
 
     def ring(self, rank: int) -> list[Machine]:
-        """All machines, starting with the rank's own. Ranks of an earlier, larger mesh wrap around."""
+        """Returns all machines, starting with the rank's own. Ranks of an earlier, larger mesh wrap around."""
         rank %= sum(len(machine.ranks) for machine in self.machines) or 1
         first = next((index for index, machine in enumerate(self.machines) if rank in machine.ranks), 0)
         return list(self.machines[first:] + self.machines[:first])
 
     def holders(self, rank: int) -> list[Machine]:
+        """Returns the machines that should keep the rank's shard."""
         return self.ring(rank)[: self.copies]
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    """All that is needed to read a commit."""
+    """A commit, with everything else that a worker needs to find and read its shards."""
 
     commit: Commit
     schema: Schema
     written: Placement | None = None
-    """Where the shards were when they were committed."""
+    """The placement at the time of the commit, or None on a shared file system."""
     current: Placement | None = None
-    """Where they belong now."""
+    """The placement now, which differs if machines have been replaced."""
     spares: tuple[Machine, ...] = ()
-    """Machines without ranks. One that has come back may have the only copy."""
+    """The machines that have no ranks. One that has come back from a failure may have the only copy."""
 
 
 class Retained(msgspec.Struct, frozen=True):
-    """Says which saves can never be needed again. That stays true, so acting on an old one is safe."""
+    """A summary of the log from which a garbage collector can tell which saves are no longer needed.
+
+    A save that is garbage stays garbage, so it is safe to act on a summary that is out of date.
+    """
 
     generation: int
     oldest: Save | None
     latest: Save | None
     log_length: int = 0
+    """The number of entries in the log. Collectors note it on disk, so that a truncated log is noticed."""
     protected: tuple[Save, ...] = ()
     """Commits that are kept however old they are, because each was the last before a NaN."""
 
     def is_garbage(self, save: Save) -> bool:
+        """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""
         if save in self.protected:
             return False
         if self.oldest is not None and save < self.oldest:
@@ -118,7 +141,7 @@ class Invocation(msgspec.Struct, frozen=True):
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
-    """Everything that decides a run's bits."""
+    """The record of everything that decides a run's results, against which a resume is checked."""
 
     program_hash: str
     seed: int
@@ -132,7 +155,7 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """Runs from the first version of Meshcut have none."""
 
     def differences(self, new: "Run") -> dict[str, str]:
-        """What changed, such as {"seed": "was 0, is now 1"}."""
+        """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""
         found = {
             "program": _change(self.program_hash, new.program_hash),
             "seed": _change(self.seed, new.seed),

@@ -1,4 +1,4 @@
-"""Finds a run's log, and opens its commits for reading while the run goes on."""
+"""Opens what a run directory holds: its commit log, and its commits for reading while the run goes on."""
 
 import contextlib
 import functools
@@ -24,14 +24,18 @@ from meshcut.rpc import Address, Secret
 def open_log(
     run_dir: str | Path, etcd: Etcd | None = None, *, skip_damaged: bool = False, disk: Disk | None = None
 ) -> CommitLog:
-    """Changes nothing on disk. The log is in etcd if the caller or the directory says so."""
+    """Opens a run's commit log, without changing anything on disk.
+
+    The log is in etcd if the caller gives `etcd` or the directory remembers one, and otherwise in `DIR/log`. It raises
+    Damaged if the shards on this disk show that the log was once longer.
+    """
     run_dir, disk = Path(run_dir), disk or Disk()
     etcd = etcd or remembered_etcd(run_dir)
     shards = Shards(run_dir, disk)
     try:
         if etcd and disk.names(run_dir / "log"):
             raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
-        saves, known_length = shards.saves(), shards.log_length()  # Read first, so that the log is at least as new.
+        saves, known_length = shards.saves(), shards.log_length()  # The log, read next, is at least as new.
     except OSError as error:
         raise LogUnavailable(f"Cannot read {run_dir}: {error.strerror}. Check the disk and the permissions.") from None
     log = CommitLog(_etcd_log(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
@@ -59,9 +63,10 @@ def read_saved(
     secret: Secret | None = None,
     servers: Sequence[Address] = (),
 ) -> Iterator[Reader]:
-    """The latest commit, or a chosen one. It is not collected while it is open.
+    """Opens a commit for reading, by default the latest, and keeps it from being collected until the block ends.
 
-    A run on local disks needs the `secret`, and is read from its agents, or from `servers` once it has ended.
+    A run on local disks needs the job's `secret`. Its shards are then read from its agents, or from the `meshcut serve`
+    processes at `servers` once it has ended.
     """
     with contextlib.ExitStack() as stack:
         pin = stack.enter_context(contextlib.closing(SavePin(run_dir)))

@@ -1,4 +1,4 @@
-"""`meshcut etcd`, and the options with which other commands reach etcd."""
+"""The command `meshcut etcd`, and the options with which the other commands reach etcd."""
 
 from pathlib import Path
 from typing import Annotated
@@ -25,6 +25,7 @@ EtcdTls = Annotated[
 
 
 def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None) -> Etcd | None:
+    """Returns the settings that the three --etcd options give, or None if --etcd was left out."""
     if not endpoints:
         return None
     return Etcd.of(endpoints.split(","), name or default_etcd_name(run_dir), tls_dir)

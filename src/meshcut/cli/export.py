@@ -1,4 +1,4 @@
-"""`meshcut export` and `meshcut serve`."""
+"""The commands `meshcut export`, which writes a commit as whole arrays, and `meshcut serve`, which it can read from."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""`meshcut status`."""
+"""The command `meshcut status`, which prints a `RunStatus` as a table or as JSON."""
 
 import time
 from collections.abc import Iterator
@@ -37,6 +37,7 @@ def status(
 
 
 def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
+    """Yields the label and the text of each row of the table."""
     yield "state", f"waiting: {run.waiting}" if run.waiting else STATES[run.live]
     for job in run.slurm_jobs:
         yield "Slurm job", job

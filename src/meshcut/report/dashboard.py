@@ -1,4 +1,4 @@
-"""A few lines at the foot of a terminal that are redrawn as the run goes. News scrolls by above them."""
+"""Shows a run's progress on a terminal: three lines that are redrawn, with notices scrolling by above them."""
 
 import datetime
 import math
@@ -22,7 +22,7 @@ STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow", "slow": "
 
 
 class Sparkline:
-    """One metric over a whole run, in a fixed number of points: when it is full, neighbours are merged."""
+    """A one-line chart of a metric over a whole run. When it is full, neighbouring points are averaged in pairs."""
 
     def __init__(self) -> None:
         self._means: list[float] = []
@@ -31,6 +31,7 @@ class Sparkline:
         self._last_step = 0
 
     def add(self, step: int, value: float) -> None:
+        """Adds a step's value, unless the step is being replayed or the value is not finite."""
         if step <= self._last_step or not math.isfinite(value):
             return
         self._last_step = step
@@ -47,7 +48,10 @@ class Sparkline:
 
 
 class Dashboard:
-    """It is drawn from another thread, under the `lock` that is held while events are observed."""
+    """An observer that draws the progress bar, the sparkline and the run's figures ten times a second.
+
+    It draws from its own thread, and reads the figures under the `lock` that is held while events are observed.
+    """
 
     def __init__(self, run: RunMetrics, lock: threading.Lock) -> None:
         self._run = run
@@ -71,6 +75,7 @@ class Dashboard:
             self._sparkline.add(event["step"], next(iter(self._run.metrics.values())))
 
     def close(self) -> None:
+        """Draws the last frame, and stops drawing."""
         self._closed.set()
         self._drawing.join()
         self._draw()

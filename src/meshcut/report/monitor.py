@@ -1,4 +1,4 @@
-"""Every view of a running job, as one observer. Each imports its library only if it is asked for."""
+"""Feeds a run's events to the views that the user asked for: progress, TensorBoard and Prometheus."""
 
 import contextlib
 import sys
@@ -16,6 +16,11 @@ from meshcut.runtime.telemetry.events import Event, Observer
 
 
 class Monitor(contextlib.ExitStack):
+    """An observer that updates the `RunMetrics` with each event, and then passes the event to every view.
+
+    It is a context manager that closes the views. Each view imports its library only if it is asked for.
+    """
+
     def __init__(
         self,
         run: RunMetrics,
@@ -50,6 +55,7 @@ class Monitor(contextlib.ExitStack):
                         print(f"meshcut: {type(observer).__name__} has stopped: {error}", file=sys.stderr)
 
     def say(self, text: str) -> None:
+        """Shows the user a line of text, in order with the events."""
         self({"time": time.time(), "event": "note", "text": text})
 
     def _add(self, views: contextlib.ExitStack, view: Any) -> None:

@@ -1,4 +1,4 @@
-"""A run's progress for the person who watches it: plain lines, or on a terminal a dashboard."""
+"""Describes a run's progress in words. `PlainProgress` prints them as lines, and the dashboard uses them too."""
 
 import sys
 from typing import TextIO
@@ -12,6 +12,8 @@ METRICS_SHOWN = 3
 
 
 class PlainProgress:
+    """An observer for output that is not a terminal. It prints every notice, and a step every two seconds."""
+
     def __init__(self, run: RunMetrics, stream: TextIO | None = None) -> None:
         self._run = run
         self._stream = stream or sys.stderr
@@ -28,11 +30,11 @@ class PlainProgress:
             print("  ".join(filter(None, [*parts, *status_figures(run, event["time"])])), file=self._stream, flush=True)
 
     def close(self) -> None:
-        pass
+        """Does nothing, since every line is flushed as it is printed."""
 
 
 def notice_for(event: Event, run: RunMetrics) -> str | None:
-    """A line for what should stay on the screen."""
+    """Returns the line that tells the user of an event, or None if the event needs none."""
     match event["event"]:
         case "compiled":
             return f"Plan {event['plan_hash'][:12]} needs {describe_bytes(event['peak_bytes'])} a worker."
@@ -60,10 +62,12 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
 
 
 def describe_metrics(metrics: dict[str, float], most: int | None = None) -> str:
+    """Returns the first `most` metrics as text, such as "loss 0.9054  accuracy 0.71"."""
     return "  ".join(f"{name} {value:.4g}" for name, value in list(metrics.items())[:most])
 
 
 def status_figures(run: RunMetrics, now: float) -> list[str]:
+    """Returns the step time, throughput, goodput, latest commit and failures as short phrases."""
     parts = []
     if step_s := run.step_s:
         parts.append(f"{step_s:.3g} s a step" if step_s >= 1 else f"{step_s * 1e3:.3g} ms a step")

@@ -1,4 +1,4 @@
-"""A read-only port from which Prometheus scrapes a run."""
+"""Serves a run's metrics over HTTP, for Prometheus to scrape."""
 
 import threading
 import time
@@ -16,7 +16,11 @@ from meshcut.rpc import Address
 
 
 class MetricsPort(Collector):
-    """Anyone may connect, so it serves one connection at a time: strangers can delay a scrape, and nothing else."""
+    """A read-only HTTP server for the metrics, which runs on its own thread.
+
+    Anyone may connect, so it serves one connection at a time. A stranger can then delay a scrape, but cannot use up
+    threads or memory.
+    """
 
     def __init__(self, run: RunMetrics, lock: threading.Lock, address: Address) -> None:
         self._run = run
@@ -30,10 +34,12 @@ class MetricsPort(Collector):
         threading.Thread(target=self._server.serve_forever, args=(0.1,), name="meshcut-metrics", daemon=True).start()
 
     def collect(self) -> list[Metric]:
+        """Returns the current metrics. prometheus_client calls this for each scrape."""
         with self._lock:
             return list(_families(self._run))
 
     def close(self) -> None:
+        """Stops serving."""
         stopping = threading.Thread(target=self._server.shutdown, daemon=True)
         stopping.start()
         stopping.join(0.5)  # A slow client must not hold up the exit.

@@ -1,4 +1,4 @@
-"""The figures of a run as it goes, worked out once from its events for every view of it."""
+"""Keeps the live figures of a run, such as step time and goodput. They are computed once for all the views."""
 
 import statistics
 import time
@@ -12,7 +12,11 @@ NOT_FINITE = ("nan", "inf", "-inf")
 
 
 class RunMetrics:
-    """A coordinator that has standbys names its `machine`, and its views show the run only while it leads."""
+    """An observer that updates the run's figures with each event.
+
+    Where there are standby coordinators, each passes the name of its `machine`, and `leads` then says whether that one
+    is the leader. Views report steps only while it is.
+    """
 
     def __init__(self, last_step: int, started_at: float | None = None, machine: str | None = None) -> None:
         self.last_step = last_step
@@ -63,21 +67,23 @@ class RunMetrics:
 
     @property
     def step_s(self) -> float | None:
+        """The median time of the recent steps."""
         return statistics.median(self._gaps_s) if self._gaps_s else None
 
     @property
     def examples_per_s(self) -> float | None:
-        """A batch's examples are taken to be its first dimension."""
+        """The throughput, taking the first dimension of the batch as the number of examples."""
         step_s = self.step_s
         return self._examples_per_step / step_s if self._examples_per_step and step_s else None
 
     @property
     def remaining_s(self) -> float | None:
+        """The time that the remaining steps will take at the current speed."""
         step_s = self.step_s
         return None if step_s is None else max(self.last_step - (self.step or 0), 0) * step_s
 
     def goodput(self, now: float) -> float | None:
-        """The share of the time since the command started that went into steps which have not been lost."""
+        """Returns the fraction of the time since the command started that went into steps which were not lost."""
         return min(self._useful_s / max(now - self._started_at, 1e-9), 1.0) if self._gaps_s else None
 
     def _stepped(self, event: Event) -> None:
@@ -91,7 +97,7 @@ class RunMetrics:
 
 
 def scalars(metrics: dict[str, Any]) -> dict[str, float]:
-    """Those metrics that are one real number, with any loss first."""
+    """Returns the metrics that are a single real number, with any loss first."""
     names = sorted(metrics, key=lambda name: "loss" not in name)
     values = ((name, metrics[name]) for name in names)
     return {name: float(value) for name, value in values if isinstance(value, int | float) or value in NOT_FINITE}

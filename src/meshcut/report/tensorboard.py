@@ -1,4 +1,4 @@
-"""Writes a run's metrics for TensorBoard."""
+"""Writes a run's metrics as TensorBoard event files."""
 
 import importlib.util
 from pathlib import Path
@@ -13,6 +13,8 @@ RUN_FIGURES_EVERY_S = 1.0
 
 
 class TensorBoard:
+    """An observer that writes the job's scalar metrics at every step, and the run's own figures once a second."""
+
     def __init__(self, run: RunMetrics, directory: Path) -> None:
         if importlib.util.find_spec("tensorboardX") is None:
             raise BadInput("--tensorboard needs tensorboardX. Install it with: pip install 'meshcut[monitoring]'")
@@ -39,6 +41,7 @@ class TensorBoard:
             self._writer_from(event["step"]).add_scalar(tag, value, event["step"], event["time"])
 
     def close(self) -> None:
+        """Flushes and closes the event file."""
         if self._writer:
             self._writer.close()
 
@@ -57,7 +60,10 @@ class TensorBoard:
         return {f"run/{name}": value for name, value in figures.items() if value is not None}
 
     def _writer_from(self, step: int) -> Any:
-        """Opened at the first step, so that a refused run leaves nothing, and a resumed one hides what it redoes."""
+        """Returns the writer, opening it at the first step so that a refused run leaves no files.
+
+        `purge_step` makes TensorBoard hide an earlier command's values for the steps that are now run again.
+        """
         if self._writer is None:
             from tensorboardX import SummaryWriter
 

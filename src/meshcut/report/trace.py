@@ -1,4 +1,4 @@
-"""A timeline in the Chrome trace format, which ui.perfetto.dev opens, and the worker that holds the others up."""
+"""Writes a timeline in the Chrome trace format, which ui.perfetto.dev opens, and finds the slowest worker in it."""
 
 import gzip
 import math
@@ -17,7 +17,7 @@ from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
 from meshcut.units import describe_bytes
 
 STRAGGLER_RATIO = 1.1
-"""A worker that is busy for this many times the median is worth naming."""
+"""A worker is called a straggler if it is busy for this many times as long as the median worker."""
 SHORTEST_GAP_S = 1e-6
 
 TRACKS = {"work": 1, "background transfers": 2, "saving": 3}
@@ -27,14 +27,18 @@ TraceEvent = dict[str, Any]
 
 
 class Straggler(NamedTuple):
+    """The slowest worker of a timeline, which may or may not be slow enough to matter."""
+
     rank: int
     machine: str
     busy_s: float
-    """In its median step, without its waits for other workers."""
+    """The time of its median step, without its waits for other workers."""
     typical_busy_s: float
+    """The median of that figure over all workers."""
 
     @property
     def stands_out(self) -> bool:
+        """Whether it is slow enough to be called a straggler."""
         return self.busy_s >= STRAGGLER_RATIO * self.typical_busy_s
 
     def __str__(self) -> str:
@@ -47,13 +51,14 @@ class Straggler(NamedTuple):
 
 
 def tracing_to(path: Path, steps: tuple[int, int] | None, say: Callable[[str], None]) -> Tracing:
+    """Returns a request to trace these steps into a file. `say` receives the summary when the run ends."""
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a trace at {path}. Name a file in a directory that exists.")
     return Tracing(lambda timeline: say(write_trace(timeline, path)), steps)
 
 
 def write_trace(timeline: Timeline, path: Path) -> str:
-    """Compressed if the name ends in .gz. Returns what to tell the user."""
+    """Writes the trace, compressed if the name ends in .gz, and returns a summary for the user."""
     straggler = find_straggler(timeline)
     if not any(span.kind == "call" for spans in timeline.spans.values() for span in spans):
         return f"None of the steps to trace was finished, so {path} was not written."
@@ -72,7 +77,10 @@ def write_trace(timeline: Timeline, path: Path) -> str:
 
 
 def find_straggler(timeline: Timeline) -> Straggler | None:
-    """Collectives make every worker's step equally long, so the slow one is the one that waits least."""
+    """Returns the worker that is busy for longest, or None if the timeline does not show waits.
+
+    Collectives make every worker's step equally long, so the slowest worker is the one that waits least.
+    """
     busy_s = {}
     for rank, spans in timeline.spans.items():
         if steps := [span for span in spans if span.kind == "call" and span.function == "step"]:
@@ -94,16 +102,19 @@ def _events_of(timeline: Timeline, rank: int, straggler: Straggler | None) -> It
     for track, category, name, start_s, end_s, args in _slices(timeline.spans[rank], labels):
         if category == "arithmetic" and not timeline.shows_collectives:
             continue
-        start_us, end_us = round(start_s * 1e6), round(end_s * 1e6)  # Whole numbers, so that nesting stays exact.
+        start_us, end_us = round(start_s * 1e6), round(end_s * 1e6)  # Integers keep the nesting exact.
         place = {"pid": pid, "tid": _tid(rank, track), "ts": start_us, "dur": end_us - start_us}
         yield {"ph": "X", "cat": category, "name": name, **place, "args": args}
 
 
 def _tid(rank: int, track: str) -> int:
+    """Returns a thread id for a worker's track that is no other track's, and no process's id."""
     return (rank + 1) * (len(TRACKS) + 1) + TRACKS[track] + 1_000_000
 
 
 class _Slice(NamedTuple):
+    """One bar in the trace, on one of a worker's tracks."""
+
     track: str
     category: str
     name: str
@@ -113,7 +124,10 @@ class _Slice(NamedTuple):
 
 
 def _slices(spans: list[Span], labels: "_Labels") -> Iterator[_Slice]:
-    """A call is followed by its collectives. What lies between those is arithmetic."""
+    """Yields the bars for one worker's spans, in which each call is followed by its collectives.
+
+    Arithmetic is not timed. It is drawn in the parts of a call that no collective covers.
+    """
     call, busy_from_s = None, 0.0
     for span in spans:
         if call and span.kind not in ("collective", "transfer"):
@@ -155,6 +169,8 @@ def _collective(track: str, span: Span, labels: "_Labels") -> Iterator[_Slice]:
 
 
 class _Labels:
+    """A cache of the name and details of each collective, which recur in every step and on every worker."""
+
     def __init__(self, timeline: Timeline) -> None:
         self._functions = timeline.bundle.functions
         self._known: dict[tuple[str, int], tuple[str, dict[str, Any]]] = {}

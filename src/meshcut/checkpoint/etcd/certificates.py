@@ -16,7 +16,10 @@ from meshcut.errors import BadInput
 
 
 def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
-    """An authority whose key is thrown away, and one certificate for every member and client."""
+    """Creates `tls_dir` with ca.pem, and one cert.pem and key.pem that all members and clients use.
+
+    The certificate authority's key is thrown away, so no further certificate can be issued.
+    """
 
     authority, key = ec.generate_private_key(ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
 
@@ -57,6 +60,7 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
 
 
 def is_ip(host: str) -> bool:
+    """Returns whether a host is given as an IP address, and not by name."""
     try:
         ipaddress.ip_address(host)
     except ValueError:

@@ -1,4 +1,4 @@
-"""Log entries as keys in etcd, for machines that share no file system."""
+"""Stores the commit log's entries as keys in etcd, through etcd's JSON gateway."""
 
 import base64
 import time
@@ -15,23 +15,27 @@ from meshcut.errors import BadInput
 
 REQUEST_TIMEOUT_S = 2.0
 RETRY_FOR_S = 8.0
-"""Long enough to pass over a silent member and sit through an election."""
+"""How long a request is retried. It is long enough to give up on a silent member and wait for an election."""
 
 
 class _Stored(msgspec.Struct):
+    """A key and its value, as etcd returns them."""
+
     key: bytes
     value: bytes = b""
 
 
 class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
+    """One member of the cluster, as etcd lists it."""
+
     id: str
     peer_urls: list[str]
     client_urls: list[str] = []
-    """Empty until the member has run."""
+    """The URLs at which it serves clients. The list is empty until the member has run for the first time."""
 
 
 class Reply(msgspec.Struct):
-    """The fields of all the replies that we use. etcd leaves out those that are false, zero or empty."""
+    """The fields that we use of any of etcd's replies. etcd leaves out those that are false, zero or empty."""
 
     header: dict[str, Any]
     succeeded: bool = False
@@ -41,7 +45,7 @@ class Reply(msgspec.Struct):
 
 
 class EtcdCluster:
-    """Sends each request to the member that last answered, and to the others when that one fails."""
+    """A client that sends each request to the member that last answered, and to the others if that one fails."""
 
     def __init__(self, etcd: Etcd, retry_for_s: float = RETRY_FOR_S) -> None:
         self._retry_for_s = retry_for_s
@@ -50,7 +54,7 @@ class EtcdCluster:
         self._members = [(endpoint, _client(endpoint, etcd)) for endpoint in etcd.endpoints]
 
     def call(self, path: str, request: dict[str, Any]) -> Reply:
-        """The request may be carried out more than once."""
+        """Posts a request and returns the reply, or raises LogUnavailable. A retry may carry the request out twice."""
         deadline = time.monotonic() + self._retry_for_s
         while True:
             problems = []
@@ -67,23 +71,29 @@ class EtcdCluster:
 
 
 class EtcdLog:
-    """All reads are linearizable, so a member that is cut off or behind never answers one."""
+    """An `EntryStore` that keeps entry 17 under the key `meshcut/NAME/log/000000017`.
+
+    All its reads are linearizable, so a member that is cut off or behind never answers one.
+    """
 
     def __init__(self, etcd: Etcd) -> None:
         self._cluster = EtcdCluster(etcd)
         self._prefix = f"meshcut/{quote(etcd.name, safe='')}/log/"
 
     def create(self, index: int, data: bytes) -> bool:
+        """Creates the entry in a transaction if it is absent, and returns whether it did."""
         key = _text(self._key(index))
         absent = {"key": key, "target": "CREATE", "result": "EQUAL", "create_revision": 0}
         put = {"request_put": {"key": key, "value": _text(data)}}
         return self._cluster.call("/kv/txn", {"compare": [absent], "success": [put]}).succeeded
 
     def read(self, index: int) -> bytes | None:
+        """Returns the entry, or None if it does not exist."""
         found = self._cluster.call("/kv/range", {"key": _text(self._key(index))}).kvs
         return found[0].value if found else None
 
     def last(self) -> int:
+        """Returns the highest index, or -1 if there are no entries."""
         # Counting uses only etcd's index, whereas asking for the highest key loads and sorts every value.
         count = self._from(0, count_only=True).count
         if not count:
@@ -92,12 +102,14 @@ class EtcdLog:
         return max((int(key[-9:]) for key in keys if key[-9:].isdigit()), default=count - 1)
 
     def place(self, index: int) -> str:
+        """Returns the entry's key, for error messages."""
         return f"etcd's key {self._key(index).decode()}"
 
     def _key(self, index: int) -> bytes:
         return f"{self._prefix}{index:09}".encode()
 
     def _from(self, index: int, **options: bool) -> Reply:
+        """Queries the range of entries from `index` to the end of the log."""
         after_digits = f"{self._prefix}:".encode()
         return self._cluster.call(
             "/kv/range", {"key": _text(self._key(index)), "range_end": _text(after_digits), **options}
@@ -115,7 +127,7 @@ def _client(endpoint: str, etcd: Etcd) -> Etcd3Client:
     client = Etcd3Client(
         url.hostname, port, url.scheme, etcd.ca_file, etcd.key_file, etcd.cert_file, REQUEST_TIMEOUT_S, "/v3/"
     )
-    client.session.trust_env = False  # A web proxy in the environment has no business between us and the log.
+    client.session.trust_env = False  # Ignore any web proxy that the environment names.
     return client
 
 

@@ -1,8 +1,15 @@
-"""How etcd members that cannot find a majority decide which of them may start from their disks.
+"""Lets etcd members that have no majority compare their Raft logs, to find out which may start from their disks.
 
-None can tell whether its own disk is old. But if only a minority of disks are, every committed entry is in the
-greatest log. So the members that are waiting compare logs, and the least minority stay out. Any majority that
-forms without them holds the greatest log, and must elect it. Those left out then join as new members.
+Suppose that A and B commit entry 12 while C is down, and that A's disk is then restored from a backup:
+
+    A ends at 11 (old disk)      B ends at 12      C ends at 11 (missed it)
+
+Left to themselves, A and C could elect a leader and erase entry 12. But as long as only a minority of disks are old,
+the most advanced log has every committed entry. So the waiting members tell each other where their logs end, and the
+minority that is furthest behind stays out. Here that is A, say. Every majority of the rest includes B, so Raft's own
+rule elects B. A then rejoins as a new member.
+
+Nothing is elected or agreed here: a member only holds itself back. The price is that every member must be up.
 """
 
 import contextlib
@@ -26,7 +33,10 @@ _PATH = "/meshcut/log-end"
 
 @contextlib.contextmanager
 def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iterator[None]:
-    """Answers the others on the port that etcd will take, so an answer also shows that this member is not voting."""
+    """Tells other members where this one's log ends, for as long as the block lasts.
+
+    It listens on the port that etcd will take, so an answer also proves that this member's etcd is not running.
+    """
 
     class Answer(http.server.BaseHTTPRequestHandler):
         timeout = REQUEST_TIMEOUT_S
@@ -63,7 +73,7 @@ def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iter
 
 
 def ask_log_end(endpoint: str, tls_dir: Path | None) -> LogEnd | None:
-    """None unless that member is waiting too."""
+    """Returns where another member's log ends, or None unless that member is waiting too."""
     try:
         reply = EtcdCluster(Etcd.of([endpoint], "", tls_dir), retry_for_s=0).call(_PATH, {})
         return LogEnd(*(int(reply.header[field]) for field in LogEnd._fields))

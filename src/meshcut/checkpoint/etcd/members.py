@@ -1,8 +1,12 @@
-"""Starts etcd members, for a lab that has no etcd of its own.
+"""Decides how an etcd member may start, so that one with an old or empty disk can never undo a commit.
 
-Raft assumes that a member never forgets a vote or an entry, and a disk that is empty or old has. So a member
-that finds the others working without it never trusts its disk: it leaves the cluster, and joins as a new one.
-One that finds no majority takes part in a roll call.
+Raft assumes that a member never forgets a vote or an entry. A member whose disk was restored from a backup has done so,
+and cannot tell. So no member trusts its own disk when it starts:
+
+    the others have a majority   it leaves the cluster, discards its data, and joins as a new member
+    there is no majority         it starts only if enough others are further behind (log_comparison.py)
+
+journal/etcd.md explains why etcd's own tools do not suffice for the second case.
 """
 
 import base64
@@ -25,7 +29,7 @@ from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 
 QUOTA_BYTES = 8 << 30
-"""Over a million commits of 512 ranks."""
+"""The limit on etcd's database, which is enough for over a million commits of 512 ranks."""
 
 _PROBE_KEY = base64.b64encode(b"meshcut-probe").decode()
 _NO_DATA = "This member has no data, and waits for the others. To found a cluster, give all of them --new."
@@ -41,16 +45,22 @@ _MAYBE_OLD = (
 
 @dataclass(frozen=True)
 class Members:
+    """The members of an etcd cluster that `meshcut etcd` runs."""
+
     addresses: tuple[Address, ...]
-    """Where each member serves clients. They talk to each other on the next port up."""
+    """The address at which each member serves clients. Members talk to each other on the next port up."""
     tls_dir: Path | None = None
 
     @property
     def endpoints(self) -> tuple[str, ...]:
+        """The URLs that clients use."""
         return tuple(map(self._url, self.addresses))
 
     def prepare(self, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]) -> list[str]:
-        """Returns the command that runs this member, once that is safe. `new` lets an empty one found a cluster."""
+        """Waits until the member `me` can safely start, and returns the command that runs it.
+
+        With `new`, a member that has no data may found a cluster. `say` receives messages for the operator.
+        """
         others = tuple(self._url(address) for address in self.addresses if address != me)
         if not others:
             return self.command(me, data_dir)
@@ -74,12 +84,13 @@ class Members:
                 return self._rejoin(cluster, me, data_dir, new, say)
 
     def mark_for_rejoin(self, data_dir: Path) -> None:
-        """From now on, even after a power cut, this member starts only by rejoining."""
+        """Durably notes that this member's identity may be gone, so that it can only start by rejoining."""
         disk = Disk()
         disk.make_directory(data_dir)
         publish(disk, self._rejoin_marker(data_dir), [], replace=True)
 
     def command(self, me: Address, data_dir: Path, state: str = "new") -> list[str]:
+        """Returns etcd's command line for a member, without checking that it is safe to start."""
         program = shutil.which("etcd")
         if program is None:
             raise MeshcutError("etcd is not installed. On Debian, run: apt install etcd-server")
@@ -107,6 +118,10 @@ class Members:
         return [program, *(f"--{flag}={value}" for flag, value in flags.items())]
 
     def _is_ahead_of_a_minority(self, me: Address, end: LogEnd) -> bool:
+        """Returns whether enough waiting members are behind this one: one of three, or two of five.
+
+        Members whose logs end alike are ordered by address.
+        """
         others = {address: ask_log_end(self._url(address), self.tls_dir) for address in self.addresses if address != me}
         behind = sum(theirs is not None and (theirs, address) < (end, me) for address, theirs in others.items())
         return end != NO_LOG and behind >= (len(self.addresses) - 1) // 2
@@ -114,10 +129,11 @@ class Members:
     def _rejoin(
         self, cluster: EtcdCluster, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]
     ) -> list[str]:
+        """Replaces this member by a new one with no data, and returns the command that runs it."""
         listed = cluster.call("/cluster/member/list", {}).members
         former = next((member for member in listed if self._peer_url(me) in member.peer_urls), None)
         if new and former and not former.client_urls and not self._rejoin_marker(data_dir).exists():
-            return self.command(me, data_dir)  # The last of the founders, which has never run.
+            return self.command(me, data_dir)  # It is a founder that starts late, and has never voted.
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
         # Until the others have committed something without it, this disk may hold the only good copy of an entry.
         cluster.call("/kv/put", {"key": _PROBE_KEY})
@@ -136,7 +152,7 @@ class Members:
         raise LogUnavailable("etcd would not add this member.")
 
     def _rejoin_marker(self, data_dir: Path) -> Path:
-        """Marks a rejoining that was begun, after which the old identity may be gone."""
+        """Returns the file whose existence means that a rejoin has begun and has not finished."""
         return data_dir / "rejoining"
 
     def _url(self, address: Address) -> str:
@@ -148,13 +164,14 @@ class Members:
 
 def _has_majority(cluster: EtcdCluster) -> bool:
     try:
-        cluster.call("/kv/range", {"key": _PROBE_KEY})  # Answered only by a majority.
+        cluster.call("/kv/range", {"key": _PROBE_KEY})  # A linearizable read needs a majority.
     except LogUnavailable:
         return False
     return True
 
 
 def _listen_address(me: Address) -> Address:
+    """Returns the address to bind, since etcd accepts only an IP address there."""
     return me if is_ip(me.host) else me._replace(host="127.0.0.1" if me.host == "localhost" else "0.0.0.0")
 
 

@@ -1,4 +1,9 @@
-"""Reads how far a stopped etcd member's log goes, which etcd itself says only once it has a majority."""
+"""Reads where a stopped etcd member's Raft log ends, from its write-ahead log (WAL) files.
+
+This is the only module that depends on a private format of etcd, which reports the position only once it has a
+majority. A test compares the result with etcd's own figure, and so fails if the format changes. A WAL file is a series
+of frames, each a length and then a protobuf record with a running CRC-32C.
+"""
 
 import struct
 from collections.abc import Iterator
@@ -10,7 +15,7 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-# From etcd's walpb.Record and raftpb.Entry.
+# These numbers are from etcd's walpb.Record and raftpb.Entry.
 _RECORD_KIND, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
 _KIND_ENTRY, _KIND_CHECKSUM_SO_FAR = 2, 4
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
@@ -18,20 +23,28 @@ _FRAME = struct.Struct("<Q")
 
 
 class LogEnd(NamedTuple):
-    """Ordered as Raft orders candidates: of several logs, the greatest has every committed entry that any has."""
+    """The term and index of a Raft log's last entry.
+
+    It is ordered as Raft orders candidates, so the greatest of several logs has every committed entry that any of them
+    has.
+    """
 
     term: int
     position: int
 
 
 NO_LOG = LogEnd(-1, -1)
+"""The end of a log that is missing or unreadable, which is less than any other."""
 
 
 def log_end(data_dir: Path) -> LogEnd:
-    """A snapshot does not count, because it holds only entries that a majority of the others had."""
+    """Returns the end of the log in a member's data directory.
+
+    Snapshots are ignored, because they hold only entries that a majority of the other members had.
+    """
     for file in sorted((data_dir / "member" / "wal").glob("*.wal"), reverse=True):
         if entries := list(_intact_entries(file.read_bytes())):
-            last = _fields(entries[-1])  # Not the highest: a new leader's entries overwrite an old one's.
+            last = _fields(entries[-1])  # The last one counts, since a new leader can overwrite a higher one.
             return LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0))
     return NO_LOG
 
@@ -42,7 +55,7 @@ def is_unreadable(data_dir: Path) -> bool:
 
 
 def _intact_entries(file: bytes) -> Iterator[bytes]:
-    """Ends at the first record that is torn or damaged."""
+    """Yields the Raft entries in a WAL file, up to the first record that is torn or damaged."""
     offset = checksum = 0
     while offset + _FRAME.size <= len(file):
         (frame,) = _FRAME.unpack_from(file, offset)
@@ -64,4 +77,5 @@ def _intact_entries(file: bytes) -> Iterator[bytes]:
 
 
 def _fields(message: bytes) -> dict[int, Any]:
+    """Returns the fields of a protobuf message by number, which needs no schema."""
     return {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(message))}

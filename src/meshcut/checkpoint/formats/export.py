@@ -1,4 +1,4 @@
-"""Writes a commit as whole arrays, a window at a time, so that the state never has to fit in memory."""
+"""Exports a commit as a safetensors file of whole arrays. It streams, so the state never has to fit in memory."""
 
 import os
 from collections.abc import Iterator
@@ -15,6 +15,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.sharding import Box
 
 WINDOW_BYTES = 1 << 25
+"""The most array data that an export holds at a time."""
 _RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json"}
 
 
@@ -40,7 +41,7 @@ def _is_run_directory(directory: Path) -> bool:
 
 
 def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
-    """The leaf in row-major order."""
+    """Yields a leaf in row-major order, as boxes of at most `WINDOW_BYTES` with their data."""
     for box in boxes.slabs(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
         window = np.empty(boxes.extents(box), leaf.dtype)
         reader.read(leaf.name, box, window)
@@ -48,7 +49,10 @@ def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]
 
 
 def export_safetensors(reader: Reader, path: Path) -> None:
-    """The file appears only if every byte of it was verified. Equal states give equal files, on any mesh."""
+    """Writes the commit to `path`. The file appears only once every byte of it has been verified.
+
+    Equal states give identical files, whatever mesh saved them.
+    """
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
     if safetensors_header.METADATA_KEY in reader.schema.by_name:
@@ -56,7 +60,7 @@ def export_safetensors(reader: Reader, path: Path) -> None:
             f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
             "Export with --orbax, or rename the leaf in the job."
         )
-    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # Keeps every array aligned.
+    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # This keeps every array aligned.
     metadata = {"step": str(reader.commit.step)}
     for leaf in leaves:
         if leaf.dtype not in safetensors_header.DTYPE_CODES:

@@ -28,11 +28,11 @@ from meshcut.sharding import Box
 _TREE_FILE = "_METADATA"
 
 Catalogue = dict[str, tuple[tuple[int, ...], str]]
-"""Each array's shape and dtype."""
+"""The shape and dtype of each array in a checkpoint, by name."""
 
 
 def export_orbax(reader: Reader, path: Path) -> None:
-    """As nested dictionaries, one level for each part of a leaf's name. The directory appears only when whole."""
+    """Writes the commit as an Orbax checkpoint in a new directory, which appears only once it is complete."""
     _require_orbax()
     if os.path.lexists(path) or not path.parent.is_dir():
         raise BadInput(f"Cannot create the directory {path}. Name a new one, in a directory that exists.")
@@ -65,12 +65,15 @@ def _check_names(names: list[str]) -> None:
 
 
 class OrbaxArray(NamedTuple):
+    """A `StoredArray` in an Orbax checkpoint, which is read through the helper process."""
+
     helper: BlockingChannel
     name: str
     shape: tuple[int, ...]
     dtype: str
 
     def read(self, box: Box, out: np.ndarray) -> None:
+        """Reads a box into the front of `out`, converting it to the dtype of `out`."""
         self.helper.send((self.name, box))
         for slab in _slabs(box, self.dtype):
             data = np.frombuffer(_answer(self.helper), self.dtype)
@@ -79,7 +82,11 @@ class OrbaxArray(NamedTuple):
 
 @contextlib.contextmanager
 def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
-    """Reads through a helper process. A chunk can be a whole array, which a worker has no room to unpack."""
+    """Starts a helper process that reads an Orbax checkpoint, and yields the checkpoint's arrays by name.
+
+    A worker cannot read it directly: a compressed chunk can be a whole array, and would exceed the worker's memory
+    bound.
+    """
     _require_orbax()
     ours, theirs = socket.socketpair()
     command = [sys.executable, "-P", "-c", f"import {__name__} as m; m.serve()", str(_item_directory(path))]
@@ -90,9 +97,12 @@ def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
 
 
 def serve() -> None:
-    """The helper: lists the arrays, then answers each (name, box) with the box's slabs."""
+    """Runs the helper process. It sends the `Catalogue`, and then answers each (name, box) with the box's slabs.
+
+    It reports an error as a list that holds the message.
+    """
     for limit in (resource.RLIMIT_DATA, resource.RLIMIT_AS):
-        resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # The worker's limit is not for us.
+        resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # Lift the worker's memory limit.
     from meshcut.checkpoint.formats.orbax_arrays import open_arrays
 
     directory, channel = Path(sys.argv[1]), BlockingChannel(socket.socket(fileno=0), tuple[str, Box])
@@ -110,7 +120,7 @@ def serve() -> None:
 
 
 def _item_directory(path: Path) -> Path:
-    """A CheckpointManager keeps each item of a step in a directory of its own."""
+    """Returns the directory with the tree. A CheckpointManager keeps that one level below the step's directory."""
     found = [path] if (path / _TREE_FILE).exists() else [file.parent for file in sorted(path.glob(f"*/{_TREE_FILE}"))]
     if len(found) != 1:
         choice = f"one of {', '.join(map(str, found))}" if found else "the directory of one step"

@@ -1,7 +1,7 @@
-"""The safetensors header: a length, then JSON that places each tensor in the bytes that follow.
+"""Encodes and decodes the header of a safetensors file: a length, then JSON that locates each tensor.
 
-The safetensors library requests all tensors in memory to write them, and maps the whole file to read it.
-Workers have a memory bound, so we stream, and the tests hold our files to the library.
+The safetensors library needs all tensors in memory to write a file, and maps the whole file to read it. Workers have a
+memory bound, so Meshcut streams the data itself, and its tests check the files with that library.
 """
 
 import math
@@ -14,7 +14,7 @@ import numpy as np
 
 LENGTH = struct.Struct("<Q")
 MAX_HEADER_BYTES = 100_000_000
-"""The format's own limit."""
+"""The longest header that the format allows."""
 
 DTYPE_CODES = {
     "bool": "BOOL",
@@ -31,20 +31,22 @@ METADATA_KEY = "__metadata__"
 
 
 class Tensor(msgspec.Struct, frozen=True, gc=False):
+    """One tensor's entry in the header. Its offsets count from the end of the header."""
+
     dtype: str
     shape: tuple[int, ...]
     data_offsets: tuple[int, int]
 
 
 def dtype_key(name: str) -> str:
-    """Where an export's metadata gives the true dtype of an array that had to be written as bytes."""
+    """Returns the metadata key that gives the true dtype of an array which had to be written as bytes."""
     return f"dtype:{name}"
 
 
 def encode_header(arrays: Iterable[tuple[str, str, tuple[int, ...]]], metadata: dict[str, str]) -> bytes:
-    """For arrays given as (name, dtype, shape), whose bytes will follow in this order.
+    """Returns the header for arrays that are given as (name, dtype, shape), and whose bytes follow in this order.
 
-    A dtype that the format lacks is written as its bytes, along one more dimension.
+    A dtype that the format lacks is written as bytes along one more dimension, so complex128[3] becomes U8[3, 16].
     """
     fields: dict[str, object] = {METADATA_KEY: metadata}
     offset = 0
@@ -60,7 +62,9 @@ def encode_header(arrays: Iterable[tuple[str, str, tuple[int, ...]]], metadata: 
 
 
 def decode_header(text: bytes | bytearray) -> tuple[dict[str, Tensor], dict[str, str]]:
-    """Takes the JSON, without its length. Raises ValueError for anything but a header."""
+    """Returns the tensors and the metadata, given the JSON without its length. It raises ValueError if that is
+    invalid.
+    """
     try:
         fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
         metadata = msgspec.json.decode(fields.pop(METADATA_KEY, b"null"), type=dict[str, str] | None)

@@ -1,4 +1,4 @@
-"""Weights from elsewhere, to start a run from. Each worker reads only its own blocks."""
+"""Reads initial weights from safetensors or Orbax, for `--init-from`. Each worker reads only its own blocks."""
 
 import contextlib
 import functools
@@ -24,21 +24,30 @@ _DTYPES = {code: dtype for dtype, code in safetensors_header.DTYPE_CODES.items()
 
 
 class StoredArray(Protocol):
+    """An array in a file of weights, any box of which can be read without the rest."""
+
     @property
-    def shape(self) -> tuple[int, ...]: ...
+    def shape(self) -> tuple[int, ...]:
+        """The shape of the whole array."""
+
     @property
-    def dtype(self) -> str: ...
+    def dtype(self) -> str:
+        """The name of the dtype in which it is stored."""
+
     def read(self, box: Box, out: np.ndarray) -> None:
-        """Fills the front of `out`, converting to its dtype."""
+        """Reads a box into the front of `out`, converting it to the dtype of `out`."""
 
 
 class Weights:
+    """The arrays of an open source of weights, by the names of the leaves that they initialise."""
+
     def __init__(self, source: str, arrays: dict[str, StoredArray]) -> None:
         self.source = source
         self.names = arrays.keys()
         self._arrays = arrays
 
     def check(self, leaf: LeafLike) -> None:
+        """Raises BadInput unless the stored array has the leaf's shape, and a dtype of the same kind."""
         stored = self._arrays[leaf.name]
         if stored.shape != leaf.shape or _kind(stored.dtype) != _kind(leaf.dtype):
             raise BadInput(
@@ -47,13 +56,17 @@ class Weights:
             )
 
     def read_block(self, leaf: LeafLike, rank: int, out: np.ndarray) -> None:
+        """Reads the block of the leaf that `rank` holds into the front of `out`."""
         self.check(leaf)
         self._arrays[leaf.name].read(leaf.sharding.box(leaf.shape, rank), out)
 
 
 @contextlib.contextmanager
 def open_weights(source: str) -> Iterator[Weights]:
-    """A safetensors file, a directory of them, or an Orbax checkpoint. "params=PATH" puts them under params/."""
+    """Opens a safetensors file, a directory of such files, or an Orbax checkpoint.
+
+    A source of the form "params=PATH" puts "params/" before the name of every array.
+    """
     prefix, path = _split(source)
     if not path.exists():
         raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
@@ -71,7 +84,10 @@ def open_weights(source: str) -> Iterator[Weights]:
 
 
 def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[str, str]:
-    """Refuses weights that do not fit. Returns the source with an absolute path, and a line for the user."""
+    """Raises BadInput unless the weights match the state's leaves.
+
+    It returns the source with an absolute path, and a sentence that tells the user which leaves it initialises.
+    """
     by_name = {leaf.name: leaf for leaf in leaves}
     with open_weights(source) as weights:
         used = [name for name in by_name if name in weights.names]
@@ -93,13 +109,19 @@ def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[str, str]:
 
 
 class FileArray(NamedTuple):
+    """A `StoredArray` in a safetensors file, whose data begins at `offset`."""
+
     path: Path
     offset: int
     shape: tuple[int, ...]
     dtype: str
 
     def read(self, box: Box, out: np.ndarray) -> None:
-        """Reads whole rows and keeps a part of each, since reading a narrow column directly is a call an element."""
+        """Reads a box into the front of `out`, converting it to the dtype of `out`.
+
+        It reads whole rows and keeps a part of each, because reading a narrow column would take a system call for each
+        element.
+        """
         if not boxes.volume(box):
             return
         itemsize = np.dtype(self.dtype).itemsize
@@ -118,7 +140,7 @@ class FileArray(NamedTuple):
 
 
 def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
-    """Cuts a box that is whole from dimension `exact` on into slabs that are each one run of the file."""
+    """Cuts a box that spans whole dimensions from `exact` on into slabs that are each contiguous in the file."""
     outer = max(exact - 1, 0)
     for index in boxes.slabs(box[:outer], 1):
         yield from boxes.slabs((*index, *box[outer:]), max_elements)
@@ -144,6 +166,7 @@ def _arrays_in(path: Path) -> dict[str, FileArray]:
 def _placed(
     path: Path, size: int, data_start: int, name: str, tensor: safetensors_header.Tensor, metadata: dict[str, str]
 ) -> FileArray:
+    """Returns the array that a header's entry describes, or raises ValueError if the entry is impossible."""
     dtype, shape = _DTYPES.get(tensor.dtype), tensor.shape
     if exported_as := metadata.get(safetensors_header.dtype_key(name)):
         dtype, shape = exported_as if exported_as in np.sctypeDict else None, shape[:-1]
@@ -158,12 +181,13 @@ def _placed(
 
 
 def _split(source: str) -> tuple[str, Path]:
+    """Splits "PREFIX=PATH" in two, unless the whole text is the name of a file."""
     prefix, equals, path = source.partition("=")
     return (prefix.strip("/"), Path(path)) if equals and not os.path.exists(source) else ("", Path(source))
 
 
 def _kind(dtype: str) -> str:
-    """Arrays are converted within a kind, as from bfloat16 weights to float32 state."""
+    """Returns a dtype's kind. Weights are converted only within a kind, as from bfloat16 to float32."""
     return next((kind for kind in ("float", "int", "complex") if kind in dtype), dtype)
 
 

@@ -1,4 +1,4 @@
-"""The commit log's entries: a line of JSON, then a line with its checksum."""
+"""The entries of the commit log, and their encoding: a line of JSON, then a line with its checksum."""
 
 from typing import Protocol
 
@@ -11,37 +11,51 @@ FORMAT = 1
 
 
 class EntryStore(Protocol):
-    """Numbered values that are written once and never deleted. Everything here may raise LogUnavailable."""
+    """Storage for numbered entries that are written once and never deleted: a directory, or etcd.
+
+    Every method may raise LogUnavailable.
+    """
 
     def create(self, index: int, data: bytes) -> bool:
-        """Durably, if the entry is absent. False if it is there, even from an earlier try of this very write."""
+        """Durably creates the entry if it is absent, and returns whether it did.
 
-    def read(self, index: int) -> bytes | None: ...
+        It returns False even if the entry is there from an earlier attempt at this same write.
+        """
+
+    def read(self, index: int) -> bytes | None:
+        """Returns the entry, or None if it does not exist."""
 
     def last(self) -> int:
-        """The highest index, or -1."""
+        """Returns the highest index, or -1 if there are no entries."""
 
     def place(self, index: int) -> str:
-        """Where a person would find the entry."""
+        """Returns where a person would find the entry, for error messages."""
 
 
 class NewGeneration(msgspec.Struct, frozen=True, tag="epoch", omit_defaults=True):
+    """The body of the entry with which a coordinator begins a generation, and so fences all earlier writers."""
+
     leader: str
     reason: str = ""
     back_to_step: int | None = None
+    """The step that the user asked to go back to, giving up the later commits."""
     time_ms: int | None = None
-    """Unix time, for reports only. Meshcut 0.1.0 did not record it."""
+    """The Unix time of the entry, which only reports use. Meshcut 0.1.0 did not record it."""
 
 
 class RunPart(msgspec.Struct, frozen=True, tag="run"):
-    """A plan can be larger than etcd allows a value to be, so the compressed run record comes in parts."""
+    """One part of the compressed `Run` record, which can be larger than etcd allows a value to be."""
 
     data: bytes
     previous_at: int | None
+    """The index of the entry with the part before this one, or None for the first part."""
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation": "epoch"}):
-    """The sum of all entries so far, with `_at` fields naming entries. Opening a log never replays it."""
+    """The state of the log after an entry. Every entry carries one, so opening a log never replays it.
+
+    A field whose name ends in `_at` is the index of the entry that holds the current run, placement or latest commit.
+    """
 
     generation: int = 0
     leader: str = ""
@@ -50,7 +64,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     latest_at: int | None = None
     latest: Save | None = None
     oldest: Save | None = None
-    """Commits before this one are retired, unless they are protected."""
+    """The oldest commit that is kept. Those before it are retired, unless they are protected."""
     protected: tuple[tuple[int, Save], ...] = ()
     """The entry and the save of each commit that was the last before a NaN, oldest first."""
 
@@ -59,21 +73,28 @@ Body = NewGeneration | RunPart | Placement | Commit | Nan
 
 
 class Entry(msgspec.Struct, frozen=True):
+    """One entry of the log: what happened (`body`), and the state of the log afterwards (`head`)."""
+
     format: int
     index: int
     writer: str
+    """A random identifier of the `CommitLog` object that wrote the entry."""
     attempt: int
-    """With `writer`, tells a write whose outcome was unknown from anybody else's, and from its own retry."""
+    """That writer's count of its writes, by which it tells a retry from an earlier write that did land."""
     head: Head
     body: Body
 
 
 def encode(entry: Entry) -> bytes:
+    """Returns the bytes that are stored for an entry."""
     return _sealed(msgspec.json.encode(entry))
 
 
 def decode(data: bytes, index: int) -> Entry:
-    """Raises ValueError, whose text completes the sentence "The entry ..."."""
+    """Parses and checks the entry that was stored at `index`.
+
+    It raises ValueError with a message that completes the sentence "The entry ...".
+    """
     text = data.partition(b"\n")[0]
     if data != _sealed(text):
         raise ValueError("fails its checksum")
@@ -91,7 +112,7 @@ def decode(data: bytes, index: int) -> Entry:
 
 
 def _is_consistent(entry: Entry) -> bool:
-    """Entries point only backwards, so following them ends."""
+    """Returns whether the entry is well formed. It may point only backwards, so that following pointers ends."""
     head, body = entry.head, entry.body
     if isinstance(body, RunPart) and body.previous_at is not None and body.previous_at >= entry.index:
         return False
@@ -102,4 +123,5 @@ def _is_consistent(entry: Entry) -> bool:
 
 
 def _sealed(text: bytes) -> bytes:
+    """Returns the line of text, followed by a line with its checksum."""
     return b"%s\n%s\n" % (text, xxhash.xxh3_64_hexdigest(text).encode())

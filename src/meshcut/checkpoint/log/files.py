@@ -1,4 +1,4 @@
-"""Log entries as files. Linking a synced file to its name is "create if absent", on NFS too."""
+"""Stores the commit log's entries as files, on a file system that all machines share."""
 
 import errno
 import re
@@ -8,16 +8,23 @@ from meshcut.checkpoint.disk import Disk, publish, read_whole, sync_ancestors
 from meshcut.checkpoint.failures import LogUnavailable
 
 ENTRIES_PER_DIRECTORY = 1000
-"""Finding the end of the log lists two short directories, however long the log is."""
+"""Entries are grouped so that finding the last takes two short listings, however long the log is."""
 
 
 class FileLog:
+    """An `EntryStore` that keeps entry 17 in the file `000000/000000017.json`.
+
+    It creates an entry by hard-linking a synced file to that name. A link fails if the name exists, even on NFS, which
+    makes it an atomic "create if absent".
+    """
+
     def __init__(self, root: Path, disk: Disk) -> None:
         self._root = root
         self._disk = disk
         self._prepared: Path | None = None
 
     def create(self, index: int, data: bytes) -> bool:
+        """Durably creates the entry if it is absent, and returns whether it did."""
         path = self._path(index)
         try:
             if path.parent != self._prepared:
@@ -31,6 +38,7 @@ class FileLog:
         return True
 
     def read(self, index: int) -> bytes | None:
+        """Returns the entry, or None if it does not exist."""
         try:
             return read_whole(self._disk, self._path(index))
         except FileNotFoundError:
@@ -39,6 +47,7 @@ class FileLog:
             raise self._unavailable(error) from None
 
     def last(self) -> int:
+        """Returns the highest index, or -1 if there are no entries."""
         try:
             for name in sorted(self._disk.names(self._root), reverse=True):
                 if re.fullmatch(r"[0-9]{6}", name):
@@ -51,12 +60,14 @@ class FileLog:
         return -1
 
     def place(self, index: int) -> str:
+        """Returns the path of the entry's file."""
         return str(self._path(index))
 
     def _path(self, index: int) -> Path:
         return self._root / f"{index // ENTRIES_PER_DIRECTORY:06}" / f"{index:09}.json"
 
     def _prepare(self, index: int) -> None:
+        """Creates the entry's directory, and makes both it and the previous entry durable."""
         directory = self._path(index).parent
         self._disk.make_directory(directory)
         sync_ancestors(self._disk, directory)
@@ -65,11 +76,11 @@ class FileLog:
         self._prepared = directory
 
     def _sync_last_entry(self, directory: Path) -> None:
-        """A reader acts on what it sees, and the last entry's writer may not have synced it yet."""
+        """Makes the last entry durable. Its writer may not have yet, and the reader is about to act on it."""
         try:
             self._disk.sync_directory(directory)
         except OSError as error:
-            if error.errno not in (errno.EROFS, errno.EINVAL):  # An archive, to which nothing is being written.
+            if error.errno not in (errno.EROFS, errno.EINVAL):  # These mean an archive, which has no writer.
                 raise
 
     def _sync(self, directory: Path) -> None:

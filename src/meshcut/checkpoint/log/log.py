@@ -1,7 +1,13 @@
-"""The fenced commit log. It alone says which steps exist.
+"""The commit log, which is the only record of which steps are saved.
 
 Its only write is "create entry N if absent". Commits and new generations compete for the same next entry, so a
-coordinator that has been replaced cannot commit, however long it was paused and whatever it believes.
+coordinator that has been replaced cannot commit, however long it was paused and whatever it believes. This is called
+fencing. For example:
+
+    entry 7   A commits step 100, and is then paused
+    entry 8   B begins generation 3
+    entry 8   A wakes and tries to commit step 110; it finds B's entry there, and gets `Fenced`
+    entry 9   B commits step 110
 """
 
 import contextlib
@@ -24,15 +30,16 @@ from meshcut.errors import BadInput
 RUN_PART_BYTES = 1 << 19
 CACHED_ENTRIES = 64
 MAX_SKIPPED_ENTRIES = 10_000
-"""A stray file can make a log look a billion entries long."""
+"""The limit on damaged entries to look past, since a stray file can make a log seem a billion entries long."""
 
 B = TypeVar("B", bound=Body)
 
 
 class CommitLog:
-    """A view as of the last `refresh` or write. One thread may use it at a time.
+    """Reads and appends to a commit log. Its properties show the log as of the last `refresh` or write.
 
-    `skip_damaged` is for a user who has named a step to go back to: it looks past damaged entries.
+    Only one thread may use it at a time. With `skip_damaged` it looks past damaged entries, which is for a user who has
+    named a step to go back to.
     """
 
     def __init__(self, entry_store: EntryStore, *, skip_damaged: bool = False) -> None:
@@ -48,7 +55,11 @@ class CommitLog:
         self.refresh()
 
     def refresh(self, known_length: int = 0) -> None:
-        """A log cannot tell that its newest entries are gone. Whoever has seen it longer can."""
+        """Catches up with the entries that others have appended.
+
+        A log cannot tell that its newest entries have been lost. A caller that has seen more of it passes
+        `known_length`, and gets Damaged if those entries are gone.
+        """
         length = max(self._entry_store.last() + 1, known_length)
         if length > self._length:
             self._head = self._head_before(length, self._skip_damaged)
@@ -56,15 +67,17 @@ class CommitLog:
 
     @property
     def generation(self) -> int:
+        """The number of the latest generation, or 0 in an empty log."""
         return self._head.generation
 
     @property
     def leader(self) -> str:
+        """The name of the coordinator that began the latest generation."""
         return self._head.leader
 
     @property
     def leads(self) -> bool:
-        """Whether the latest entry is this writer's, though it may never have heard that the write landed."""
+        """Whether this object wrote the latest entry, even if it never heard that the write had landed."""
         return self._length > 0 and self._entry(self._length - 1).writer == self._writer
 
     @property
@@ -77,30 +90,37 @@ class CommitLog:
 
     @property
     def run(self) -> Run | None:
+        """The record of the run, or None if there is none yet."""
         return None if self._head.run_at is None else self._run(self._head.run_at)
 
     @property
     def placement(self) -> Placement | None:
+        """The current assignment of shards to machines, or None on a shared file system."""
         return self._placement(self._head)
 
     @property
     def latest(self) -> Commit | None:
+        """The latest commit, or None if there is none yet."""
         return next((commit for _, commit in self._kept(self._skip_damaged)), None)
 
     @property
     def commits(self) -> list[Commit]:
-        """Those that are not retired, oldest first."""
+        """The commits that have not been retired, oldest first."""
         return [commit for _, commit in self._kept(self._skip_damaged)][::-1]
 
     @property
     def retained(self) -> Retained:
+        """The summary that garbage collectors work from."""
         head = self._head
         return Retained(
             head.generation, head.oldest, head.latest, self._length, tuple(save for _, save in head.protected)
         )
 
     def checkpoint(self, step: int | None = None) -> Checkpoint | None:
-        """The latest commit, or None if there is none yet. A step that is named must be there."""
+        """Returns what is needed to read the commit of a step, or raises BadInput if that step is not kept.
+
+        Without a step it returns the latest commit, or None if there is none yet.
+        """
         found = next(self._kept(self._skip_damaged), None) if step is None else self._find(step)
         if found is None:
             return None
@@ -110,7 +130,11 @@ class CommitLog:
         return Checkpoint(commit, self._run(entry.head.run_at).schema, self._placement(entry.head), self.placement)
 
     def begin_generation(self, leader: str, reason: str = "", back_to_step: int | None = None) -> int:
-        """Fences every earlier writer. Raises Fenced if another has begun a generation that this view has not seen."""
+        """Begins a generation, which fences every earlier writer, and returns its number.
+
+        It raises Fenced if another coordinator has begun one since this object last looked. With `back_to_step`, that
+        step becomes the latest commit and the later ones are given up.
+        """
 
         def entry() -> tuple[Head, Body]:
             head = replace(self._head, generation=self.generation + 1, leader=leader)
@@ -123,6 +147,7 @@ class CommitLog:
         return self.generation
 
     def record_run(self, run: Run) -> None:
+        """Appends the run's record, unless the log has the same one. It takes effect with its last part."""
         if run == self.run:
             return
         data = zlib.compress(msgspec.msgpack.encode(run))
@@ -132,6 +157,7 @@ class CommitLog:
             previous_at = self._record(part, "run_at" if start + RUN_PART_BYTES >= len(data) else None)
 
     def record_placement(self, placement: Placement) -> None:
+        """Appends the placement, unless it is the current one."""
         if placement != self.placement:
             self._record(placement, "placement_at")
 
@@ -146,7 +172,10 @@ class CommitLog:
         self._append(entry)
 
     def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "") -> Commit:
-        """Call once every shard is durable. Retires all but the last `keep` commits; None retires nothing."""
+        """Commits a step. The caller must first make sure that every shard is durable.
+
+        The same entry retires all but the last `keep` commits, or none if `keep` is None.
+        """
         run = self.run
         if run is None or len(checksums) != run.schema.mesh.size:
             raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
@@ -162,12 +191,16 @@ class CommitLog:
         return commit
 
     def _record(self, body: Body, pointer: str | None) -> int:
-        """Appends an entry, points a field of the head at it, and returns its index."""
+        """Appends an entry, sets the field `pointer` of the head to its index, and returns that index."""
         self._append(lambda: (replace(self._head, **({pointer: self._length} if pointer else {})), body))
         return self._length - 1
 
     def _append(self, make: Callable[[], tuple[Head, Body]], overtake: bool = False) -> None:
-        """With `overtake`, entries that the present leader adds meanwhile are accepted and built upon."""
+        """Appends the entry that `make` builds, or raises Fenced if another writer takes its place.
+
+        The place may hold an earlier write of our own whose outcome was unknown, and then the entry is built again for
+        the next place. With `overtake`, the same goes for entries that the current leader adds meanwhile.
+        """
         if not overtake and self._own_generation != self.generation:
             raise self._fenced(self._head)
         while True:
@@ -182,6 +215,7 @@ class CommitLog:
                 return
 
     def _winner(self, index: int) -> Entry:
+        """Returns the entry that took a place which we had tried to create."""
         if self._entry_store.read(index) is None:
             raise LogUnavailable(f"{self._entry_store.place(index)} exists, but cannot be read yet.")
         return self._entry(index)
@@ -190,12 +224,14 @@ class CommitLog:
         return Fenced(f"The run is led by {head.leader or 'another coordinator'}, in generation {head.generation}.")
 
     def _oldest_after(self, save: Save, keep: int | None) -> Save:
+        """Returns the oldest commit that is kept once `save` is committed."""
         if keep is None:
             return self._head.oldest or save
         earlier = (commit.save for _, commit in self._recent(skip_damaged=True) if commit.step != save.step)
         return min([save, *itertools.islice(earlier, max(0, keep - 1))])
 
     def _rolled_back(self, head: Head, step: int) -> Head:
+        """Returns the head with `step` as its latest commit. Step 0 needs no commit."""
         if step == 0 and not any(commit.step == 0 for _, commit in self._kept(skip_damaged=True)):
             return replace(head, latest_at=None, latest=None, oldest=None, protected=())
         entry, commit = self._find(step)
@@ -222,7 +258,10 @@ class CommitLog:
                     yield self._entry(at), self._body(at, Commit)
 
     def _recent(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
-        """Newest first. A step that was committed again, after an unknown outcome, appears once."""
+        """Yields the commits from the latest back to the oldest that is kept.
+
+        A step that was committed twice, because the first outcome was unknown, appears once.
+        """
         oldest, head, step = self._head.oldest, self._head, None
         while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
             try:
@@ -239,6 +278,7 @@ class CommitLog:
             head = self._head_before(head.latest_at, skip_damaged)
 
     def _head_before(self, index: int, skip_damaged: bool) -> Head:
+        """Returns the state of the log as it was before the entry at `index`."""
         for skipped, earlier in enumerate(reversed(range(index))):
             try:
                 head = self._entry(earlier).head

@@ -1,7 +1,13 @@
-"""Keeps each shard on several machines, when machines have only local disks.
+"""Replicates each shard on several machines, when machines have only local disks.
 
-Every copy is pulled, and checked against the shard's checksum on the way. So nothing that an old or corrupt
-disk serves is ever believed, and a bad copy never replaces a good one.
+The machine that is to keep a copy pulls it, and verifies it against the shard's checksum as it arrives. So nothing that
+an old or corrupt disk serves is ever believed, and a bad copy never replaces a good one.
+
+    writer's machine                      next machine in the ring
+          | --- Pull(save, rank, checksum) ---> |
+          | <-- GetSize, GetBytes ------------- |
+          | --- Size, Chunk, Chunk ... -------> |  verifies, writes, syncs
+          | <-- Done -------------------------- |
 """
 
 import asyncio
@@ -33,26 +39,29 @@ from meshcut.checkpoint.shards.shard_file import NO_FILE, ShardFile, Source
 from meshcut.checkpoint.shards.shards import Shards
 
 PULL_THREADS = 2
-"""More only contend for the interpreter, since TLS is read 16 kB at a time."""
+"""More threads would only contend for the GIL, since TLS is read 16 kB at a time."""
 PULL_BATCH_BYTES = 1 << 23
 WORKING_EVERY_S = 1.0
 
 
 class CopyService:
-    """Serves one machine's shards, on its agent's event loop. All disk work happens on threads."""
+    """Serves one machine's shards to the others, and fetches the copies that this machine should keep.
+
+    It runs on the agent's event loop, and does all disk work on threads so that heartbeats are never held up.
+    """
 
     def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
         self.name = name
         self._shards = shards
         self._secret = secret
-        # Apart, because pulls wait for other machines' reads.
+        # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
         self._reading = ThreadPoolExecutor(PULL_THREADS, "serve-shards")
         self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards")
         self._server: rpc.Server
 
     @classmethod
     async def start(cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address) -> "CopyService":
-        """`name` is this machine's in a Placement."""
+        """Starts a service that listens at `address`. `name` is this machine's name in a `Placement`."""
         service = cls(shards, secret, name)
         locks.allow_pins(shards.run_dir)
         service._server = await rpc.listen(address, secret, peers.Request, service._serve)
@@ -60,15 +69,20 @@ class CopyService:
 
     @property
     def address(self) -> rpc.Address:
+        """The address at which the service listens."""
         return self._server.address
 
     def close(self) -> None:
+        """Stops listening, and drops the work that has not begun."""
         self._server.close()
         self._reading.shutdown(wait=False, cancel_futures=True)
         self._pulling.shutdown(wait=False, cancel_futures=True)
 
     async def replicate(self, placement: Placement, save: Save, checksums: Mapping[int, int]) -> None:
-        """Returns once each of these local shards is synced on enough machines, or raises SaveFailed."""
+        """Has other machines copy these local shards, and returns once each is synced on enough of them.
+
+        It raises SaveFailed if a shard cannot be given all its copies.
+        """
         here = next(machine for machine in placement.machines if machine.name == self.name)
         pulls = [Pull(save, rank, checksum, here) for rank, checksum in checksums.items() if checksum != NO_FILE]
         problems = await asyncio.gather(*(self._replicate_shard(placement, pull) for pull in pulls))
@@ -76,7 +90,10 @@ class CopyService:
             raise SaveFailed(next(filter(None, problems)))
 
     async def heal(self, checkpoint: Checkpoint) -> list[str]:
-        """Makes again the copies that belong here and are missing or damaged. Returns what stood in the way."""
+        """Fetches the shards of a commit that belong on this machine and are missing or damaged.
+
+        It returns a message for each one that it could not repair.
+        """
         placement, save = checkpoint.current, checkpoint.commit.save
         assert placement is not None
 
@@ -95,7 +112,10 @@ class CopyService:
         return [problem for problem in await asyncio.gather(*repairs) if problem]
 
     async def _replicate_shard(self, placement: Placement, pull: Pull) -> str:
-        """A machine that cannot take its copy, with a full disk for instance, is passed over for the next."""
+        """Gets one shard its copies, and returns an error message or "" on success.
+
+        A machine that cannot take a copy, because its disk is full for instance, is replaced by the next in the ring.
+        """
         others = (machine for machine in placement.ring(pull.rank) if machine.name != self.name)
         problems = []
 
@@ -168,6 +188,7 @@ class CopyService:
         channel.send(Refusal(copying.result()) if copying.result() else Done())
 
     def _ensure_copy(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
+        """Fetches a shard unless the local copy is intact, and returns an error message or "" on success."""
         try:
             ShardFile(self._shards.local_copy(save, rank), checksum).verify()
         except BadCopy:
@@ -175,7 +196,7 @@ class CopyService:
         return ""
 
     def _fetch(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
-        """Copies from the first source that is intact. Returns what went wrong, if none was."""
+        """Copies a shard from the first source that is intact, and returns an error message or "" on success."""
         problems = []
         for source in sources:
             try:

@@ -1,4 +1,4 @@
-"""The copy service's messages, and its blocking client."""
+"""The messages of the service that copies shards between machines, and a blocking client for it."""
 
 import contextlib
 from collections.abc import Iterator, Sequence
@@ -14,21 +14,21 @@ from meshcut.rpc import Address, BlockingChannel, ChannelClosed, Secret, connect
 
 CHUNK_BYTES = SCRATCH_BYTES // 2
 SILENCE_S = 5.0
-"""A machine that says nothing for this long is passed over for the next copy."""
+"""A machine that sends nothing for this long is given up, and the next copy is tried."""
 OPEN_CONNECTIONS = 8
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
 class GetSize(msgspec.Struct, tag=True):
-    """Answered by Size."""
+    """Asks for the length of a shard file. The answer is `Size`."""
 
     save: Save
     rank: Count
 
 
 class GetBytes(msgspec.Struct, tag=True):
-    """Answered by as many Chunks as it takes."""
+    """Asks for a range of a shard file. The answer is as many `Chunk`s as it takes."""
 
     save: Save
     rank: Count
@@ -37,7 +37,10 @@ class GetBytes(msgspec.Struct, tag=True):
 
 
 class Pull(msgspec.Struct, tag=True):
-    """Asks for a copy to be made. Answered by Working now and then, and by Done once it is verified and synced."""
+    """Asks a machine to copy a shard from `source` to its own disk.
+
+    It answers with `Working` every second, and with `Done` once its copy is verified and synced.
+    """
 
     save: Save
     rank: Count
@@ -46,28 +49,34 @@ class Pull(msgspec.Struct, tag=True):
 
 
 class PinSaves(msgspec.Struct, tag=True):
-    """Pins every save, or narrows the pin to one, until the connection ends. Answered by Done."""
+    """Asks a machine to keep a save, or all saves if it is None, until the connection ends. The answer is `Done`."""
 
     save: Save | None
 
 
 class Chunk(msgspec.Struct, tag=True):
+    """The next bytes of the range that `GetBytes` asked for."""
+
     data: memoryview
 
 
 class Size(msgspec.Struct, tag=True):
+    """The length of a shard file in bytes."""
+
     length: Count
 
 
 class Working(msgspec.Struct, tag=True):
-    pass
+    """A heartbeat that says that a `Pull` is still in progress."""
 
 
 class Done(msgspec.Struct, tag=True):
-    pass
+    """The answer that a request has been carried out."""
 
 
 class Refusal(msgspec.Struct, tag=True):
+    """The answer to any request that failed. `is_transient` says that it was a read error that may pass."""
+
     reason: str
     is_transient: bool = False
 
@@ -77,7 +86,10 @@ Reply = Size | Chunk | Working | Done | Refusal
 
 
 class Peers:
-    """Connections to copy services, for one thread and one task. A machine that fails is not tried again."""
+    """A pool of connections to other machines' copy services, for one thread and one task, such as a restore.
+
+    A machine that fails once is not tried again, so a task waits for each dead machine only once.
+    """
 
     def __init__(self, secret: Secret, open_connections: int = OPEN_CONNECTIONS) -> None:
         self._secret = secret
@@ -86,18 +98,21 @@ class Peers:
         self._failures: dict[Address, str] = {}
 
     def copies(self, checkpoint: Checkpoint, rank: int) -> Iterator["RemoteCopy"]:
-        """The likeliest first. Any machine's copy will do, since the commit's checksum is what vouches for it."""
+        """Yields every machine's copy of a shard, starting with the machines that are likeliest to have one.
+
+        No machine needs to be trusted, because every copy is verified against the commit's checksum.
+        """
         written = checkpoint.written or Placement(())
         present = [*(checkpoint.current.ring(rank) if checkpoint.current else ()), *checkpoint.spares]
         holders, names = {machine.name for machine in written.holders(rank)}, {machine.name for machine in present}
         present.sort(key=lambda machine: machine.name not in holders)
-        # A holder that could not take its copy was passed over, so any machine of that time may have it.
+        # A copy that its holder could not take went to another machine, so any machine of that time may have it.
         absent = [machine for machine in written.ring(rank) if machine.name not in names]
         for machine in [*present, *absent]:
             yield RemoteCopy(self, machine, checkpoint.commit.save, rank)
 
     def hold(self, machines: Sequence[Machine], save: Save | None) -> None:
-        """Takes or narrows a `locks.SavePin` on each machine that answers. It lasts as long as the connection."""
+        """Takes or narrows a `SavePin` on each machine that answers. The pin lasts as long as the connection."""
 
         def ask(machine: Machine) -> None:
             with contextlib.suppress(ChannelClosed), self.talk(machine) as channel:
@@ -109,6 +124,7 @@ class Peers:
 
     @contextlib.contextmanager
     def talk(self, machine: Machine) -> Iterator[BlockingChannel]:
+        """Lends the connection to a machine, opening it if need be. It raises ChannelClosed if that machine fails."""
         address = machine.address
         if address in self._failures:
             raise ChannelClosed(self._failures[address])
@@ -123,11 +139,14 @@ class Peers:
             raise ChannelClosed(self._failures[address]) from None
 
     def close(self) -> None:
+        """Closes all connections, which releases their pins."""
         while self._channels:
             self._channels.popitem()[1].close()
 
 
 class RemoteCopy(NamedTuple):
+    """A `Source` for a shard on another machine. Its methods raise ChannelClosed if that machine does not answer."""
+
     peers: Peers
     machine: Machine
     save: Save
@@ -135,14 +154,17 @@ class RemoteCopy(NamedTuple):
 
     @property
     def place(self) -> str:
+        """The machine that has the copy, for error messages."""
         return f"the copy on {self.machine.name}"
 
     def size(self) -> int:
+        """Returns the length of the file, or raises BadCopy."""
         with self.peers.talk(self.machine) as channel:
             channel.send(GetSize(self.save, self.rank))
             return expect(channel.receive(), Size).length
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
+        """Fills the buffer from `offset` on, or raises BadCopy."""
         with self.peers.talk(self.machine) as channel:
             channel.send(GetBytes(self.save, self.rank, offset, len(buffer)))
             while buffer:
@@ -151,10 +173,11 @@ class RemoteCopy(NamedTuple):
                     raise ChannelClosed("it sent a chunk of the wrong size")
                 buffer[: len(data)] = data
                 buffer = buffer[len(data) :]
-                del data  # Or two chunks would be held at once.
+                del data  # Otherwise two chunks would be held at once.
 
 
 def expect(message: Any, kind: type) -> Any:
+    """Returns the message if it is of this kind. A `Refusal` raises BadCopy, and any other kind ChannelClosed."""
     if isinstance(message, Refusal):
         raise (UnreadableCopy if message.is_transient else BadCopy)(message.reason)
     if not isinstance(message, kind):

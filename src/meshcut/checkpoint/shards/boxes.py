@@ -1,4 +1,7 @@
-"""Arithmetic on rectangular regions of an array."""
+"""Arithmetic on boxes, which are rectangular regions of an array.
+
+A box is a (start, stop) pair for each dimension, so ((2, 4), (0, 3)) is the region `array[2:4, 0:3]`.
+"""
 
 import itertools
 import math
@@ -11,36 +14,45 @@ from meshcut.sharding import Box
 
 
 def whole(shape: Sequence[int]) -> Box:
+    """Returns the box that covers an array of this shape."""
     return tuple((0, size) for size in shape)
 
 
 def extents(box: Box) -> tuple[int, ...]:
+    """Returns the shape of the box."""
     return tuple(stop - start for start, stop in box)
 
 
 def volume(box: Box) -> int:
+    """Returns the number of elements in the box."""
     return math.prod(extents(box))
 
 
 def overlap(one: Box, other: Box) -> Box | None:
-    """None if they share no element."""
+    """Returns the intersection of two boxes, or None if they have no element in common."""
     shared = tuple((max(a[0], b[0]), min(a[1], b[1])) for a, b in zip(one, other, strict=True))
     return shared if all(start < stop for start, stop in shared) else None
 
 
 def view(array: np.ndarray, holds: Box, part: Box) -> np.ndarray:
-    """The elements of `part`, in an array whose first element is the first of `holds`."""
+    """Returns a view of the region `part`, given an array that holds the region `holds`.
+
+    Both boxes are in the coordinates of the whole leaf. If `array` holds rows 8 to 16, rows 10 to 12 are `array[2:4]`.
+    """
     index: list[Any] = [slice(start - base, stop - base) for (start, stop), (base, _) in zip(part, holds, strict=True)]
     return array[(*index, ...)]  # The ellipsis keeps a scalar a view.
 
 
 def raw_bytes(array: np.ndarray) -> memoryview:
-    """The array's own memory if it is contiguous, and a copy if not."""
+    """Returns the array's bytes: its own memory if it is contiguous, and otherwise a copy."""
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
 def slabs(box: Box, max_elements: int) -> Iterator[Box]:
-    """Cuts a box into boxes that follow one another in its row-major order."""
+    """Cuts a box into smaller boxes, of at most `max_elements` each, that follow one another in row-major order.
+
+    A 5 x 4 box is cut into rows 0:2, 2:4 and 4:5 if the limit is 8, and each row is cut in two if the limit is 2.
+    """
     if volume(box) <= max_elements:
         if volume(box):
             yield box
@@ -54,4 +66,5 @@ def slabs(box: Box, max_elements: int) -> Iterator[Box]:
 
 
 def describe(box: Box) -> str:
+    """Returns the box in slice notation, such as "[2:4,0:3]"."""
     return f"[{','.join(f'{start}:{stop}' for start, stop in box)}]"

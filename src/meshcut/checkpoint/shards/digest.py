@@ -1,8 +1,12 @@
-"""A hash of a state's values that does not depend on how they are laid out, or on the mesh.
+"""The state digest: a hash of a state's values that depends neither on their sharding nor on the mesh.
 
-It is a sum modulo 2**64, so ranks can add up their own pieces, however those were cut. Each element's bits are
-multiplied by an odd weight for its leaf and one for its index along each dimension. It tells runs apart. Damage is
-found by the shards' checksums, which are stronger.
+The digest is a sum modulo 2**64 over all elements, so each rank can add up its own pieces, however those were cut, and
+the coordinator adds the results. An element contributes its bits times some odd pseudo-random weights: one for its
+leaf, and one for its index along each dimension. So `w[i, j]` contributes
+
+    bits(w[i, j]) * weight("w") * weight(0, i) * weight(1, j)
+
+The digest is for comparing runs. Damage is detected by the shards' checksums, which are stronger.
 """
 
 import hashlib
@@ -16,20 +20,22 @@ from meshcut.checkpoint.shards.schema import Piece, Schema
 from meshcut.sharding import Box
 
 MAX_WEIGHTS = 1 << 14
-"""Along the last dimension, and along all the others together, at a time. This bounds the scratch memory."""
+"""The most weights that are held at once for the last dimension, and for the others. It bounds scratch memory."""
 _MODULUS = 1 << 64
 
 
 def partial_digest(schema: Schema, rank: int, blocks: Sequence[np.ndarray]) -> int:
-    """Of the elements that this rank saves of its padded blocks."""
+    """Returns the sum over the elements that this rank saves, given its padded block of each leaf."""
     return combine(_of_piece(piece, array) for piece, array in schema.cut(rank, blocks))
 
 
 def combine(partial_digests: Iterable[int]) -> int:
+    """Adds partial digests, in any order or grouping."""
     return sum(partial_digests) % _MODULUS
 
 
 def to_text(total: int) -> str:
+    """Returns the digest as users see it, given the sum over all ranks."""
     return hashlib.blake2b(total.to_bytes(8, "little"), digest_size=8).hexdigest()
 
 
@@ -44,6 +50,7 @@ def _of_piece(piece: Piece, array: np.ndarray) -> int:
 
 
 def _weighted_sum(words: np.ndarray, box: Box) -> int:
+    """Returns the sum of the words, each multiplied by the weights of its indices in the whole leaf."""
     total, (first, last) = 0, box[-1]
     for start in range(first, last, MAX_WEIGHTS):
         for rows in boxes.slabs(box[:-1], MAX_WEIGHTS):
@@ -56,7 +63,7 @@ def _weighted_sum(words: np.ndarray, box: Box) -> int:
 
 
 def _weights(dim: int, start: int, stop: int) -> np.ndarray:
-    """SplitMix64 of each index. NumPy's generators take longer to seed than a small piece takes to hash."""
+    """Returns an odd weight for each index, by SplitMix64. NumPy's generators would take too long to seed."""
     weights = np.arange(start, stop, dtype=np.uint64) + ((dim + 1) << 48)
     for multiplier, shift in ((0x9E3779B97F4A7C15, 30), (0xBF58476D1CE4E5B9, 27), (0x94D049BB133111EB, 31)):
         weights *= multiplier

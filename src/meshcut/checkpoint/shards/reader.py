@@ -1,4 +1,4 @@
-"""Reads any box of any leaf of one commit, verified, straight into the caller's memory."""
+"""Reads any box of any leaf of a commit into the caller's memory, whatever mesh saved it, verifying every byte."""
 
 import functools
 import time
@@ -19,19 +19,25 @@ from meshcut.rpc import ChannelClosed
 from meshcut.sharding import Box
 
 OPEN_SHARDS = 8
-"""How many parsed headers a reader keeps."""
+"""The number of parsed shard headers that a reader keeps by default."""
 _SHARDS_NAMED = 8
 
 
 class _Request(NamedTuple):
+    """A box of a leaf that is to be read, and the array that receives it."""
+
     name: str
     box: Box
     out: np.ndarray
-    """Its first element takes the box's first. It may be larger than the box."""
+    """The box goes into the front of this array, which may be larger."""
 
 
 class Reader:
-    """After a read that raises, the buffers hold nothing of use."""
+    """Reads from the shards of one commit. `sources(rank)` gives the copies of a shard, in the order to try them.
+
+    A read raises Damaged if no copy of a shard is intact, and Unreachable if one might be but cannot be read now. The
+    caller's buffers then hold nothing of use.
+    """
 
     def __init__(
         self, checkpoint: Checkpoint, sources: Callable[[int], Iterable[Source]], open_shards: int = OPEN_SHARDS
@@ -44,19 +50,22 @@ class Reader:
         self._open: dict[int, ShardFile] = {}
 
     def read(self, name: str, box: Box, out: np.ndarray) -> None:
+        """Reads a box of the leaf `name` into the front of `out`."""
         self._read([_Request(name, box, out)])
 
     def read_whole(self, name: str) -> np.ndarray:
+        """Returns the leaf `name` as a whole array."""
         leaf = self._leaf(name)
         out = np.empty(leaf.shape, leaf.dtype)
         self.read(name, boxes.whole(leaf.shape), out)
         return out
 
     def read_block(self, leaf: LeafLike, rank: int, out: np.ndarray) -> None:
+        """Reads the block that `rank` holds under the sharding of `leaf`, which may differ from the saved one."""
         self.read_blocks([leaf], rank, [out])
 
     def read_blocks(self, leaves: Sequence[LeafLike], rank: int, out: Sequence[np.ndarray]) -> None:
-        """Opens each shard once, however many leaves it serves. Padding is left as it was."""
+        """Does `read_block` for many leaves, opening each shard only once. Padding is left as it was."""
         requests = []
         for leaf, block in zip(leaves, out, strict=True):
             saved = self._leaf(leaf.name)
@@ -110,7 +119,7 @@ class Reader:
             raise _error_for(self.commit.step, lost)
 
     def _use_a_copy(self, rank: int, use: Callable[[ShardFile], None]) -> dict[str, Exception]:
-        """Returns what was wrong with each copy, or nothing if one of them did."""
+        """Calls `use` on each copy until one works. If none does, it returns the fault of each by its place."""
         if rank in self._open:
             try:
                 use(self._open[rank])
@@ -149,7 +158,7 @@ def _any_unreadable(faults: dict[str, Exception]) -> bool:
 
 
 def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
-    """Data is called damaged only when every copy that might exist has been read, or found missing."""
+    """Returns the error for these lost shards. It is Damaged only if every copy of one is known to be bad."""
 
     def is_damaged(rank: int) -> bool:
         return all(isinstance(fault, BadCopy) for fault in lost[rank].values()) and not _any_unreadable(lost[rank])

@@ -1,8 +1,15 @@
-"""What a state consists of, and which rank saves each element of it.
+"""Describes the leaves of a saved state, and decides which rank saves each element.
 
-The devices that replicate a set of blocks lay those blocks end to end and take equal, contiguous portions.
-So each element is written once, the writing is balanced, and small leaves end up together in few files.
-Readers repeat this arithmetic instead of consulting an index, which makes it part of the format.
+Several devices may hold the same block of a leaf. These replicas lay all the blocks that they have in common end to
+end, and each saves an equal, contiguous portion. So every element is written once, the writing is balanced, and small
+leaves end up together in few files. For example, take two leaves that are sharded only over "model", on a mesh with
+data=2. If a device's blocks of them are 6 MiB and 2 MiB, the two replicas divide them like this:
+
+    |------------- w -------------|--- b ---|
+    |---- replica 0 ----|---- replica 1 ----|
+
+What one rank saves of one leaf is a box, and is called a piece. Readers repeat this arithmetic instead of consulting an
+index, so it is part of the file format and must not change.
 """
 
 import itertools
@@ -20,23 +27,34 @@ from meshcut.checkpoint.shards import boxes
 from meshcut.sharding import Box, Mesh, Sharding, SubAxes, block_index, ceil_div, num_shards
 
 MIN_PORTION_BYTES = 1 << 20
-"""Less than this is not worth another replica's file and sync."""
+"""The smallest portion. Anything less is not worth another replica's file and sync."""
 MIN_ROWS_PER_PORTION = 8
-"""A block is shared out along its first dimension that is long enough to cut about evenly."""
+"""A block is divided along its first dimension that has this many rows a portion, so that cuts are even."""
 
 
 class LeafLike(Protocol):
+    """Any description of a leaf of the state, such as the compiler's or a `SavedLeaf`."""
+
     @property
-    def name(self) -> str: ...
+    def name(self) -> str:
+        """The leaf's path in the state, such as "params/w"."""
+
     @property
-    def shape(self) -> tuple[int, ...]: ...
+    def shape(self) -> tuple[int, ...]:
+        """The shape of the whole array."""
+
     @property
-    def dtype(self) -> str: ...
+    def dtype(self) -> str:
+        """The name of its dtype, such as "bfloat16"."""
+
     @property
-    def sharding(self) -> Sharding: ...
+    def sharding(self) -> Sharding:
+        """How the array is divided among the devices."""
 
 
 class SavedLeaf(msgspec.Struct, frozen=True, rename={"sharding": "layout"}):
+    """The name, type and sharding of a leaf, as the commit log records them."""
+
     name: str
     shape: tuple[int, ...]
     dtype: str
@@ -44,23 +62,27 @@ class SavedLeaf(msgspec.Struct, frozen=True, rename={"sharding": "layout"}):
 
     @property
     def itemsize(self) -> int:
+        """The size of one element in bytes."""
         return np.dtype(self.dtype).itemsize
 
     @property
     def block_shape(self) -> tuple[int, ...]:
+        """The shape of the block that each device holds, padding included."""
         return self.sharding.block_shape(self.shape)
 
     @property
     def block_bytes(self) -> int:
+        """The size of that block in bytes."""
         return math.prod(self.block_shape) * self.itemsize
 
     @property
     def type(self) -> str:
+        """The dtype and shape as text, such as "float32[9, 7]"."""
         return f"{self.dtype}{list(self.shape)}"
 
 
 class Piece(NamedTuple):
-    """All that one rank saves of one leaf."""
+    """The box of one leaf that one rank saves, in the coordinates of the whole leaf."""
 
     leaf: SavedLeaf
     rank: int
@@ -68,34 +90,43 @@ class Piece(NamedTuple):
 
     @property
     def name(self) -> str:
+        """The name of the piece's tensor in the shard file, such as "params/w[0:5,4:7]"."""
         return self.leaf.name + boxes.describe(self.box)
 
 
 class _Portions(NamedTuple):
+    """The division of one leaf's block among the replicas that hold it."""
+
     replica_sub_axes: SubAxes
     by_replica: dict[int, Box]
-    """In the coordinates of a padded block."""
+    """The box that each replica saves, in the coordinates of a padded block."""
 
 
 class Schema(msgspec.Struct, frozen=True, dict=True):
+    """The mesh and the leaves of a saved state, from which follows what every shard holds."""
+
     mesh: Mesh
     leaves: tuple[SavedLeaf, ...]
 
     @staticmethod
     def of(mesh: Mesh, leaves: Iterable[LeafLike]) -> "Schema":
+        """Returns the schema of a state with these leaves on this mesh."""
         return Schema(
             mesh, tuple(SavedLeaf(leaf.name, tuple(leaf.shape), leaf.dtype, leaf.sharding) for leaf in leaves)
         )
 
     @cached_property
     def by_name(self) -> dict[str, SavedLeaf]:
+        """The leaves by name."""
         return {leaf.name: leaf for leaf in self.leaves}
 
     @property
     def types(self) -> dict[str, str]:
+        """The dtype and shape of each leaf as text, by name."""
         return {leaf.name: leaf.type for leaf in self.leaves}
 
     def piece(self, leaf: SavedLeaf, rank: int) -> Piece | None:
+        """Returns what the rank saves of the leaf, or None if it saves nothing of it. Padding is never saved."""
         replica_sub_axes, by_replica = self._portions[leaf.name]
         portion = by_replica.get(block_index(replica_sub_axes, rank))
         if portion is None:
@@ -106,11 +137,11 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         return None if box is None else Piece(leaf, rank, box)
 
     def pieces_of(self, rank: int) -> list[Piece]:
-        """In the order of the rank's file."""
+        """Returns the pieces that the rank saves, in the order of its file."""
         return [piece for leaf in self.leaves if (piece := self.piece(leaf, rank))]
 
     def cut(self, rank: int, blocks: Sequence[np.ndarray]) -> Iterator[tuple[Piece, np.ndarray]]:
-        """The rank's pieces, as views of its padded blocks."""
+        """Yields each of the rank's pieces with its data, which is a view into the rank's padded block."""
         for leaf, block, (held, piece) in zip(self.leaves, blocks, self._places(rank), strict=True):
             if block.shape != leaf.block_shape or block.dtype != leaf.dtype:
                 raise ValueError(f"{leaf.name} is {leaf.type}, and {block.dtype}{list(block.shape)} is not its block.")
@@ -118,7 +149,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
                 yield piece, boxes.view(block, held, piece.box)
 
     def pieces_in(self, leaf: SavedLeaf, box: Box) -> Iterator[Piece]:
-        """Those that overlap the box. The cost follows their number, not the size of the mesh."""
+        """Yields the pieces that overlap the box. The cost follows their number, and not the size of the mesh."""
         if not boxes.volume(box):
             return
         replica_sub_axes, by_replica = self._portions[leaf.name]
@@ -132,7 +163,10 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def _places(self) -> Callable[[int], list[tuple[Box, Piece | None]]]:
-        """What a rank holds and saves of each leaf. Working that out was half the cost of saving a small state."""
+        """A cached function from a rank to the box that it holds and the piece that it saves of each leaf.
+
+        Without the cache, this was half the cost of saving a small state.
+        """
 
         @lru_cache(maxsize=1)
         def places(rank: int) -> list[tuple[Box, Piece | None]]:
@@ -142,6 +176,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def _portions(self) -> dict[str, _Portions]:
+        """The division of each leaf, by name. Leaves that have the same replicas are divided together."""
         groups = [
             tuple(sub_axis for sub_axis in self.mesh.sub_axes if sub_axis not in leaf.sharding.split_sub_axes)
             for leaf in self.leaves
@@ -159,7 +194,10 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 
 
 def _divide_block(leaf: SavedLeaf, start_byte: int, portion_bytes: int) -> dict[int, Box]:
-    """Each row goes to the replica in whose portion it starts."""
+    """Returns the box that each replica saves of a block that begins at `start_byte` of their common bytes.
+
+    Each row goes to the replica in whose portion it starts.
+    """
     shape, block = leaf.block_shape, boxes.whole(leaf.block_shape)
     if not leaf.block_bytes:
         return {}
@@ -178,7 +216,7 @@ def _divide_block(leaf: SavedLeaf, start_byte: int, portion_bytes: int) -> dict[
 
 
 def _device_offset(sub_axes: SubAxes, index: int) -> int:
-    """The lowest device whose `block_index` along these sub_axes is `index`."""
+    """Returns the lowest device whose `block_index` along these sub-axes is `index`."""
     offset = 0
     for sub_axis in reversed(sub_axes):
         index, coordinate = divmod(index, sub_axis.size)

@@ -1,7 +1,11 @@
-"""One rank's pieces of one step, as a safetensors file.
+"""The format of a shard: a safetensors file with one tensor for each piece that a rank saves.
 
-Checksums form a tree. The commit record holds the header's, and the header holds one for each slab of each
-piece, so any part can be read and verified without the rest.
+Each piece is cut into slabs of at most 256 KiB, and the checksums form a two-level Merkle tree. So any slab can be read
+and verified without the rest of the file.
+
+    commit record   holds the checksum of the header, which is "the shard's checksum"
+    header          holds the checksum of every slab, in its metadata
+    data            is the slabs, one after another
 """
 
 import math
@@ -22,24 +26,26 @@ SLAB_BYTES = 1 << 18
 SCRATCH_BYTES = 4 * SLAB_BYTES
 """The most array data that saving or restoring holds beside the caller's buffers."""
 NO_FILE = 0
-"""The checksum of a rank that has nothing to save."""
+"""The checksum that is committed for a rank that has nothing to save, and so writes no file."""
 _HEX_DIGITS = 16
 
 
 class Source(Protocol):
-    """The bytes of one copy of a shard."""
+    """The bytes of one copy of a shard, on this machine or on another."""
 
     @property
-    def place(self) -> str: ...
+    def place(self) -> str:
+        """Where the copy is, for error messages."""
 
-    def size(self) -> int: ...
+    def size(self) -> int:
+        """Returns the length of the file, or raises BadCopy."""
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
-        """Fills the buffer or raises BadCopy."""
+        """Fills the buffer from `offset` on, or raises BadCopy."""
 
 
 def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, Iterator[Bytes]]:
-    """The shard's checksum and its bytes, which stream from `arrays`. They depend on neither step nor generation."""
+    """Returns a shard's checksum, and an iterator over its bytes that reads from `arrays` as it goes."""
 
     def data(piece: Piece, array: np.ndarray) -> Iterator[memoryview]:
         for slab in boxes.slabs(piece.box, SLAB_BYTES // piece.leaf.itemsize):
@@ -61,7 +67,10 @@ def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, 
 
 
 class ShardFile:
-    """A copy whose header is the one that `checksum` vouches for. Everything here raises BadCopy."""
+    """An open copy of a shard, whose header has been verified against the commit's `checksum`.
+
+    The constructor and every method raise BadCopy if the copy is not what was committed.
+    """
 
     def __init__(self, source: Source, checksum: int) -> None:
         self._source = source
@@ -75,7 +84,7 @@ class ShardFile:
             raise BadCopy(f"has {self._size} bytes, not {expected}")
 
     def read(self, piece: Piece, box: Box, out: np.ndarray) -> None:
-        """Fills the part of `out`, which holds `box`, that overlaps the piece."""
+        """Copies the elements of the piece that lie in `box` into `out`, an array that holds `box`."""
         if piece.name not in self._tensors:
             raise BadCopy(f"lacks {piece.name}")
         slabs = list(self._slabs(piece.name, piece.box, piece.leaf.itemsize))
@@ -89,7 +98,7 @@ class ShardFile:
                 boxes.view(out, box, shared)[...] = boxes.view(scratch, slab.box, shared)
 
     def content(self, batch_bytes: int = SLAB_BYTES) -> Iterator[Bytes]:
-        """The whole file. Each part is verified before it is yielded."""
+        """Yields the whole file in batches, each of which is verified first."""
         yield _read_header(self._source, self._size, self._checksum)
         batch: list[_Slab] = []
         for name, tensor in self._tensors.items():
@@ -102,6 +111,7 @@ class ShardFile:
         yield self._read_adjacent(batch)
 
     def verify(self) -> None:
+        """Reads the whole file, and checks every checksum."""
         for _ in self.content():
             pass
 
@@ -113,6 +123,7 @@ class ShardFile:
             start = stop
 
     def _read_adjacent(self, slabs: Sequence["_Slab"], out: memoryview | None = None) -> memoryview:
+        """Reads and verifies slabs that follow one another in the file, with one call to the source."""
         base = slabs[0].start
         out = out or memoryview(bytearray(slabs[-1].stop - base))
         self._source.read_into(base, out)
@@ -123,15 +134,18 @@ class ShardFile:
 
 
 class _Slab(NamedTuple):
+    """The part of a tensor that one checksum covers."""
+
     tensor: str
     box: Box
     start: int
     stop: int
-    """Offsets in the file."""
+    """The offset in the file at which the slab ends, as `start` is the one at which it begins."""
     checksum: str
 
 
 def _read_header(source: Source, size: int, checksum: int) -> bytearray:
+    """Returns the header with its length prefix, once it is verified."""
     prefix = bytearray(safetensors_header.LENGTH.size)
     source.read_into(0, memoryview(prefix))
     length = len(prefix) + safetensors_header.LENGTH.unpack(prefix)[0]
@@ -147,7 +161,7 @@ def _read_header(source: Source, size: int, checksum: int) -> bytearray:
 
 
 def _begins_with_header(source: Source, length: int, checksum: int) -> bool:
-    """In little memory, so that a damaged length cannot break a worker's bound."""
+    """Verifies a long header in small parts, so that a damaged length cannot break a worker's memory bound."""
     running, scratch = xxhash.xxh3_64(), memoryview(bytearray(SLAB_BYTES))
     for start in range(0, length, SLAB_BYTES):
         source.read_into(start, part := scratch[: length - start])
@@ -160,4 +174,5 @@ def _header_checksum(header: Bytes) -> int:
 
 
 def _as_checksum(digest: int) -> int:
+    """Returns the digest as a checksum, which is never `NO_FILE`."""
     return digest or NO_FILE + 1

@@ -1,4 +1,4 @@
-"""The shard files in one run directory."""
+"""Writes, finds and garbage-collects the shard files of one run directory."""
 
 import contextlib
 import functools
@@ -23,20 +23,25 @@ from meshcut.rpc import ChannelClosed, Secret
 
 
 class LocalCopy(NamedTuple):
+    """A `Source` for a shard file that this machine can open."""
+
     disk: Disk
     path: Path
 
     @property
     def place(self) -> str:
+        """The path of the file."""
         return str(self.path)
 
     def size(self) -> int:
+        """Returns the length of the file, or raises BadCopy."""
         try:
             return self.disk.size(self.path)
         except OSError as error:
             raise _bad_copy(error) from None
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
+        """Fills the buffer from `offset` on, or raises BadCopy."""
         try:
             count = self.disk.read_into(self.path, offset, buffer)
         except OSError as error:
@@ -46,7 +51,7 @@ class LocalCopy(NamedTuple):
 
 
 class Shards:
-    """Files here mean nothing until a commit names them."""
+    """The directory `DIR/shards`, which has a subdirectory for each save. A file counts only once a commit names it."""
 
     def __init__(self, run_dir: str | Path, disk: Disk | None = None) -> None:
         self.run_dir = Path(run_dir)
@@ -55,24 +60,26 @@ class Shards:
         self._root_is_durable = False
 
     def path(self, save: Save, rank: int) -> Path:
+        """Returns the path of a rank's shard."""
         return self._directory(save) / f"rank-{rank:05}.safetensors"
 
     def local_copy(self, save: Save, rank: int) -> LocalCopy:
+        """Returns this directory's copy of a shard, which need not exist."""
         return LocalCopy(self._disk, self.path(save, rank))
 
     def saves(self) -> list[Save]:
-        """Committed or not."""
+        """Returns the saves that have a directory here, committed or not, oldest first."""
         matches = (re.fullmatch(r"step-([0-9]+)\.epoch-([0-9]+)", name) for name in self._disk.names(self._root))
         return sorted(Save(int(match[2]), int(match[1])) for match in matches if match)
 
     def log_length(self) -> int:
-        """The log had at least this many entries when these shards were last collected."""
+        """Returns the length that the log had when these shards were last collected, or 0 if that is unknown."""
         with contextlib.suppress(OSError):
             return max(self._noted_lengths(), default=0)
         return 0
 
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
-        """Saves the rank's share of its padded blocks, durably, and returns the checksum to commit."""
+        """Durably saves the rank's pieces of its padded blocks, and returns the checksum to commit."""
         if not (pieces := list(schema.cut(rank, blocks))):
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
@@ -80,6 +87,7 @@ class Shards:
         return checksum
 
     def put(self, save: Save, rank: int, content: Iterable[Bytes]) -> None:
+        """Durably writes a shard file with this content, or raises SaveFailed."""
         path = self.path(save, rank)
         try:
             self._disk.make_directory(path.parent)
@@ -89,19 +97,19 @@ class Shards:
                 sync_ancestors(self._disk, self._root)
                 self._root_is_durable = True
         except ChannelClosed:
-            raise  # From the source of `content`. It is no fault of this disk.
+            raise  # The machine that sends `content` has failed, and not this disk.
         except OSError as error:
             raise SaveFailed(f"Cannot save step {save.step} to {path}: {error.strerror or error}.") from None
 
     def sources(self, checkpoint: Checkpoint, peers: Peers | None, rank: int) -> Iterator[Source]:
-        """The copies to try, in order."""
+        """Yields the copies of a shard in the order to try them: the local one, and then other machines'."""
         yield self.local_copy(checkpoint.commit.save, rank)
         if peers:
             yield from peers.copies(checkpoint, rank)
 
     @contextlib.contextmanager
     def reader(self, checkpoint: Checkpoint, secret: Secret | None = None) -> Iterator[Reader]:
-        """Given the secret, it also reads from other machines what is not intact here."""
+        """Opens a commit for reading. Given the job's secret, it falls back on other machines' copies."""
         with contextlib.ExitStack() as stack:
             peers = stack.enter_context(contextlib.closing(Peers(secret))) if secret else None
             yield Reader(checkpoint, functools.partial(self.sources, checkpoint, peers))
@@ -114,7 +122,7 @@ class Shards:
             reader.read_blocks(schema.leaves, rank, out)
 
     def collect(self, retained: Retained) -> None:
-        """Removes what is retired or was never committed, unless someone is reading it."""
+        """Deletes the saves that are garbage, except those that a reader has pinned."""
         with contextlib.suppress(OSError):
             self._note_log_length(retained.log_length)
         with contextlib.suppress(OSError):  # Garbage that stays is collected next time.
@@ -123,7 +131,7 @@ class Shards:
                     self.discard(save)
 
     def discard(self, save: Save) -> None:
-        """Frees the space of a failed save at once. It must never have been offered to the log."""
+        """Deletes a save's files. The save must be garbage, or one that failed before any attempt to commit it."""
         directory = self._directory(save)
         with contextlib.suppress(OSError):
             for name in self._disk.names(directory):
@@ -132,7 +140,11 @@ class Shards:
             self._disk.remove_directory(directory)
 
     def _note_log_length(self, length: int) -> None:
-        """In the name of an empty file, which cannot be torn. A note that is lost only makes the check weaker."""
+        """Records the log's length, by which `open_log` notices a log that has lost its newest entries.
+
+        The number is in the name of an empty file, so it cannot be half written. Losing it only makes that check
+        weaker.
+        """
         noted = self._noted_lengths()
         if length > max(noted, default=0):
             self._disk.make_directory(self._root)

@@ -191,7 +191,7 @@ class EventWriter:
     def _without_known(self, batch: list[_Queued]) -> list[bytes]:
         if any(queued.unless_repeated for queued in batch):
             self._seen.update(map(hash, self._tail.read()))
-        lines: dict[bytes, None] = {}  # An ordered set.
+        lines: dict[bytes, None] = {}  # The keys serve as an ordered set.
         for line, unless_repeated, part in batch:
             if unless_repeated and hash(line) in self._seen:
                 continue

@@ -1,4 +1,4 @@
-"""How a run is doing, from its commit log and its events. It disturbs nothing, and works during a run or after it."""
+"""Works out what `meshcut status` reports, from a run's commit log and events. It only reads, so a run can go on."""
 
 import itertools
 import statistics
@@ -18,13 +18,18 @@ RECENT_FAILURES = 5
 
 
 class Failure(msgspec.Struct, frozen=True):
+    """One failure of the run, however many workers aborted because of it."""
+
     time: float
     step: int
     reason: str
 
 
 class SlowestWorker(msgspec.Struct, frozen=True):
-    """Busy time leaves out waiting for other workers, which is what makes all their steps equally long."""
+    """The worker that is busy for longest in a step, and the fastest worker's time for comparison.
+
+    Busy time leaves out waiting for other workers. With the waiting, all workers' steps are equally long.
+    """
 
     rank: int
     busy_s: float
@@ -33,29 +38,32 @@ class SlowestWorker(msgspec.Struct, frozen=True):
 
 
 class RunStatus(msgspec.Struct, frozen=True):
+    """The state of a run. `meshcut status --json` prints these fields, and None means that a figure is unknown."""
+
     live: bool | None
-    """None for a user who may only read the run directory, and so cannot see its lock."""
+    """Whether a command is training. It is unknown to a user who may only read the run directory."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
     committed_step: int | None
     state_digest: str | None
     kept_steps: list[int]
-    """Those whose log entries are intact."""
+    """The committed steps that are not retired, and whose log entries are intact."""
     log_problem: str | None
     step: int | None
     step_time: float | None
     metrics: dict[str, Any] | None
     median_step_s: float | None
     steps_per_hour: float | None
-    """Goodput: committed steps, over the time from the run's start to its last event."""
+    """The goodput: committed steps, divided by the time from the run's start to its last event."""
     goodput_kept: float | None
-    """The share of that time which those steps would take at the median speed."""
+    """The fraction of that time which those steps would have taken at the median speed."""
     steps_missing_from_history: int
-    """Committed steps that have no event here. If there are any, failures may be missing too."""
+    """The number of committed steps that have no event. If there are any, failures may be missing too."""
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
     waiting: str | None
+    """What the run is waiting for, if it is live and waiting."""
 
 
 class _Step(msgspec.Struct):
@@ -70,6 +78,7 @@ class _Started(msgspec.Struct):
 
 
 def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
+    """Returns the status of the run in a directory, or raises BadInput if there is none."""
     events = read_events(run_dir)
     run, commits, started_at, problem = _read_log(run_dir, etcd)
     live, jobs = checkpoint.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
@@ -123,7 +132,7 @@ class _FromLog(NamedTuple):
 
 
 def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
-    """A log that is damaged is reported, along with whatever can still be read from it."""
+    """Reads the commit log. If it is damaged, this returns the problem along with whatever is still readable."""
     problem = None
     for skip_damaged in (False, True):
         try:
@@ -137,6 +146,7 @@ def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
 
 
 def _of_kind(events: Sequence[Event], kind: str, shape: type) -> list[Any]:
+    """Returns the events of one kind as structs of type `shape`, leaving out those that are malformed."""
     found = (_as(event, shape) for event in events if event["event"] == kind)
     return [event for event in found if event is not None]
 
@@ -149,7 +159,11 @@ def _as(value: object, shape: type) -> Any:
 
 
 def _failures(events: Sequence[Event]) -> list[Failure]:
-    """A `failure` event is the verdict, and comes once the mesh is whole again. Until then, aborts stand in for it."""
+    """Returns one entry for each failure, oldest first.
+
+    The coordinator records a `failure` event with the root cause only once the mesh is whole again. Until then, the
+    first `abort` of a generation stands in for it.
+    """
     found: list[Failure] = []
     aborted_generation, awaits_verdict = 0, False
     for event in sorted(events, key=lambda event: event["time"]):

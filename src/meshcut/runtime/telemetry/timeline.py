@@ -1,4 +1,8 @@
-"""What each worker did when, for a few steps. Workers record it, and it travels to the command by the control tree."""
+"""Records what each worker did and when, for a few steps, so that `--trace` can draw it.
+
+A worker's `Recorder` sends spans to its agent, which forwards them to the coordinator. The coordinator appends them to
+a file in memory, and `meshcut train` reads that into a `Timeline` when the run ends.
+"""
 
 import contextlib
 import time
@@ -15,69 +19,86 @@ from meshcut.rpc import frames
 from meshcut.runtime.protocol.messages import Message
 
 MAX_COLLECTIVES_A_CALL = 8192
-"""Keeps what a worker holds for a trace to a megabyte or two. Beyond it, the earliest are left out."""
+"""The most collectives that a worker records in one call, which bounds its memory. The earliest are dropped."""
 DEFAULT_COLLECTIVES = 250_000
+"""By default, a trace covers as many steps as hold about this many collectives over all workers."""
 DEFAULT_STEPS = range(2, 21)
+"""The range within which that number of steps is kept."""
 
 Kind = Literal["connect", "restore", "wait", "call", "collective", "transfer", "snapshot", "write"]
 
 
 class Span(NamedTuple):
+    """An interval that a worker spent on one activity, timed by its machine's monotonic clock."""
+
     kind: Kind
-    """A "transfer" is a collective that runs in the background."""
+    """The activity. A "call" runs a compiled function, and a "transfer" is a collective in the background."""
     step: int
     start_s: float
     end_s: float
     function: str = ""
     collective: int = 0
-    """An index into the function's collectives."""
+    """For a collective or a transfer, its index among the function's collectives."""
     waited_s: float = 0.0
     waited_for: int | None = None
+    """The rank that this worker waited for, if that is known."""
 
 
 class Traced(Message, frozen=True):
+    """The message in which a worker sends some spans."""
+
     rank: int
     spans: msgspec.Raw
-    """Only the command decodes them."""
+    """The encoded list of spans. Agents and the coordinator pass it on without decoding it."""
 
 
 class TracedAt(msgspec.Struct):
+    """A worker's spans as the coordinator stores them, with where they came from."""
+
     traced: Traced
     machine: str
     agent: str
     offset_s: float
-    """From that machine's clock to the coordinator's, too large by at most the quickest message's delay."""
+    """What to add to that machine's clock to get the coordinator's.
+
+    It is too large by the delay of the quickest message so far.
+    """
 
 
 @dataclass(frozen=True)
 class Timeline:
+    """The spans of all workers, with the compiled program that they refer to and the machine of each rank."""
+
     bundle: Bundle
     spans: dict[int, list[Span]]
-    """By rank, on one clock."""
+    """Each rank's spans, on the coordinator's clock."""
     machines: dict[int, str]
 
     @cached_property
     def shows_collectives(self) -> bool:
-        """If not, they are hidden inside the calls."""
+        """Whether the backend timed its collectives. If not, they are hidden inside the calls."""
         kinds = (span.kind for spans in self.spans.values() for span in spans)
         return not self.bundle.collectives or "collective" in kinds
 
 
 @dataclass(frozen=True)
 class Tracing:
+    """A request to trace a run."""
+
     deliver: Callable[[Timeline], None]
-    """Called as the run ends, even if it fails."""
+    """The function that receives the timeline when the run ends, even if it fails."""
     steps: tuple[int, int] | None = None
-    """The first and the last. By default, as many of the next steps as make a trace of a handy size."""
+    """The first and the last step to trace. By default they are the next few steps."""
 
     def window(self, bundle: Bundle, committed: int) -> tuple[int, int]:
+        """Returns the first and the last step to trace, for a run that resumes from step `committed`."""
         affordable = DEFAULT_COLLECTIVES // (bundle.mesh.size * max(bundle.collectives, 1))
         count = min(max(affordable, DEFAULT_STEPS[0]), DEFAULT_STEPS[-1])
         return self.steps or (committed + 1, committed + count)
 
 
 class Recorder:
-    """A worker's side. Outside the window it does nothing."""
+    """Sends a worker's spans for the steps in `window`, and does nothing for other steps."""
 
     def __init__(self, window: tuple[int, int] | None, send: Callable[[Traced], None]) -> None:
         self.rank = 0
@@ -85,13 +106,16 @@ class Recorder:
         self._send = send
 
     def wants(self, step: int) -> bool:
+        """Returns whether the step is being traced."""
         return step in self._steps
 
     def add(self, spans: list[Span]) -> None:
+        """Sends spans that the caller has timed."""
         self._send(Traced(self.rank, msgspec.Raw(msgspec.msgpack.encode(spans))))
 
     @contextlib.contextmanager
     def span(self, kind: Kind, step: int) -> Iterator[None]:
+        """Times a block, and sends its span if the step is being traced."""
         start_s = time.monotonic()
         yield
         if self.wants(step):
@@ -99,11 +123,13 @@ class Recorder:
 
 
 def append_record(path: str, record: TracedAt) -> None:
+    """Appends a worker's spans to the coordinator's file."""
     with open(path, "ab") as file:
         file.write(frames.encode(record))
 
 
 def read_timeline(path: str, bundle: Bundle) -> Timeline:
+    """Reads that file, and shifts every span to the coordinator's clock."""
     records, rest = [], memoryview(Path(path).read_bytes())
     with contextlib.suppress(OSError):  # A coordinator that is killed may leave half a record.
         while len(rest) > frames.LENGTH.size:
