@@ -16,7 +16,7 @@ The obvious place for the retry was `Disk.read_into`. But a dead local disk woul
 copy on another machine was tried. So the reader tries every copy first, and waits only between rounds. The price is that a
 truly bad sector under the only copy now ends a run after ten minutes of retries, where it took one attempt.
 
-The checker has two new faults for this, judged as a plain kill. The old code breaks three promises under the first.
+The checker has two new faults for this, judged as a plain kill. The old code fails the first.
 
 ## Whoever can read a file can lock it
 
