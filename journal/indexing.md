@@ -23,7 +23,7 @@ only a 512th of that. The most ordinary pattern was the worst case, and the plan
 
 Dealing fixes that without randomness. A device sorts its points by owner and deals them round the group, so that
 afterwards every device holds an equal share for each owner. Merging points that name the same row comes first, and
-helps with popular rows. Rounds, counted on 24 devices with 100,003 rows (`tests/rules/test_routing.py`):
+helps with popular rows. Rounds, counted on 24 devices with 100,003 rows (`tests/rules/test_all_to_all_lookups.py`):
 
 | Indices | Direct | Merged and dealt |
 |---|---|---|

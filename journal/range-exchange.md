@@ -15,7 +15,7 @@ estimate is counted from the same windows (`positions_moved`).
 
 If no device needs anything from another, `read` emits no transfer, and any offset that all devices share stays a
 Python integer. An aligned reshape, a patch embedding or a 2x2 pool is therefore the bare operation
-(`tests/rules/test_windows.py` checks this).
+(`tests/rules/test_halo_geometry.py` checks this).
 
 ## Decisions inside it
 

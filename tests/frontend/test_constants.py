@@ -10,7 +10,7 @@ from jax import lax
 
 from meshcut.frontend.constants import ConstantFolder
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.rules import expand
+from meshcut.rules import decomposition_for
 
 TABLE = np.arange(24, dtype=np.int32).reshape(2, 3, 4)
 EXTREMES = {
@@ -56,7 +56,10 @@ def test_folding_agrees_with_jax(functions):
 
 
 def test_an_operation_with_an_unknown_parameter_is_not_folded():
-    (op,), folder = import_jaxpr(jax.make_jaxpr(lambda: jnp.add(TABLE, TABLE))(), expand).ops, ConstantFolder()
+    (op,), folder = (
+        import_jaxpr(jax.make_jaxpr(lambda: jnp.add(TABLE, TABLE))(), decomposition_for).ops,
+        ConstantFolder(),
+    )
     op.params = {"saturating": True}
     folder.fold(op)
     assert folder.contents(op.results[0]) is None

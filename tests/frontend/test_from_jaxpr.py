@@ -7,11 +7,11 @@ from jax import lax
 
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.trip_counts import MOST_EXPECTED_TRIPS
-from meshcut.rules import expand
+from meshcut.rules import decomposition_for
 
 
 def imported(function):
-    return import_jaxpr(jax.make_jaxpr(function)(jnp.ones(3)), expand)
+    return import_jaxpr(jax.make_jaxpr(function)(jnp.ones(3)), decomposition_for)
 
 
 def loop(test, first=0, advance=lambda i: i + 1):

@@ -16,7 +16,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.errors import IgnoredAnnotation
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.rules import expand
+from meshcut.rules import decomposition_for
 
 if "out_memory_spaces" in inspect.signature(compute_on).parameters:
     on_host = compute_on(compute_type="device_host", out_memory_spaces=jax.memory.Space.Device)
@@ -35,7 +35,7 @@ def on_two_devices(spec, **more):
 
 def imported(function, platform="cpu"):
     messages = []
-    return import_jaxpr(jax.make_jaxpr(function)(X), expand, platform, messages.append), messages
+    return import_jaxpr(jax.make_jaxpr(function)(X), decomposition_for, platform, messages.append), messages
 
 
 IGNORED = {

@@ -1,4 +1,4 @@
-"""One case of the fuzzer: a program, its inputs, a mesh and some shardings, and what counts as the right answer."""
+"""Defines one case of the program fuzzer (a program, its inputs, a mesh and some shardings) and its right answer."""
 
 import contextlib
 import math
@@ -27,6 +27,8 @@ MAX_STEPS = 5
 
 @dataclass(frozen=True)
 class Case:
+    """A drawn program with its inputs, and the mesh and shardings on which to run it."""
+
     mesh: dict[str, int]
     has_64_bits: bool
     draws: Draws
@@ -34,26 +36,35 @@ class Case:
     shardings: list[PartitionSpec | None]
     out_shardings: list[PartitionSpec | None]
     seed: int
-    """For whatever else a test draws, such as strategies."""
+    """The seed for whatever else a check draws, such as strategies."""
 
     def arguments(self) -> list[Any]:
+        """Returns the program's inputs as JAX takes them."""
         return [from_stored(data, ArrayType(var.shape, var.dtype)) for var, data in self.draws.inputs.items()]
 
     def values(self, *arguments: Any) -> dict[Var, Any]:
+        """Runs the program, and returns the value of each of its variables."""
         return self.draws.run(dict(zip(self.draws.inputs, arguments, strict=True)))
 
     def function(self, *arguments: Any) -> list[Any]:
+        """Runs the program, and returns its outputs. This is the function that Meshcut compiles."""
         values = self.values(*arguments)
         return [values[var] for var in self.outputs]
 
     def every_value(self, *arguments: Any) -> list[Any]:
+        """Runs the program, and returns its inputs and the results of all its steps, in order."""
         return list(self.values(*arguments).values())
 
     def primitives(self) -> list[str]:
+        """Returns the name of the primitive of each operation in the program."""
         return list(_primitives(jax.make_jaxpr(self.function)(*self.arguments()).jaxpr))
 
-    def assert_right(self, got: Sequence[np.ndarray], every_value: Sequence[np.ndarray], story: str) -> None:
-        """Exactly, or if a value may have been rounded, relative to the largest number that went into it."""
+    def assert_right(self, got: Sequence[np.ndarray], every_value: Sequence[np.ndarray], details: str) -> None:
+        """Asserts that the outputs match `every_value` as one device computed it.
+
+        They must be equal, unless a value may have been rounded. Its tolerance is then relative to the largest number
+        that went into it.
+        """
         variables = [*self.draws.inputs, *(var for step in self.draws.steps for var in step.results)]
         wanted = {var: _widened(array) for var, array in zip(variables, every_value, strict=True)}
         scales = {var: _largest(wanted[var]) for var in self.draws.inputs}
@@ -63,7 +74,7 @@ class Case:
             )
             scales.update(dict.fromkeys(step.results, scale))
         for index, (var, array) in enumerate(zip(self.outputs, got, strict=True)):
-            message = f"result {index} ({var}) of\n{story}"
+            message = f"result {index} ({var}) of\n{details}"
             assert array.shape == wanted[var].shape, message
             if var.epsilon:
                 tolerance = _tolerance(var.epsilon) * scales[var]
@@ -73,10 +84,12 @@ class Case:
 
     def __repr__(self) -> str:
         with precision(self.has_64_bits):
-            return f"{self.mesh} {self.shardings} -> {self.out_shardings}\n{jax.make_jaxpr(self.function)(*self.arguments())}"  # noqa: E501
+            jaxpr = jax.make_jaxpr(self.function)(*self.arguments())
+        return f"{self.mesh} {self.shardings} -> {self.out_shardings}\n{jaxpr}"
 
 
 def draw_case(source: random.Random, featuring: Generator | None = None) -> Case:
+    """Draws a mesh, a program and shardings. With `featuring`, the program is short and starts with that generator."""
     sizes: list[int] = []
     for _ in range(source.randint(1, 3)):
         sizes.append(source.choice([size for size in AXIS_SIZES if size * math.prod(sizes) <= MAX_DEVICES]))
@@ -99,7 +112,7 @@ def draw_case(source: random.Random, featuring: Generator | None = None) -> Case
 
 @contextlib.contextmanager
 def precision(has_64_bits: bool) -> Iterator[None]:
-    """Without 64-bit types, generators that ask for them get 32 bits."""
+    """Turns 64-bit types on or off. When they are off, generators that ask for them silently get 32 bits."""
     with jax.enable_x64(has_64_bits), warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Explicitly requested dtype")
         yield
@@ -113,7 +126,7 @@ def _primitives(jaxpr: Any) -> Iterator[str]:
 
 
 def _tolerance(epsilon: float) -> float:
-    """Well above rounding, and well below what one missing or repeated term would add."""
+    """Returns an error that is well above rounding, and well below what one missing or repeated term would add."""
     return 8 * epsilon if epsilon > 1e-4 else 512 * epsilon
 
 

@@ -1,4 +1,4 @@
-"""The ways in which a case is compiled and run. Each must give the answer of one device."""
+"""Defines the modes in which the fuzzer compiles and runs a case. Each must give the answer of one device."""
 
 import functools
 import random
@@ -21,30 +21,34 @@ from tests.support import native, partitioned
 
 
 class NoReference(Exception):
-    """JAX itself cannot run this case on one device, so it has no right answer. It does not count as a case."""
+    """JAX itself cannot run this case on one device, so it has no right answer and does not count."""
 
 
 def forced(case: Case) -> tuple[list[np.ndarray], Program]:
-    """Any valid strategies must give the right answer, however bad they are."""
+    """Runs random strategies on virtual devices. Any valid strategies must give the right answer, however bad."""
     program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
-    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
+    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_perturb, case)), program
 
 
 def planned(case: Case) -> tuple[list[np.ndarray], Program]:
-    """The real search, with no cap, or with a tight or an impossible one."""
+    """Runs the planner's own choice on virtual devices, under no memory cap, a tight one or an impossible one."""
     program = partitioned.planned_program(_problem(case), _target(case), [None, 0.7, 0][case.seed % 3], _overlaps(case))
-    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_disturb, case)), program
+    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_perturb, case)), program
 
 
 def forced_native(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs random strategies on real workers of the CPU backend."""
     program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
     return native.run_on_workers(
-        program, case.arguments(), _target(case), native.shared_workers("native"), functools.partial(_disturb, case)
+        program, case.arguments(), _target(case), native.shared_workers("native"), functools.partial(_perturb, case)
     ), program
 
 
 def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray], Program]:
-    """Exactly what a user gets. Poisoning keeps operations apart, which can hide what XLA does when it merges them."""
+    """Runs exactly what a user would get, with no padding poisoned.
+
+    Poisoning keeps operations apart, which can hide what XLA does when it fuses them.
+    """
     options = Options(target=_target(case), engine=engine, cache=False)
     compiled = compile_function(case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, options)
     native.shared_workers(engine).load(compiled.bundle)
@@ -52,18 +56,23 @@ def compiled_native(case: Case, engine: str = "native") -> tuple[list[np.ndarray
 
 
 def compiled_jax(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs exactly what a user of the XLA backend would get."""
     return compiled_native(case, "jax")
 
 
 def forced_unpoisoned(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs random strategies on virtual devices, and lets XLA fuse the operations."""
     program = partitioned.forced_program(_problem(case), case.seed, _target(case), _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), None), program
 
 
-WAYS = {way.__name__: way for way in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax)}
+MODES = {
+    mode.__name__: mode for mode in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax)
+}
 
 
-def check(case: Case, way: str) -> None:
+def check(case: Case, mode: str) -> None:
+    """Asserts that a case gives the answer of one device in the named mode."""
     with precision(case.has_64_bits):
         try:
             wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
@@ -71,14 +80,15 @@ def check(case: Case, way: str) -> None:
             raise NoReference from error
         # Among arrays as small as these, there would be no room to overlap.
         with mock.patch.object(overlap, "MEMORY_FRACTION", 2):
-            got, program = WAYS[way](case)
+            got, program = MODES[mode](case)
         case.assert_right(got, wanted, partitioned.outline(program))
 
 
-def _disturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Array:
-    """Also moves a little between the terms of a pending sum, which only a truly linear operation does not notice.
+def _perturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Array:
+    """Poisons a block's padding, and moves 1 from one term of a partial sum to another.
 
-    That is exact only among whole numbers, of which narrow floats have too few to spare.
+    Only a truly linear operation does not notice the move. It is exact only among whole numbers, of which narrow floats
+    have too few to spare, so those are left alone.
     """
     is_rounded = any(var.epsilon for step in case.draws.steps for var in step.results)
     shifted = INTEGERS if is_rounded else INTEGERS + WIDE_FLOATS + COMPLEX
@@ -101,7 +111,7 @@ def _overlaps(case: Case) -> bool:
 
 
 def _target(case: Case) -> Target:
-    """With realistic figures, such small arrays would be replicated, and take the route with fewest messages."""
+    """Draws odd hardware. With realistic figures, arrays as small as these would be replicated."""
     rng = random.Random(case.seed)
     latency_s, flops_per_s = rng.choice([0, 0, 5e-6]), rng.choice([1e4, 1e7, 1e11])
     return Target(rng.choice([1, 2, 4, 6]), Link(1e9, latency_s), Link(1e8, latency_s), flops_per_s, flops_per_s / 5)

@@ -51,33 +51,39 @@ MAX_DEPTH = 2
 
 @dataclass(frozen=True, eq=False)
 class Var:
+    """A variable of a drawn program: its type, and what is known about its values."""
+
     shape: tuple[int, ...]
     dtype: Any
     bound: float
-    """No element is larger than this, if the dtype is a float."""
+    """A bound on the magnitude of its finite elements, if it is of floats."""
     epsilon: float = 0
-    """The coarsest precision at which it, or what it was made from, may have been rounded. Zero if it is exact."""
+    """The coarsest precision at which it, or what it was made from, may have been rounded. It is 0 if it is exact."""
     is_free: bool = False
-    """Whether it is an input of floats whose generator would accept the opposite signs too."""
+    """Whether it is an input of floats whose generator would accept any other values too."""
 
     @property
     def rank(self) -> int:
+        """The number of dimensions."""
         return len(self.shape)
 
     @property
     def size(self) -> int:
+        """The number of elements."""
         return math.prod(self.shape)
 
     @property
     def abstract(self) -> jax.ShapeDtypeStruct:
+        """Its shape and dtype, for tracing."""
         return jax.ShapeDtypeStruct(self.shape, self.dtype)
 
     @property
     def precision(self) -> float:
+        """The machine epsilon of its dtype, or 0 if that is exact."""
         return _epsilon(self.dtype)
 
     def summed(self, terms: int) -> "Var":
-        """What is known about a sum of this many such values."""
+        """Returns what is known about a sum of this many such values."""
         bound = terms * max(self.bound, 4)
         rounding = self.precision if bound * self.precision > 1 else 0
         return Var(self.shape, self.dtype, bound, max(self.epsilon, rounding))
@@ -85,6 +91,8 @@ class Var:
 
 @dataclass(frozen=True)
 class Step:
+    """One call of a JAX function in a drawn program."""
+
     function: Callable[..., Any]
     operands: tuple[Var, ...]
     results: tuple[Var, ...]
@@ -92,10 +100,14 @@ class Step:
 
 @dataclass(frozen=True)
 class Generator:
+    """A function that adds a random step to a program, and the programs in which it may be used."""
+
     primitives: tuple[str, ...]
+    """The primitives that it is responsible for covering."""
     weight: float
     differentiable: bool
     nests: bool
+    """Whether it draws a smaller program of its own, such as a loop's body."""
     finite_only: bool
     """Whether JAX leaves its results unspecified for infinities and NaNs (docs/unspecified.md)."""
     draw: Callable[["Draws"], Any]
@@ -112,7 +124,7 @@ def generator(
     finite_only: bool = False,
     name: str = "",
 ) -> Callable[..., Any]:
-    """Registers a generator, and the primitives that it answers for. The tests fail if it never draws one of them."""
+    """Registers a generator, and the primitives that it covers. A test fails if it never draws one of them."""
 
     def register(draw: Callable[["Draws"], Any]) -> Callable[["Draws"], Any]:
         key = name or draw.__name__
@@ -124,10 +136,13 @@ def generator(
 
 
 def is_inexact(dtype: Any) -> bool:
+    """Returns whether a dtype is of floats or complex numbers."""
     return jax.dtypes.issubdtype(dtype, jnp.inexact)
 
 
 class Draws:
+    """A program that is being drawn, with the source of its random choices."""
+
     def __init__(
         self,
         source: random.Random,
@@ -142,37 +157,43 @@ class Draws:
         self.inputs: dict[Var, np.ndarray] = {}
         self.steps: list[Step] = []
         self.pool: list[Var] = []
-        """What later steps may use."""
+        """The variables that later steps may use."""
 
     def integer(self, low: int, high: int) -> int:
-        """Both ends are included."""
+        """Draws an integer from `low` to `high`, both included."""
         return self.source.randint(low, high)
 
     def choice(self, options: Iterable[Any]) -> Any:
+        """Draws one of the options."""
         options = list(options)
         return options[self.integer(0, len(options) - 1)]
 
     def flag(self) -> bool:
+        """Draws true or false."""
         return bool(self.integer(0, 1))
 
     def subset(self, options: Iterable[Any]) -> tuple[Any, ...]:
+        """Draws some of the options, and keeps their order."""
         return tuple(option for option in options if self.flag())
 
     def shuffled(self, options: Iterable[Any]) -> tuple[Any, ...]:
+        """Draws an order of the options."""
         left = list(options)
         return tuple(left.pop(self.integer(0, len(left) - 1)) for _ in range(len(left)))
 
     def size(self, at_most: int = max(SIZES)) -> int:
+        """Draws the size of one dimension."""
         return self.choice(size for size in SIZES if size <= max(at_most, 1))
 
     def shape(self, rank: int | tuple[int, int] = (0, 3), elements: int = MAX_ELEMENTS) -> tuple[int, ...]:
+        """Draws a shape of this rank, or of one in this range, with at most this many elements."""
         sizes: list[int] = []
         for _ in range(rank if isinstance(rank, int) else max(self.integer(*rank), self.integer(*rank))):
             sizes.append(self.size(elements // math.prod(sizes)))
         return tuple(sizes)
 
     def numpy(self) -> np.random.Generator:
-        """For bulk data, which is not worth shrinking."""
+        """Returns a generator for bulk data, which Hypothesis need not try to shrink."""
         return np.random.default_rng(self.integer(0, 1 << 16))
 
     def array(
@@ -182,7 +203,8 @@ class Draws:
         rank: int | tuple[int, int] = (0, 3),
         rounded_ok: bool = False,
     ) -> Var:
-        """An earlier value if one fits (usually), or else a new input. `dtypes` is one dtype or several.
+        """Returns an earlier variable if one fits (usually), and otherwise a new input. `dtypes` is one dtype or
+        several.
 
         Pass `rounded_ok` if a small error in this operand makes only a small error in the results.
         """
@@ -201,7 +223,7 @@ class Draws:
         return self.pool[-1]
 
     def new(self, shape: Sequence[int], dtype: Any = np.int32, low: int = -4, high: int = 4) -> Var:
-        """A new input of whole numbers, from `low` to `high` inclusive. Indices, for example."""
+        """Adds an input of whole numbers from `low` to `high`, both included, such as indices."""
         rng = self.numpy()
         if jax.dtypes.issubdtype(dtype, jax.dtypes.prng_key):
             var = Var(tuple(shape), dtype, 0)
@@ -218,7 +240,7 @@ class Draws:
         return var
 
     def given(self, values: np.ndarray, is_free: bool = False) -> Var:
-        """A new input with these contents, such as a permutation or a well-conditioned matrix."""
+        """Adds an input with these contents, such as a permutation or a well-conditioned matrix."""
         values = np.asarray(values, jax.dtypes.canonicalize_dtype(np.asarray(values).dtype))
         wide = values.astype(np.complex128)
         epsilon = 0 if (wide == wide.round()).all() else _epsilon(values.dtype)
@@ -235,10 +257,10 @@ class Draws:
         rounds: bool = False,
         bound: float | None = None,
     ) -> list[Var]:
-        """Adds a step. By default it only moves or selects its operands' elements.
+        """Adds a step, and works out the bounds of its results. By default it is taken to only move or select elements.
 
         Otherwise say how many `terms` an element adds up, whether each term `multiplies` the operands together, or that
-        it `rounds` whatever its inputs (a logarithm, an FFT). Float results must be finite.
+        it `rounds` whatever its inputs (a logarithm, an FFT). Finite operands must give finite results.
         """
         types = jax.eval_shape(function, *(var.abstract for var in operands))
         sizes = [var.bound for var in operands if is_inexact(var.dtype)]
@@ -255,18 +277,20 @@ class Draws:
         return results
 
     def record(self, function: Callable[..., Any], operands: Sequence[Var], results: Sequence[Var]) -> None:
+        """Adds a step whose results the caller has described."""
         self.steps.append(Step(function, tuple(operands), tuple(results)))
         # Complex arithmetic on infinities is unspecified, so nothing may build on it.
         self.pool += (var for var in results if _is_reusable(var) and not (self.special and var.dtype in COMPLEX))
 
     def add_step(self) -> None:
+        """Adds a step from a generator that is drawn by weight."""
         usable = [each for each in GENERATORS.values() if each.differentiable or not self.differentiated]
         usable = [each for each in usable if not each.nests or self.depth < MAX_DEPTH]
         usable = [each for each in usable if not (each.finite_only and self.special)]
         self.choice(each for each in usable for _ in range(round(10 * each.weight))).draw(self)
 
     def run(self, values: dict[Var, Any]) -> dict[Var, Any]:
-        """Every value of the program, given its inputs."""
+        """Returns the value of every variable, given those of the inputs."""
         values = dict(values)
         for step in self.steps:
             results = jax.tree.leaves(step.function(*(values[var] for var in step.operands)))
@@ -274,6 +298,7 @@ class Draws:
         return values
 
     def unused(self) -> list[Var]:
+        """Returns the results that no step uses."""
         used = {var for step in self.steps for var in step.operands}
         return [var for step in self.steps for var in step.results if var not in used]
 
@@ -291,6 +316,6 @@ def _epsilon(dtype: Any) -> float:
 
 
 def _is_reusable(var: Var) -> bool:
-    """Keeps programs small, and floats far from overflow."""
+    """Returns whether later steps may use a variable. This keeps programs small, and floats far from overflow."""
     in_range = not is_inexact(var.dtype) or var.bound <= (256 if var.dtype.itemsize < 4 else 1 << 20)
     return 0 < var.size <= MAX_ELEMENTS and var.rank <= MAX_RANK and in_range

@@ -17,19 +17,23 @@ cases = strategies.randoms(use_true_random=False).map(draw_case)
 
 @dataclass
 class Tally:
+    """Counts what a run of the fuzzer has covered."""
+
     passed: int = 0
     without_reference: int = 0
     primitives: Counter[str] = field(default_factory=Counter)
-    """In how many of the cases each one appeared."""
+    """For each primitive, the number of cases in which it appeared."""
     operations: int = 0
     distinct: set[bytes] = field(default_factory=set)
 
     def add(self, other: "Tally") -> None:
+        """Adds another run's counts to these."""
         for name, value in vars(other).items():
             setattr(self, name, getattr(self, name) | value if isinstance(value, set) else getattr(self, name) + value)
 
 
-def search(way: str, count: int, seed: int, shrink: bool = True) -> Tally:
+def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
+    """Checks `count` cases in the named mode, and raises for the first that fails."""
     tally = Tally()
 
     @hypothesis.seed(seed)
@@ -45,13 +49,13 @@ def search(way: str, count: int, seed: int, shrink: bool = True) -> Tally:
     def matches_one_device(case):
         hypothesis.assume(case.outputs)
         try:
-            check(case, way)
+            check(case, mode)
         except NoReference:
             tally.without_reference += 1
             hypothesis.reject()
         with precision(case.has_64_bits):
             names = case.primitives()
-        name = hashlib.sha256(f"{way} {case.seed} {case!r}".encode()).digest()
+        name = hashlib.sha256(f"{mode} {case.seed} {case!r}".encode()).digest()
         tally.add(Tally(1, 0, Counter(set(names)), len(names), {name}))
 
     # Hypothesis also draws numbers that it finds in our source, so any edit or import would change what a seed means.

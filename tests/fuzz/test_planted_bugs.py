@@ -1,4 +1,4 @@
-"""The fuzzer would be worthless if it passed with these bugs in place."""
+"""Plants bugs in the compiler, and checks that the program fuzzer finds each of them."""
 
 import random
 
@@ -42,10 +42,10 @@ def skip_padding_masks(patch):
 def mask_by_multiplying(patch):
     mask = ShardInfo.mask
 
-    def multiply(placed, block, dims, fill):
+    def multiply(shard, block, dims, fill):
         if not jnp.issubdtype(block.dtype, jnp.floating) or fill != 0:
-            return mask(placed, block, dims, fill)
-        return block * mask(placed, lax.full_like(block, 1), dims, 0)
+            return mask(shard, block, dims, fill)
+        return block * mask(shard, lax.full_like(block, 1), dims, 0)
 
     patch.setattr(ShardInfo, "mask", multiply)
 

@@ -1,4 +1,4 @@
-"""A fixed share of the fuzzer's work. `python -m tests.fuzz` runs as much more of it as you like."""
+"""Runs a fixed share of the program fuzzer's work. `python -m tests.fuzz` runs as much more as you like."""
 
 import random
 
@@ -6,7 +6,7 @@ import pytest
 
 from meshcut.rules.registry import DECOMPOSITIONS, RULES
 from tests.fuzz.cases import draw_case, precision
-from tests.fuzz.checks import WAYS, check
+from tests.fuzz.checks import MODES, check
 from tests.fuzz.draws import GENERATORS
 from tests.fuzz.search import search
 from tests.support.jax_versions import existing
@@ -39,7 +39,7 @@ def test_generator(name):
 
 
 @pytest.mark.parametrize(
-    "way", [pytest.param(way, marks=[pytest.mark.processes] * (way in ON_WORKERS)) for way in WAYS]
+    "mode", [pytest.param(mode, marks=[pytest.mark.processes] * (mode in ON_WORKERS)) for mode in MODES]
 )
-def test_drawn_programs(way):
-    assert search(way, count=15, seed=0).passed == 15
+def test_drawn_programs(mode):
+    assert search(mode, count=15, seed=0).passed == 15

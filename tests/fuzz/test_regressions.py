@@ -1,4 +1,4 @@
-"""Small cases of what the fuzzer has found (journal/fuzzing.md)."""
+"""Checks small cases of the faults that the program fuzzer has found (journal/fuzzing.md)."""
 
 import jax
 import jax.numpy as jnp

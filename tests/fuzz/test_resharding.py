@@ -1,4 +1,4 @@
-"""Resharding between every two shardings of a rank-2 array on a 2x3x2 mesh, partial ones included."""
+"""Checks resharding between every two shardings of a rank-2 array on a 2x3x2 mesh, partial ones included."""
 
 import math
 

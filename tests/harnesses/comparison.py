@@ -23,17 +23,17 @@ def operands_that_may_be_special(harness: Any, count: int) -> range:
 
 
 def assert_agree(
-    harness: Any, operands: Sequence[Any], got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], story: str
+    harness: Any, operands: Sequence[Any], got: Sequence[np.ndarray], wanted: Sequence[np.ndarray], details: str
 ) -> None:
     """Asserts that one split's results agree with those of one device."""
     if harness.group_name == "approx_top_k":
-        _assert_indices_hold_the_values(operands[0], *got, story)
+        _assert_indices_hold_the_values(operands[0], *got, details)
         got, wanted = got[:1], wanted[:1]
     got, wanted = ([without_complex_infinities(array) for array in side] for side in (got, wanted))
-    assert_all_close(got, wanted, None, story)
+    assert_all_close(got, wanted, None, details)
 
 
-def _assert_indices_hold_the_values(operand: Any, values: np.ndarray, indices: np.ndarray, story: str) -> None:
+def _assert_indices_hold_the_values(operand: Any, values: np.ndarray, indices: np.ndarray, details: str) -> None:
     """`approx_max_k` does not say which of several equal elements it returns, or in what order."""
-    assert (jnp.take_along_axis(operand, indices, axis=-1) == values).all(), story
-    assert np.diff(np.sort(indices)).all(), f"an index is repeated in {story}"
+    assert (jnp.take_along_axis(operand, indices, axis=-1) == values).all(), details
+    assert np.diff(np.sort(indices)).all(), f"an index is repeated in {details}"

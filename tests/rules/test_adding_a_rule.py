@@ -31,11 +31,18 @@ def page():
 def test_the_rules_give_the_right_answers(page):
     assert_matches_one_device(page["distance_p"].bind, POINTS, CENTRES, seeds=range(6))
     assert_matches_one_device(page["decayed_sum_p"].bind, POINTS, seeds=range(6))
+    assert_matches_one_device(page["subtract_max_p"].bind, POINTS[0], seeds=range(6))
+    assert_matches_one_device(page["smooth_p"].bind, np.arange(10, dtype=np.float32), seeds=range(8))
     assert_matches_one_device(page["softmax_p"].bind, POINTS)
 
 
 def test_a_rule_splits_the_work(page):
     assert_holds_a_share(page["decayed_sum_p"].bind, MANY_POINTS, shardings=[P("all")])
+
+
+def test_a_halo_rule_sends_only_the_halo(page):
+    signal = jax.ShapeDtypeStruct((1 << 30,), np.float32)
+    assert assert_holds_a_share(page["smooth_p"].bind, signal, shardings=[P("all")]).sent_bytes == 8
 
 
 def test_without_a_rule_only_small_arrays_run(page):

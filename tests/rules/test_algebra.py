@@ -1,4 +1,4 @@
-"""Fourier transforms, linear algebra and ragged products."""
+"""Checks Fourier transforms, linear algebra and ragged matmuls against one device."""
 
 import jax
 import jax.numpy as jnp

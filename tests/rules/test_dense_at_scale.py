@@ -1,4 +1,4 @@
-"""On 512 devices, each holds about a 512th of the data, whichever dimension is split."""
+"""Checks that on 512 devices each holds about a 512th of a dense operation, whichever dimension is split."""
 
 import jax
 import jax.numpy as jnp

@@ -1,4 +1,4 @@
-"""Operations that are rewritten whatever their name: those of other libraries, and sums in quantised types."""
+"""Checks operations that are decomposed whatever their name: those of other libraries, and quantized sums."""
 
 import equinox.internal
 import jax

@@ -1,4 +1,4 @@
-"""On 512 devices each holds about a 512th, whichever dimension is split. Compile only."""
+"""Checks that on 512 devices each holds about a 512th of a gather, sort or similar. These tests only compile."""
 
 import jax
 import jax.numpy as jnp
@@ -31,7 +31,7 @@ def test_rows_of_a_large_table(name, dim):
 
 @pytest.mark.parametrize("name", PERMUTATIONS)
 def test_elements_of_a_long_vector(name):
-    """There is no other dimension to move the split to, so points must be routed. Each needs a few indices."""
+    """There is no other dimension to move the split to, so lookups go by all-to-all. Each needs a few indices."""
     indices = Array(SIGNAL.shape, "int32")
     assert_holds_a_share(
         PERMUTATIONS[name], SIGNAL, indices, SIGNAL, shardings=P("all"), out_shardings=P("all"), slack=5

@@ -1,4 +1,4 @@
-"""Gather and scatter as researchers reach them. The fuzzer covers arbitrary dimension numbers."""
+"""Checks gather and scatter as researchers write them. The fuzzer covers arbitrary dimension numbers."""
 
 import jax
 import jax.numpy as jnp

@@ -1,4 +1,4 @@
-"""Sort, top-k and argmax where ties, NaN and padding could change the answer."""
+"""Checks sort, top-k and argmax where ties, NaNs and padding could change the answer."""
 
 import itertools
 
@@ -27,7 +27,7 @@ def test_the_network_sorts_every_sequence_of_zeros_and_ones(count):
 
 
 def on_special_values(function, x, mesh):
-    """They travel as bits, because a sum that is left for later may turn -0.0 into 0.0."""
+    """Compares floats as bits, which a partial sum cannot pass through. It could turn -0.0 into 0.0."""
     shardings = [P(*[None] * (x.ndim - 1), tuple(mesh))]
     assert_matches_one_device(
         lambda bits: function(bits.view(np.float32)), x.view(np.int32), mesh=mesh, shardings=shardings, seeds=range(2)

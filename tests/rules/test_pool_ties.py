@@ -1,4 +1,7 @@
-"""The fuzzer gives these two no ties, because XLA's choice in a padded window varies. Without padding it does not."""
+"""Checks which of several equal maxima a pool's derivatives choose.
+
+The fuzzer draws no ties for them, because XLA's choice in a padded window varies. Without padding it does not.
+"""
 
 import jax
 import numpy as np

@@ -12,7 +12,7 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.rules import expand, rule_for
+from meshcut.rules import decomposition_for, rule_for
 from meshcut.target import Target
 from tests.support import native, partitioned
 
@@ -41,7 +41,7 @@ def assert_same_with_sums_deferred(function, terms, *others):
 
 
 def defers_a_sum(function, *arguments):
-    (op,) = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand).ops
+    (op,) = import_jaxpr(jax.make_jaxpr(function)(*arguments), decomposition_for).ops
     return bool(rule_for(op).linear)
 
 

@@ -1,4 +1,4 @@
-"""Primitives that stand for other code."""
+"""Checks primitives that wrap other code."""
 
 import jax
 import jax.numpy as jnp

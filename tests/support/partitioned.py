@@ -26,7 +26,7 @@ from meshcut.planner import Boundary, Constraint, Problem
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.propagation import propagate
 from meshcut.planner.solver import Solver
-from meshcut.rules import Strategy, expand
+from meshcut.rules import Strategy, decomposition_for
 from meshcut.sharding import Mesh
 from meshcut.spmd import Program
 from meshcut.spmd.lowering import lower
@@ -57,7 +57,7 @@ def problem_of(
     out_shardings: Shardings = None,
     keeps_activations: bool = False,
 ) -> Problem:
-    graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand), Mesh.of(mesh)
+    graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), decomposition_for), Mesh.of(mesh)
     graph = run_passes(graph, [Simplify()])
     kept = tuple(range(len(find_recomputations(graph)))) if keeps_activations else ()
     graph = run_passes(graph, [KeepActivations(kept), AddReshardPoints()])

@@ -20,7 +20,7 @@ from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
 from meshcut.ir.printer import fingerprint
 from meshcut.passes import Simplify, run_passes
-from meshcut.rules import expand
+from meshcut.rules import decomposition_for
 
 logger = logging.getLogger(__name__)
 
@@ -78,7 +78,7 @@ def _to_graph(
 ) -> TracedFunction:
     """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
     ignored: list[str] = []
-    graph = import_jaxpr(trace.jaxpr, expand, warn=ignored.append)
+    graph = import_jaxpr(trace.jaxpr, decomposition_for, warn=ignored.append)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)

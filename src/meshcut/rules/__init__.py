@@ -1,9 +1,19 @@
-"""The format of a rule, and the means that rules share. The rules themselves are in families/."""
+"""Sharding rules, which say how each JAX primitive can be split over devices and what each device then computes.
+
+The planner and the partitioner read only rules, and know no primitive by name. docs/adding-a-rule.md is the tutorial.
+
+    factors.py     the format of a rule
+    context.py     what a rule's `lower` function can ask about its device, and how it communicates
+    registry.py    finds the rule or the decomposition for an operation
+    fallbacks.py   decompositions that depend on an operation's types or definition, and not on its name
+    helpers/       geometry and communication that several rules share
+    ops/           the rules for JAX's primitives
+"""
 
 from meshcut.rules import ops  # noqa: F401  (registers them)
 from meshcut.rules.context import ShardContext, ShardInfo, identity
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
-from meshcut.rules.registry import decomposition, expand, replicated, rule, rule_for
+from meshcut.rules.registry import decomposition, decomposition_for, replicated, rule, rule_for
 
 __all__ = [
     "Dim",
@@ -14,7 +24,7 @@ __all__ = [
     "ShardInfo",
     "Strategy",
     "decomposition",
-    "expand",
+    "decomposition_for",
     "identity",
     "parallel",
     "replicated",

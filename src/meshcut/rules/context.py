@@ -1,4 +1,8 @@
-"""What a rule's `lower` function knows about the device that it is writing code for."""
+"""Provides what a rule's `lower` function needs to know about its device, and its means of communicating.
+
+All devices run the same program (SPMD), so `lower` is traced once and the device's number is a traced value. Shapes and
+numbers of shards are Python integers, while anything that depends on the device is a JAX array.
+"""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,32 +21,41 @@ from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, Window, bloc
 
 @dataclass(frozen=True)
 class ShardInfo:
-    """An operand or result: the whole array's shape, and this device's place in it."""
+    """Describes where this device's block lies in a sharded array.
+
+    A dimension of 10 in 3 shards has blocks of 4. On the third device, `index` is 2, `start` is 8 and `positions` is
+    [8, 9, 10, 11], of which the last two are padding.
+    """
 
     shape: tuple[int, ...]
+    """The shape of the whole array."""
     sharding: Sharding
     device: Any
+    """This device's number, traced."""
 
     @property
     def block_shape(self) -> tuple[int, ...]:
+        """The shape of every device's block, padding included."""
         return self.sharding.block_shape(self.shape)
 
     def num_shards(self, dim: int) -> int:
+        """Returns the number of blocks into which `dim` is split."""
         return num_shards(self.sharding.dims[dim])
 
     def index(self, dim: int) -> Any:
-        """Which block along `dim` this device holds: traced, or 0 where `dim` is not split."""
+        """Returns which block along `dim` this device holds. It is traced, or the integer 0 if `dim` is not split."""
         return block_index(self.sharding.dims[dim], self.device) if self.sharding.dims[dim] else 0
 
     def start(self, dim: int) -> Any:
+        """Returns the position along `dim` of the whole array at which this device's block begins."""
         return self.index(dim) * self.block_shape[dim]
 
     def positions(self, dim: int) -> jax.Array:
-        """Each element's position along `dim` of the whole array, in the shape of the block."""
+        """Returns each element's position along `dim` of the whole array, in the shape of the block."""
         return lax.broadcasted_iota(np.int32, self.block_shape, dim) + self.start(dim)
 
     def mask(self, block: jax.Array, dims: Iterable[int], fill: Any) -> jax.Array:
-        """Overwrites the padding along `dims`. It selects, because multiplying by zero would keep a NaN."""
+        """Overwrites the padding along `dims` with `fill`. It selects, because multiplying by zero would keep a NaN."""
         for dim in dims:
             if self.shape[dim] % self.num_shards(dim):
                 block = lax.select(self.positions(dim) < self.shape[dim], block, lax.full_like(block, fill))
@@ -51,61 +64,72 @@ class ShardInfo:
 
 @dataclass(frozen=True)
 class ShardContext:
+    """The first argument of a rule's `lower`: one operation under one strategy, as one device sees it."""
+
     op: Op
     rule: Rule
     strategy: Strategy
     device: Any
     """This device's number, traced."""
     transfer: Callable[[Transfer, jax.Array], jax.Array]
-    """Communicates. All devices make the same calls in the same order, so call it in no branch or loop but `repeat`."""
+    """Takes this device's block of a transfer's source, communicates, and returns its block of the destination.
+
+    All devices must make the same calls in the same order, so do not call it in a branch, or in any loop but `repeat`.
+    """
     kernel: Callable[[str], Callable[..., Any] | None]
-    """The engine's own implementation of a primitive, if it has one."""
+    """Returns the backend's own implementation of the primitive with this name, or None if it has none."""
     repeat: Callable[..., Any] = partial(lax.fori_loop, np.int32(0))
-    """(count, body, state): `state = body(number, state)`, count times. Every device must give the same count."""
+    """Runs a loop that may communicate: `repeat(count, body, state)` does `state = body(trip, state)` `count` times.
+
+    The count may be traced, but it must be the same on every device.
+    """
 
     def operand(self, index: int = 0) -> ShardInfo:
+        """Returns where this device's block of an operand lies."""
         return ShardInfo(self.op.operands[index].shape, self.rule.ports[index].sharding(self.strategy), self.device)
 
     def result(self, index: int = 0) -> ShardInfo:
+        """Returns where this device's block of a result lies."""
         port = self.rule.ports[len(self.op.operands) + index]
         return ShardInfo(self.op.results[index].shape, port.sharding(self.strategy), self.device)
 
-    def sub_axes(self, factor: Factor) -> SubAxes:
-        return self.strategy[self.rule.factors.index(factor)]
-
-    def is_first(self, sub_axes: SubAxes) -> Any:
-        """True on one device along `sub_axes`: the one that contributes what a partial result must count once."""
-        return block_index(sub_axes, self.device) == 0
+    def sub_axes(self, *factors: Factor) -> SubAxes:
+        """Returns the sub-axes of the mesh that split a factor, major first."""
+        return tuple(sub_axis for factor in factors for sub_axis in self.strategy[self.rule.factors.index(factor)])
 
     def apply(self, *blocks: jax.Array, **changed_params: Any) -> Any:
-        """The operation itself, on blocks."""
+        """Applies the operation's own primitive to blocks, with some of its parameters replaced."""
         params = self.op.params | changed_params
         if kernel := self.kernel(self.op.name):
             return kernel(*blocks, **params)
         return self.op.primitive.bind(*blocks, **self.op.primitive.get_bind_params(params))
 
-    def fetch(self, placed: ShardInfo, block: jax.Array, windows: Mapping[int, Window]) -> jax.Array:
-        """Trades a block for the given windows of its array. What lies outside the array is undefined."""
-        wanted = tuple(windows.get(dim) for dim in range(len(placed.shape)))
-        return self.transfer(Transfer(placed.shape, placed.sharding, placed.sharding, wanted), block)
+    def fetch(self, shard: ShardInfo, block: jax.Array, windows: Mapping[int, Window]) -> jax.Array:
+        """Communicates to get the given windows of an array, in place of this device's block of it.
 
-    def mask_combined(self, blocks: Sequence[jax.Array]) -> list[jax.Array]:
-        """Fills padding with the reduce_op's identity wherever it would reach the result."""
-        combined = set(self.rule.ports[-1].partial)
+        Dimensions without a window keep the block's range. Positions outside the array may hold anything.
+        """
+        wanted = tuple(windows.get(dim) for dim in range(len(shard.shape)))
+        return self.transfer(Transfer(shard.shape, shard.sharding, shard.sharding, wanted), block)
+
+    def mask_reduced(self, blocks: Sequence[jax.Array]) -> list[jax.Array]:
+        """Fills the operands' padding with the identity of `reduce_op`, wherever it would reach the result."""
+        reduced = set(self.rule.ports[-1].partial)
         masked = list(blocks)
         for index, block in enumerate(blocks):
-            dims = [dim for dim, factors in enumerate(self.rule.ports[index].dims) if combined & set(factors)]
+            dims = [dim for dim, factors in enumerate(self.rule.ports[index].dims) if reduced & set(factors)]
             if dims and self.rule.reduce_op:
                 masked[index] = self.operand(index).mask(block, dims, identity(self.rule.reduce_op, block.dtype))
         return masked
 
     def run(self, blocks: Sequence[jax.Array]) -> list[jax.Array]:
-        results = self.rule.lower(self, *blocks) if self.rule.lower else self.apply(*self.mask_combined(blocks))
+        """Computes this device's block of each result from its blocks of the operands."""
+        results = self.rule.lower(self, *blocks) if self.rule.lower else self.apply(*self.mask_reduced(blocks))
         return list(results) if isinstance(results, list | tuple) else [results]
 
 
 def identity(reduce_op: ReduceOp, dtype: Any) -> np.ndarray:
-    """The value that changes nothing when it is combined with another."""
+    """Returns the value that changes nothing when `reduce_op` combines it with another, such as 0 for a sum."""
     if reduce_op is ReduceOp.AND:
         return ~np.zeros((), dtype)
     if reduce_op not in (ReduceOp.MAX, ReduceOp.MIN):

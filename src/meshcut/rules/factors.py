@@ -1,12 +1,16 @@
-"""The one format in which every operation says how it can be split.
+"""Defines the one format in which every operation says how it can be split.
 
-A rule reads like an einsum. Dimensions that must be split alike share a factor:
+A rule reads like an einsum. Dimensions that must be split alike share a factor. This is the rule for a matmul:
 
     m, k, n = Factor(8), Factor(64), Factor(32)
     Rule(operands=[[m, k], [k, n]], results=[[m, n]], reduce_op=ReduceOp.SUM)
 
-Splitting `k`, which the result lacks, leaves a partial result. A strategy gives each part of the mesh to one
-factor or to none, and that decides the sharding of every operand and result.
+A strategy gives each sub-axis of the mesh to one factor or to none, and that decides the sharding of every operand and
+result. Giving "data" to `m` and "model" to `k` yields
+
+    [8/data, 64/model] @ [64/model, 32]  ->  [8/data, 32] partial(model)
+
+The result lacks `k`, so it is partial: the devices along "model" hold terms that have yet to be added up.
 """
 
 from collections.abc import Callable, Sequence
@@ -21,55 +25,86 @@ from meshcut.target import Work
 
 @dataclass(frozen=True, eq=False)
 class Factor:
+    """One direction in which an operation's work can be divided, like a letter of an einsum.
+
+    Factors are compared by identity, so two dimensions share a factor only if they are given the same object.
+    """
+
     size: int
-    """How many positions the work is divided over."""
+    """The number of positions that the work is divided over."""
     comm_fraction: Callable[[int], float] | None = None
-    """Set if, split this many ways, the operation itself must communicate (a halo, say). It estimates what
-    each device then sends, as a share of its blocks of the operands that have this factor. Infinity
-    forbids that split. Only a rule that has such a factor split may call `ShardContext.transfer` or `ShardContext.fetch`."""  # noqa: E501
+    """Prices the communication that the operation does by itself when this factor is split, such as a halo exchange.
+
+    Given the number of shards, it estimates the bytes that each device sends, as a fraction of the bytes in that
+    device's blocks of the operands that have this factor. Infinity forbids the split. None means that there is no such
+    communication. A rule may communicate only when a factor that has this function is split.
+    """
 
 
 class AnyOf(tuple[Factor, ...]):
-    """A dimension that several factors may split at once, each by any number of ways. The first is the major one."""
+    """A dimension that several factors may split at once, each into any number of shards.
+
+    The dimension's sub-axes are those of the first factor, then those of the second, and so on. The factors are
+    alternative ways to handle a split of this dimension, and the rule's `lower` treats each differently.
+    """
 
 
 Dim = Factor | tuple[Factor, ...] | None
-"""None cannot be split. A tuple is a product of factors, major first: a later one may be split only
-when those before it are split at least as many ways as their sizes."""
+"""What a rule says about one dimension of an array. None means that it cannot be split.
+
+A plain tuple is a compound dimension: a product of factors, major first, as when [8, 4] is reshaped to [32]. A later
+factor may be split only once each earlier one has at least as many shards as positions, so that blocks are contiguous.
+"""
 
 Strategy = tuple[SubAxes, ...]
-"""The parts given to each of `Rule.factors`, and then to each of `Rule.linear`."""
+"""One way to split an operation: the sub-axes of each of `Rule.factors`, and then of each group of `Rule.linear`."""
 
 
 def factors_of(dim: Dim) -> tuple[Factor, ...]:
+    """Returns the factors of a dimension, major first."""
     return () if dim is None else dim if isinstance(dim, tuple) else (dim,)
 
 
 def parallel(shape: Sequence[int]) -> list[Dim]:
-    """A fresh factor for each dimension."""
+    """Returns a new factor for each dimension of a shape, so that all of them can be split independently."""
     return [Factor(size) for size in shape]
 
 
 @dataclass(frozen=True, eq=False)
 class Rule:
+    """Describes how one operation, with its particular shapes and parameters, can be split."""
+
     operands: Sequence[Sequence[Dim]]
+    """For each operand, the factors of each of its dimensions."""
     results: Sequence[Sequence[Dim]]
+    """For each result, the factors of each of its dimensions."""
     reduce_op: ReduceOp | None = None
-    """How a result combines over the split factors that it lacks. None if `lower` finishes the job itself."""
+    """How the devices' results combine when a factor that the result lacks is split.
+
+    It is None if there is no such factor, or if `lower` combines the results itself.
+    """
     linear: Sequence[Sequence[int]] = ()
-    """Groups of operands in which the operation is jointly linear, so that a sum can be left for later:
-    [[0, 1]] for a + b, and [[0], [1]] for a * b."""
+    """Groups of operands in which the operation is jointly linear: [[0, 1]] for a + b, and [[0], [1]] for a * b.
+
+    If all the operands of one group are partial sums, the operation can run on their terms, and the all-reduce can
+    wait. The identity must also hold for infinities and zeros, which for floats rules out a * b (see
+    `ops.elementwise.multiply`).
+    """
     work: Work = Work()
     """The arithmetic on the whole arrays, beyond reading and writing them. The target turns it into seconds."""
     lower: Callable[..., Any] | None = None
-    """(ShardContext, *blocks) -> the result's block, or a list of them, in plain JAX. Padding in the operands is
-    undefined. By default, padding on combined factors is masked and the operation is applied to the blocks."""
+    """Computes one device's block of each result, as `lower(context, *operand_blocks)`, in plain JAX.
+
+    Padding in the operands may hold anything. If this is None, padding along reduced factors is replaced by the
+    identity of `reduce_op`, and the primitive itself is applied to the blocks.
+    """
 
     @staticmethod
     def einsum(op: Op, signature: str, **fields: Any) -> "Rule":
-        """A rule from text such as "...ij,...j->...i". An underscore marks a dimension that cannot be split.
+        """Makes a rule from text such as "...ij,...j->...i", in which each letter is a factor.
 
-        Leading dimensions under "..." are aligned from the right, and those of size 1 broadcast.
+        An underscore marks a dimension that cannot be split. Leading dimensions under "..." are aligned from the right,
+        and those of size 1 broadcast. `fields` are passed on to `Rule`.
         """
         factors: dict[str | int, Factor] = {}
 
@@ -93,18 +128,19 @@ class Rule:
 
     @cached_property
     def factors(self) -> tuple[Factor, ...]:
+        """The rule's distinct factors, in the order in which a strategy lists them."""
         arrays = (*self.results, *self.operands)
         return tuple(dict.fromkeys(factor for dims in arrays for dim in dims for factor in factors_of(dim)))
 
     @cached_property
     def compound_dims(self) -> list[list[int]]:
-        """The dimensions that are products of factors, in terms of positions in a strategy."""
+        """For each compound dimension, the positions of its factors in a strategy."""
         dims = [dim for dims in (*self.operands, *self.results) for dim in dims if type(dim) is tuple]
         return [[self.factors.index(factor) for factor in dim] for dim in dims]
 
     @cached_property
     def ports(self) -> tuple["Port", ...]:
-        """The operands and then the results, in terms of positions in a strategy."""
+        """A port for each operand, and then for each result."""
         position = {factor: index for index, factor in enumerate(self.factors)}
         deferred = {len(self.factors) + index: group for index, group in enumerate(self.linear)}
 
@@ -124,12 +160,15 @@ class Rule:
 
 @dataclass(frozen=True)
 class Port:
-    """How a strategy lays out one operand or result."""
+    """One operand or result of a rule, described by the positions in a strategy from which it takes its sharding."""
 
     dims: tuple[tuple[int, ...], ...]
+    """For each dimension, the positions whose sub-axes split it, major first."""
     partial: tuple[int, ...]
+    """The positions along whose sub-axes the array is partial."""
     reduce_op: ReduceOp
 
     def sharding(self, strategy: Strategy) -> Sharding:
+        """Returns the array's sharding under a strategy."""
         dims = tuple(tuple(sub_axis for index in dim for sub_axis in strategy[index]) for dim in self.dims)
         return Sharding(dims, tuple(sub_axis for index in self.partial for sub_axis in strategy[index]), self.reduce_op)

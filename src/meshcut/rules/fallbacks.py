@@ -1,4 +1,4 @@
-"""Expansions that apply to operations of any name."""
+"""Provides decompositions that depend on an operation's types or on how it is defined, and not on its name alone."""
 
 from collections.abc import Callable
 from functools import partial
@@ -14,13 +14,18 @@ from meshcut.ir import ArrayType, Op
 from meshcut.jax_compat import lowered_as
 
 _COMBINING = ("dot_general", "ragged_dot", "conv_general", "reduce", "cum", "arg", "scatter-", "select_and_scatter_add")
-"""The starts of the names of operations whose results devices may have to combine."""
+"""Prefixes of the names of the primitives whose results devices may have to combine arithmetically."""
 _COMBINED_BY_OR = ("gather", "scatter", "dynamic_slice")
+"""The primitives whose partial results are combined by a bitwise OR."""
 _WITH_OWN_TYPES = ("reduce", "reduce_window", "reduce_precision")
+"""The primitives that match those prefixes but cannot be widened, because their parameters depend on the type."""
 
 
 def implementation(op: Op) -> Callable[..., Any] | None:
-    """A library's own primitive is usually defined by ordinary JAX code, which can be split like any other."""
+    """Returns the JAX code that defines a primitive, or None if it is not defined by JAX code.
+
+    Libraries such as Equinox usually define their primitives in that way, and the code can be split like any other.
+    """
     call = partial(lowered_as(op.primitive) or op.primitive.impl, **op.params)
     try:
         traced = jax.make_jaxpr(call)(*(jax.ShapeDtypeStruct(*operand.type) for operand in op.operands))
@@ -31,6 +36,7 @@ def implementation(op: Op) -> Callable[..., Any] | None:
 
 
 def _uses(jaxpr: Jaxpr, primitive: Any) -> bool:
+    """Returns whether a jaxpr contains a primitive, in which case decomposing the primitive into it would never end."""
     return any(
         equation.primitive is primitive or any(_uses(inner, primitive) for inner in jaxprs_in_params(equation.params))
         for equation in jaxpr.eqns
@@ -57,15 +63,17 @@ def on_bits(op: Op) -> Callable[..., Any] | None:
 
 
 def widened(op: Op) -> Callable[..., Any] | None:
-    """Terms that were each rounded to 8 bits or fewer would lose the sum, so it is made wide and rounded once.
+    """Rewrites a matmul, reduction or scatter on a quantized type to compute in 32 bits and round once at the end.
 
-    Packed operands are widened whatever the result, because XLA fails on some products of those.
+    Partial results that were each rounded to 8 bits or fewer would not add up to the right value. Operands narrower
+    than a byte are widened whatever the result's type, because XLA fails on some matmuls of those. Returns None for any
+    other operation.
     """
     if not op.name.startswith(_COMBINING) or op.name in _WITH_OWN_TYPES:
         return None
     result = op.results[0].type
-    combined = op.operands[0].type if op.name.startswith("arg") else result
-    if not combined.is_quantised and not any(operand.type.is_packed for operand in op.operands):
+    reduced = op.operands[0].type if op.name.startswith("arg") else result
+    if not reduced.is_quantised and not any(operand.type.is_packed for operand in op.operands):
         return None
 
     def in_wide_types(*operands: Any) -> Any:

@@ -1,4 +1,8 @@
-"""Finds the rule for an operation, by its primitive's name."""
+"""Finds the rule or the decomposition for an operation, by the name of its primitive.
+
+The front end first asks `decomposition_for`. If that returns JAX code, the code is imported in the operation's place,
+and its own operations are treated in the same way. The planner then asks `rule_for` about every operation that is left.
+"""
 
 from collections.abc import Callable
 from dataclasses import replace
@@ -17,17 +21,25 @@ Decomposition = Callable[[Op], Callable[..., Any] | None]
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 REPLICATION_LIMIT_BYTES = 1 << 20
+"""An operation without a rule may run whole on every device only if each of its arrays is smaller than this."""
 RULES: dict[str, RuleMaker] = {}
 DECOMPOSITIONS: dict[str, Decomposition] = {}
 
 
 def rule(*primitives: Any) -> Callable[[_Function], _Function]:
-    """Registers a function from an operation to its Rule, or to None for a case that it cannot split."""
+    """Returns a decorator that registers a rule for these primitives, which may be given by name.
+
+    The decorated function takes an `Op` and returns its `Rule`, or None for a case that it cannot split.
+    """
     return _registrar(RULES, primitives)
 
 
 def decomposition(*primitives: Any) -> Callable[[_Function], _Function]:
-    """Registers a function from an operation to JAX code that computes it from simpler ones, or to None."""
+    """Returns a decorator that registers a decomposition for these primitives, which may be given by name.
+
+    The decorated function takes an `Op`. It returns a JAX function that computes the operation's results from its
+    operands by simpler operations, or None to keep the operation as it is.
+    """
     return _registrar(DECOMPOSITIONS, primitives)
 
 
@@ -39,14 +51,18 @@ def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[
     return register
 
 
-def expand(op: Op) -> Callable[..., Any] | None:
+def decomposition_for(op: Op) -> Callable[..., Any] | None:
+    """Returns JAX code to import in the place of an operation, or None if the operation stays."""
     if op.name in DECOMPOSITIONS:
         return DECOMPOSITIONS[op.name](op) or on_bits(op) or widened(op)
     return on_bits(op) or widened(op) if op.name in RULES else implementation(op)
 
 
 def rule_for(op: Op) -> Rule | None:
-    """None means that the operation has no rule, and is small enough to run whole on every device."""
+    """Returns an operation's rule, or None if it has none and is small enough to run whole on every device.
+
+    A large operation without a rule is an error, because replicating it silently could exhaust memory or the network.
+    """
     if op.name in RULES and (found := RULES[op.name](op)):
         _validate(op, found)
         return replace(found, linear=()) if found.linear and any(map(_has_narrow_range, op.operands)) else found
@@ -61,15 +77,17 @@ def rule_for(op: Op) -> Rule | None:
 
 
 def replicated(op: Op) -> Rule:
+    """Returns a rule that splits nothing, so that every device runs the whole operation."""
     return Rule([[None] * value.rank for value in op.operands], [[None] * value.rank for value in op.results])
 
 
 def _has_narrow_range(value: Value) -> bool:
-    """Whether ordinary values can overflow or underflow the type, so that its sums must be completed before use."""
+    """Returns whether ordinary values can overflow or underflow the type, so that a sum must be completed first."""
     return value.type.is_quantised or (not value.type.is_key and value.dtype == np.float16)
 
 
 def _validate(op: Op, found: Rule) -> None:
+    """Raises `BadInput` if a rule, which may be a user's, does not fit its operation."""
     place = f'The rule for "{op.name}" at {op.source}'
     ranks = [len(dims) for dims in (*found.operands, *found.results)]
     expected = [value.rank for value in (*op.operands, *op.results)]

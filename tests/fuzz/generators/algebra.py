@@ -1,4 +1,4 @@
-"""Fourier transforms, batched linear algebra and ragged products."""
+"""Generates Fourier transforms, batched linear algebra and ragged matmuls."""
 
 import math
 

@@ -1,4 +1,4 @@
-"""Products, reductions, annotations, and operations that add, drop or reorder dimensions."""
+"""Generates matmuls, reductions, annotations, and operations that add, drop or reorder dimensions."""
 
 import math
 

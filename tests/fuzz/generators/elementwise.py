@@ -1,4 +1,4 @@
-"""Elementwise operations and casts."""
+"""Generates elementwise operations and casts."""
 
 import math
 from collections.abc import Callable
@@ -28,12 +28,14 @@ from tests.fuzz.draws import (
 
 
 def partner(d: Draws, x: Var, rounded_ok: bool = False) -> Var:
-    """A second operand: of the same shape, with some dimensions of size 1, or a scalar."""
+    """Draws a second operand, which has the same shape, has some dimensions of size 1, or is a scalar."""
     shapes = [x.shape] * 3 + [(), tuple(d.choice([size, 1]) for size in x.shape)]
     return d.array(x.dtype, d.choice(shapes), rounded_ok=rounded_ok)
 
 
 def simple(primitive: str, function: Callable[..., Any], dtypes: Any, arity: int, **arithmetic: Any) -> None:
+    """Registers a generator for an elementwise primitive. `arithmetic` is passed on to `Draws.apply`."""
+
     @generator(primitive, name=primitive, weight=0.1, differentiable=primitive not in NO_DERIVATIVE)
     def draw(d: Draws) -> None:
         x = d.array(dtypes)
@@ -41,16 +43,18 @@ def simple(primitive: str, function: Callable[..., Any], dtypes: Any, arity: int
 
 
 def positive(x: Any) -> Any:
-    """Whole numbers, mapped into [1, 5]."""
+    """Maps whole numbers into [1, 5]."""
     return jnp.minimum(jnp.abs(x), 4) + 1
 
 
 def fraction(x: Any) -> Any:
-    """Whole numbers, mapped into (0, 1)."""
+    """Maps whole numbers into (0, 1)."""
     return positive(x) / 8
 
 
 def mapped(function: Callable[..., Any], *domains: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns `function` with each operand first mapped into its domain."""
+
     def inside_domain(*operands: Any) -> Any:
         return function(*jnp.broadcast_arrays(*(domain(x) for domain, x in zip(domains, operands, strict=True))))
 

@@ -1,4 +1,4 @@
-"""Gather and scatter, with any dimension numbers, and indices that repeat and stray out of range."""
+"""Generates gathers and scatters, with any dimension numbers and wild indices, and random numbers."""
 
 import math
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Operations that compare elements. Inputs are small whole numbers, so there are many ties."""
+"""Generates operations that compare elements. Inputs are small whole numbers, so there are many ties."""
 
 import jax.numpy as jnp
 import numpy as np

@@ -1,4 +1,4 @@
-"""Loops, branches and JAX's transformations, each around a small program drawn from all the generators."""
+"""Generates loops, branches and JAX's transformations, each around a small program drawn from all the generators."""
 
 import contextlib
 import functools
@@ -15,7 +15,7 @@ from tests.fuzz.draws import ANY, FLOATS, KEY, NUMBERS, Draws, Var, generator, i
 
 
 class Body:
-    """A function of `params`. The other inputs that it needs come from outside, as `captured`."""
+    """A drawn function of `params`. The other inputs that it needs come from outside, as `captured`."""
 
     def __init__(self, d: Draws, params: Sequence[Var], differentiated: bool = False):
         self.inner = Draws(d.source, d.axes, d.depth + 1, d.differentiated or differentiated, d.special)
@@ -36,7 +36,7 @@ class Body:
 
 
 class Iteration:
-    """What a loop carries: a state that feeds back, and running totals, which may stay partial until the end."""
+    """A loop's body with its carry: a state that feeds back, and running totals, which may stay partial to the end."""
 
     def __init__(self, d: Draws, state: Var, slices: Sequence[Var], trips: int):
         self.state = replace(state, bound=max(state.bound, 4))

@@ -1,4 +1,4 @@
-"""Generators for the operations that exchange ranges: reshapes, slices, convolutions, pools and running sums."""
+"""Generates the operations that exchange halos: reshapes, slices, convolutions, pools and cumulative sums."""
 
 import math
 from collections.abc import Callable, Sequence

@@ -1,4 +1,4 @@
-"""Primitives that stand for other code, which the importer opens up."""
+"""Generates primitives that wrap other code, which the front end inlines."""
 
 import jax
 import jax.numpy as jnp

@@ -1,14 +1,14 @@
-"""One small rule for each operation. Importing a family registers its rules."""
+"""Holds the rules and decompositions for JAX's primitives. Importing a module registers those that it defines."""
 
 from meshcut.rules.ops import (  # noqa: F401
-    contraction,
     convolution,
     cumulative,
-    dynamic,
+    dynamic_slice,
     elementwise,
     fourier,
     gather,
     linalg,
+    matmul,
     movement,
     pooling,
     ragged,

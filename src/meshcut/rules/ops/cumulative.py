@@ -1,4 +1,12 @@
-"""Running sums and the like. Each device runs along its block, and then takes in the total of those before it."""
+"""Defines the rule for cumulative sums, products and extremes, which is a parallel prefix scan.
+
+Each device scans its own block, and then combines that with the total of the blocks before it:
+
+    blocks           1 2 | 3 4  | 5  6
+    local scans      1 3 | 3 7  | 5  11
+    totals before    0   | 3    | 10
+    result           1 3 | 6 10 | 15 21
+"""
 
 from collections.abc import Callable
 
@@ -9,8 +17,8 @@ from jax import lax
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import Factor, Rule, parallel
-from meshcut.rules.helpers.groups import Group
-from meshcut.rules.helpers.halo import cut, filled
+from meshcut.rules.helpers.groups import DeviceGroup
+from meshcut.rules.helpers.halo import filled, slice_dim
 from meshcut.rules.helpers.regroup import with_dims
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp, SubAxes, Window, ceil_div, num_shards
@@ -22,39 +30,42 @@ _OPERATORS: dict[str, tuple[Callable[..., jax.Array], ReduceOp]] = {
     "cummin": (lax.min, ReduceOp.MIN),
     "cumlogsumexp": (jnp.logaddexp, ReduceOp.MAX),
 }
-"""How two totals combine, and a reduce_op that has the same identity."""
+"""For each primitive, the function that combines two totals, and a `ReduceOp` that has the same identity."""
 
 
 @rule(*_OPERATORS)
 def accumulate(op: Op) -> Rule:
+    """Splits a cumulative operation along any dimension, including the one that it scans."""
     axis, dims = op.params["axis"], parallel(op.operands[0].shape)
     size = op.operands[0].shape[axis]
     dims[axis] = Factor(size, lambda count: min((count - 1) / max(ceil_div(size, count), 1), count.bit_length()))
     return Rule([dims], [dims], linear=[[0]] if op.name == "cumsum" else [], lower=_lower)
 
 
-def _lower(local: ShardContext, block: jax.Array) -> jax.Array:
-    operand, axis, reverse = local.operand(), local.op.params["axis"], local.op.params["reverse"]
+def _lower(context: ShardContext, block: jax.Array) -> jax.Array:
+    """Scans one device's block. With many devices the totals are scanned in stages, as in a tree."""
+    operand, axis, reverse = context.operand(), context.op.params["axis"], context.op.params["reverse"]
     if operand.num_shards(axis) == 1 or block.size == 0:
-        return local.apply(block)
-    combine, reduce_op = _OPERATORS[local.op.name]
-    nothing = identity(reduce_op, block.dtype)
-    running = scanned = local.apply(operand.mask(block, [axis] if reverse else [], nothing))
-    # A team shares its totals in one round, and they take no more room than a block.
-    for team in Group(local, operand.sharding.dims[axis]).stages(block.shape[axis]):
-        total = cut(running, axis, 0 if reverse else running.shape[axis] - 1, 1)
-        running = local.apply(_totals_of_team(local, total, team.sub_axes))
-        previous = team.member + (1 if reverse else -1)
-        exists = (previous >= 0) & (previous < team.size)
-        before = lax.select(exists, cut(running, axis, previous, 1), filled(total.shape, nothing, total.dtype))
+        return context.apply(block)
+    combine, reduce_op = _OPERATORS[context.op.name]
+    neutral = identity(reduce_op, block.dtype)
+    running = scanned = context.apply(operand.mask(block, [axis] if reverse else [], neutral))
+    # A stage has no more members than a block has positions, so that its totals take no more room than a block.
+    for stage in DeviceGroup(context, operand.sharding.dims[axis]).stages(block.shape[axis]):
+        total = slice_dim(running, axis, 0 if reverse else running.shape[axis] - 1, 1)
+        running = context.apply(_gather_totals(context, total, stage.sub_axes))
+        previous = stage.member + (1 if reverse else -1)
+        exists = (previous >= 0) & (previous < stage.size)
+        before = lax.select(exists, slice_dim(running, axis, previous, 1), filled(total.shape, neutral, total.dtype))
         scanned = combine(before, scanned)
     return scanned
 
 
-def _totals_of_team(local: ShardContext, total: jax.Array, team: SubAxes) -> jax.Array:
-    operand, axis = local.operand(), local.op.params["axis"]
-    others = tuple(sub_axis for sub_axis in operand.sharding.dims[axis] if sub_axis not in team)
-    count, members = operand.num_shards(axis), num_shards(team)
-    totals = with_dims(operand, axis, 1, [count], [others + team])
+def _gather_totals(context: ShardContext, total: jax.Array, stage: SubAxes) -> jax.Array:
+    """Returns the totals of all the devices in one stage, side by side along the scanned axis."""
+    operand, axis = context.operand(), context.op.params["axis"]
+    others = tuple(sub_axis for sub_axis in operand.sharding.dims[axis] if sub_axis not in stage)
+    count, members = operand.num_shards(axis), num_shards(stage)
+    totals = with_dims(operand, axis, 1, [count], [others + stage])
     window = Window(tuple(index - index % members for index in range(count)), members)
-    return local.fetch(totals, total, {axis: window})
+    return context.fetch(totals, total, {axis: window})

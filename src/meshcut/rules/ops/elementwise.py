@@ -1,4 +1,4 @@
-"""Operations that treat each position alike. Operands may be scalars, or have dimensions of size 1."""
+"""Defines the rules for operations that treat every position alike, and says which of them a partial sum may pass."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -32,6 +32,7 @@ _LARGEST_SCALE = 2
 
 @rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split(), *_AFTER_JAX_0_10.split())
 def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
+    """Splits all arrays alike. An operand that is a scalar, or has size 1 in some dimension, is broadcast there."""
     shape = op.results[0].shape
     dims = parallel(shape)
 
@@ -43,12 +44,13 @@ def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
 
 @rule("add", "add_any", "sub", "neg", "real", "imag", "conj")
 def additive(op: Op) -> Rule:
+    """Splits an operation that is linear in all its operands together, so that it can act on partial sums."""
     return elementwise(op, [range(len(op.operands))])
 
 
 @rule("mul")
 def multiply(op: Op) -> Rule:
-    """Lets a partial sum through only where `(a + b) * c` is `a * c + b * c` for every a and b.
+    """Splits a multiplication, and lets a partial sum through only where `(a + b) * c` is `a * c + b * c`.
 
     That always holds for integers. For floats it fails if c is infinite (`0 * inf` is NaN), or if c is so large that
     the terms overflow though their sum does not. So c must be a constant of at most `_LARGEST_SCALE`.
@@ -62,7 +64,10 @@ def multiply(op: Op) -> Rule:
 
 @rule("div")
 def divide(op: Op) -> Rule:
-    """Lets a partial sum through only a division by a constant that is not small, as in a mean. See `multiply`."""
+    """Splits a division, and lets a partial sum through if the divisor is a constant that is not small, as in a mean.
+
+    `multiply` explains why. A divisor of zero would also turn a term of zero into NaN.
+    """
     return elementwise(op, [[0]] if _magnitude(op.operands[1]) >= 1 / _LARGEST_SCALE else [])
 
 
@@ -74,12 +79,13 @@ def _magnitude(value: Value) -> float:
 
 @rule("select_n")
 def select(op: Op) -> Rule:
+    """Splits `select_n`, which can choose among partial sums if the predicate is complete."""
     return elementwise(op, [range(1, len(op.operands))])
 
 
 @rule("convert_element_type")
 def convert(op: Op) -> Rule:
-    """Lets a partial sum through only a cast that adds precision and keeps the range, such as bfloat16 to float32.
+    """Splits a cast, and lets a partial sum through if it adds precision but not range, as bfloat16 to float32 does.
 
     Terms that are rounded or have wrapped no longer add up to the converted sum. With a wider range, a sum that
     overflows on one device would stay finite.
@@ -92,14 +98,17 @@ def convert(op: Op) -> Rule:
 
 @rule("bitcast_convert_type")
 def bitcast(op: Op) -> Rule:
-    """The side with the narrower dtype has one more dimension, which spells out each wider element."""
+    """Splits a bitcast. The side with the narrower type has an extra last dimension, which must stay whole."""
     operand, result = op.operands[0], op.results[0]
     dims = parallel(min(operand.shape, result.shape, key=len))
     return Rule([[*dims, None][: operand.rank]], [[*dims, None][: result.rank]])
 
 
 def multiply_high(x: jax.Array, y: jax.Array) -> jax.Array:
-    """Long multiplication on half words. XLA cannot compile its own `mulhi` in a `shard_map`, or in every fusion."""
+    """Returns the high word of the double-width product of two integers, by long multiplication on half words.
+
+    XLA has an operation for this, but cannot compile it in a `shard_map`, or in every fusion.
+    """
     half = jnp.asarray(4 * x.dtype.itemsize, x.dtype)
     low = (1 << half) - 1
     first = (x >> half) * (y & low) + lax.shift_right_logical((x & low) * (y & low), half)
@@ -109,4 +118,5 @@ def multiply_high(x: jax.Array, y: jax.Array) -> jax.Array:
 
 @decomposition("mulhi")
 def spell_out_mulhi(op: Op) -> Callable[..., jax.Array]:
+    """Replaces `mulhi` by `multiply_high`."""
     return multiply_high

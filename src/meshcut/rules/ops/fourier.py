@@ -1,6 +1,8 @@
-"""Fourier transforms. One transform needs its whole axis, so we cut the work into many short ones.
+"""Defines the rule for Fourier transforms, and decomposes those that it could not split well.
 
-The planner can then split each step along a different dimension, with an all-to-all between them.
+A one-dimensional transform needs its whole axis on one device, so only a batch of them can be split. A transform over
+several axes, or of a few long signals, therefore becomes several batches of short transforms. The planner splits each
+batch along a different dimension, with an all-to-all between them.
 """
 
 import math
@@ -26,6 +28,7 @@ _FEW_SIGNALS = 512
 
 @rule("fft")
 def fft(op: Op) -> Rule:
+    """Splits a batch of one-dimensional transforms along its batch dimensions."""
     (length,), batch = op.params["fft_lengths"], op.operands[0].shape[:-1]
     dims = [*parallel(batch), None]
     work = Work(math.prod(batch) * length * math.log2(1 + length), WorkKind.BUTTERFLY)
@@ -34,6 +37,7 @@ def fft(op: Op) -> Rule:
 
 @decomposition("fft")
 def shorter_transforms(op: Op) -> Callable[..., Any] | None:
+    """Rewrites a transform over several axes, or of a few long signals, as batches of shorter ones."""
     kind, lengths = op.params["fft_type"], op.params["fft_lengths"]
     if len(lengths) != 1:
         return partial(_axis_by_axis, kind, lengths)
@@ -45,11 +49,15 @@ def shorter_transforms(op: Op) -> Callable[..., Any] | None:
 
 
 def _along(x: jax.Array, kind: FftType, axis: int) -> jax.Array:
+    """Transforms along any one axis."""
     return lax.fft(x.swapaxes(axis, -1), kind, (x.shape[axis],)).swapaxes(axis, -1)
 
 
 def _axis_by_axis(kind: FftType, lengths: tuple[int, ...], x: jax.Array) -> jax.Array:
-    """Only the last axis is ever real, so it comes first on the way in and last on the way back."""
+    """Transforms one axis at a time.
+
+    Only the last axis can be real, so it goes first forwards and last in an inverse.
+    """
     forward = kind in (FftType.FFT, FftType.RFFT)
     if lengths and forward:
         x = lax.fft(x, kind, lengths[-1:])
@@ -59,6 +67,7 @@ def _axis_by_axis(kind: FftType, lengths: tuple[int, ...], x: jax.Array) -> jax.
 
 
 def _long_transform(kind: FftType, rows: int, length: int, x: jax.Array) -> jax.Array:
+    """Transforms a long signal by `_four_steps`, for which a real signal is first made complex."""
     if kind == FftType.RFFT:
         return _four_steps(FftType.FFT, rows, lax.complex(x, jnp.zeros_like(x)))[..., : length // 2 + 1]
     if kind == FftType.IRFFT:
@@ -68,7 +77,11 @@ def _long_transform(kind: FftType, rows: int, length: int, x: jax.Array) -> jax.
 
 
 def _four_steps(kind: FftType, rows: int, x: jax.Array) -> jax.Array:
-    """Bailey's method: as a matrix, transform the columns, rotate each element, transform the rows, transpose."""
+    """Transforms a complex signal by Bailey's four-step algorithm.
+
+    It views the signal as a matrix, transforms the columns, multiplies by twiddle factors, transforms the rows, and
+    transposes.
+    """
     matrix = _along(x.reshape(*x.shape[:-1], rows, -1), kind, -2)
     row, column = (lax.broadcasted_iota(np.int32, matrix.shape, matrix.ndim - back) for back in (2, 1))
     step = (-2 if kind == FftType.FFT else 2) * math.pi / x.shape[-1]

@@ -1,6 +1,10 @@
-"""Ragged products, in which consecutive groups of rows each meet a matrix of their own, or each make one.
+"""Defines the rule for ragged matmuls (`lax.ragged_dot`), which dropless mixtures of experts use.
 
-Every device has all the group sizes, and works out from them how many of its own rows fall in each of its own groups.
+The left operand's rows fall into consecutive groups, whose sizes are an operand. Either each group is multiplied by a
+matrix of its own, or (in the gradient of those matrices) each group's rows are contracted to make one.
+
+Every device has all the group sizes, and works out how many of its own rows fall in each of its own groups. With sizes
+[3, 3, 1, 3], a device that has rows 5..9 and groups 2 and 3 skips one row, and uses the sizes [1, 3].
 """
 
 import math
@@ -17,7 +21,7 @@ from meshcut import jax_compat
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Factor, Rule, parallel
-from meshcut.rules.helpers.groups import Group
+from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp, ceil_div
 from meshcut.target import Work
@@ -25,7 +29,7 @@ from meshcut.target import Work
 
 @decomposition("ragged_dot_general")
 def as_dense(op: Op) -> Callable[..., Any] | None:
-    """Groups along a batch dimension change nothing. Groups that differ between examples become masks."""
+    """Rewrites rare forms as dense matmuls: a ragged batch, sizes for each example, and empty arrays."""
     numbers = op.params["ragged_dot_dimension_numbers"]
     along_batch = numbers.lhs_ragged_dimensions[0] in numbers.dot_dimension_numbers[1][0]
     is_empty = any(operand.type.size == 0 for operand in op.operands)
@@ -36,32 +40,33 @@ def as_dense(op: Op) -> Callable[..., Any] | None:
 
 @rule("ragged_dot_general")
 def ragged_dot(op: Op) -> Rule:
+    """Splits a ragged matmul along its rows, its groups, its contraction and its columns."""
     numbers = op.params["ragged_dot_dimension_numbers"]
     (left_summed, right_summed), (left_batch, right_batch) = numbers.dot_dimension_numbers
     left, right = (parallel(operand.shape) for operand in op.operands[:2])
     for left_dim, right_dim in zip((*left_summed, *left_batch), (*right_summed, *right_batch), strict=True):
         right[right_dim] = left[left_dim]
     (row_dim,) = numbers.lhs_ragged_dimensions
-    rows, makes_matrices = left[row_dim], row_dim in left_summed
-    groups: Any = Factor(op.results[0].shape[0]) if makes_matrices else right[numbers.rhs_group_dimensions[0]]
+    rows, contracts_rows = left[row_dim], row_dim in left_summed
+    groups: Any = Factor(op.results[0].shape[0]) if contracts_rows else right[numbers.rhs_group_dimensions[0]]
     result = [
-        *([groups] if makes_matrices else []),
+        *([groups] if contracts_rows else []),
         *(left[dim] for dim in left_batch),
         *(factor for factor in left if factor not in right),
         *(factor for factor in right if factor not in left and factor is not groups),
     ]
 
-    def lower(local: ShardContext, *blocks: jax.Array) -> jax.Array:
-        one, other, sizes = local.mask_combined(blocks)
-        sharers = Group(local, local.sub_axes(groups))
-        skipped, sizes = _own_groups(sizes, local.operand(0), row_dim, sharers)
-        if sharers.size == 1:
-            return local.apply(one, other, sizes)
+    def lower(context: ShardContext, *blocks: jax.Array) -> jax.Array:
+        lhs, rhs, sizes = context.mask_reduced(blocks)
+        devices = DeviceGroup(context, context.sub_axes(groups))
+        skipped, sizes = _own_groups(sizes, context.operand(0), row_dim, devices)
+        if devices.size == 1:
+            return context.apply(lhs, rhs, sizes)
         # The first group must begin at the first row, so rows of earlier devices' groups go round to the end.
-        one = _rotate(one, skipped, row_dim)
-        if makes_matrices:
-            return local.apply(one, _rotate(other, skipped, right.index(rows)), sizes)
-        return _rotate(local.apply(one, other, sizes), one.shape[row_dim] - skipped, result.index(rows))
+        lhs = _rotate(lhs, skipped, row_dim)
+        if contracts_rows:
+            return context.apply(lhs, _rotate(rhs, skipped, right.index(rows)), sizes)
+        return _rotate(context.apply(lhs, rhs, sizes), lhs.shape[row_dim] - skipped, result.index(rows))
 
     columns = [size for size, factor in zip(op.operands[1].shape, right, strict=True) if factor not in (*left, groups)]
     flops = 2 * op.operands[0].type.size * math.prod(columns)
@@ -69,13 +74,15 @@ def ragged_dot(op: Op) -> Rule:
 
 
 def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:
+    """Rotates a block along `dim` so that the traced position `first` comes first."""
     return lax.dynamic_slice_in_dim(jnp.concatenate([block, block], dim), first, block.shape[dim], dim)
 
 
-def _own_groups(sizes: jax.Array, left: ShardInfo, row_dim: int, sharers: Group) -> tuple[jax.Array, jax.Array]:
-    """How many of this device's rows come before its first group, and how many are in each of its groups."""
-    held = ceil_div(sizes.size, sharers.size)
-    edges = jnp.cumsum(jnp.pad(sizes.astype(np.int32), (1, held * sharers.size - sizes.size)), dtype=np.int32)
-    edges = lax.dynamic_slice_in_dim(jnp.minimum(edges, left.shape[row_dim]), sharers.member * held, held + 1)
+def _own_groups(sizes: jax.Array, left: ShardInfo, row_dim: int, devices: DeviceGroup) -> tuple[jax.Array, jax.Array]:
+    """Returns how many of this device's rows come before its first group, and how many are in each of its groups."""
+    count = ceil_div(sizes.size, devices.size)
+    padded = jnp.pad(sizes.astype(np.int32), (1, count * devices.size - sizes.size))
+    edges = jnp.minimum(jnp.cumsum(padded, dtype=np.int32), left.shape[row_dim])
+    edges = lax.dynamic_slice_in_dim(edges, devices.member * count, count + 1)
     edges = jnp.clip(edges - left.start(row_dim), 0, left.block_shape[row_dim])
     return edges[0], jnp.diff(edges)

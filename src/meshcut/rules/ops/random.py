@@ -1,7 +1,8 @@
-"""Random numbers: the same bits as on one device, with only the local block generated.
+"""Defines the rules for random numbers. Each device generates only its own block, with the same bits as on one device.
 
-JAX's generators hash the key with each element's row-major position. So we open a draw up into JAX's own code for
-it, in which only the positions need a rule. Everything else is elementwise.
+JAX's generators are counter-based: they hash the key with each element's row-major position. So we inline JAX's own
+code for a draw, in which only the operation that makes the positions needs to know about blocks. All the rest is
+elementwise.
 """
 
 import math
@@ -25,35 +26,42 @@ from meshcut.sharding import ceil_div
 from meshcut.target import Work, WorkKind
 
 _FEW_KEYS = 16
-"""A split into no more keys than this stays one operation."""
+"""A `random.split` into no more keys than this stays one operation, since it is not worth sharding."""
 _PHILOX_ROUNDS = 10
 _PHILOX_MULTIPLIERS = {1: [0xD256D193], 2: [0xD2511F53, 0xCD9E8D57]}
 _PHILOX_BUMPS = [0x9E3779B9, 0xBB67AE85]
 
-Wide = tuple[Any, Any]
-"""A 64-bit number as its high and low words, so that nothing here needs jax_enable_x64."""
+WordPair = tuple[Any, Any]
+"""A 64-bit number as its high and low 32-bit words, so that nothing here needs `jax_enable_x64`."""
 
 
 def _over_keys(function: Callable[..., Any], rank: int) -> Callable[..., Any]:
+    """Maps a function of one key over this many leading dimensions."""
     for _ in range(rank):
         function = jax.vmap(function)
     return function
 
 
 def _is_default(op: Op) -> bool:
-    """Its small operations stay whole. Others are always opened up: under `vmap`, one draws all from the first key."""
+    """Returns whether an operation's keys are of JAX's default kind, whose small operations need not be inlined.
+
+    Other kinds are always inlined, because under `vmap` some draw every example from the first key, and so are not
+    elementwise.
+    """
     return jax_compat.key_implementation(op.operands[0].dtype).name == "threefry2x32"
 
 
 @decomposition("random_bits")
-def open_bits(op: Op) -> Callable[..., Any]:
+def inline_bits(op: Op) -> Callable[..., Any]:
+    """Replaces a draw of random bits by the generator's own code."""
     generate = jax_compat.key_implementation(op.operands[0].dtype).random_bits
     draw = _over_keys(lambda words: generate(words, op.params["bit_width"], op.params["shape"]), op.operands[0].rank)
     return lambda keys: draw(jax.random.key_data(keys))
 
 
 @decomposition("random_split")
-def open_split(op: Op) -> Callable[..., Any] | None:
+def inline_split(op: Op) -> Callable[..., Any] | None:
+    """Replaces a `random.split` by the generator's own code, unless it makes only a few default keys."""
     if math.prod(op.params["shape"]) <= _FEW_KEYS and _is_default(op):
         return None
     generator = jax_compat.key_implementation(op.operands[0].dtype)
@@ -62,19 +70,20 @@ def open_split(op: Op) -> Callable[..., Any] | None:
 
 
 @decomposition("random_fold_in")
-def open_fold_in(op: Op) -> Callable[..., Any] | None:
+def inline_fold_in(op: Op) -> Callable[..., Any] | None:
+    """Replaces a `random.fold_in` by the generator's own code, unless the keys are of the default kind."""
     generator = jax_compat.key_implementation(op.operands[0].dtype)
     fold_in = jnp.vectorize(generator.fold_in, signature="(w),()->(w)")
 
-    def opened(keys: jax.Array, data: jax.Array) -> jax.Array:
+    def inlined(keys: jax.Array, data: jax.Array) -> jax.Array:
         return jax.random.wrap_key_data(fold_in(jax.random.key_data(keys), data), impl=generator)
 
-    return None if _is_default(op) else opened
+    return None if _is_default(op) else inlined
 
 
 @decomposition("random_gamma")
-def open_gamma(op: Op) -> Callable[..., Any] | None:
-    """Each element has a key and a rejection loop of its own."""
+def inline_gamma(op: Op) -> Callable[..., Any] | None:
+    """Rewrites a draw from a gamma distribution so that each element has its own key and its own rejection loop."""
     keys, shapes = op.operands
     if "rbg" in jax_compat.key_implementation(keys.dtype).name:
         return None
@@ -97,7 +106,10 @@ def open_poisson(op: Op) -> Callable[..., Any]:
 
 @rule("random_seed", "random_clone", "random_wrap", "random_unwrap", "random_split")
 def each_key(op: Op) -> Rule:
-    """The larger side's extra dimensions hold one key's words, or its few children."""
+    """Splits an operation that handles each key alone.
+
+    Extra dimensions hold one key's words or children, and stay whole.
+    """
     operand, result = op.operands[0], op.results[0]
     dims = parallel(min(operand.shape, result.shape, key=len))
     return Rule([dims + [None] * (operand.rank - len(dims))], [dims + [None] * (result.rank - len(dims))])
@@ -108,15 +120,18 @@ rule("random_fold_in")(elementwise)
 
 @rule("threefry4x32")
 def hash_words(op: Op) -> Rule:
+    """Splits a generator's hash function, which is elementwise but not cheap."""
     return replace(elementwise(op), work=Work(op.results[0].type.size, WorkKind.HASH))
 
 
 @rule("threefry2x32")
 def threefry(op: Op) -> Rule:
-    def lower(local: ShardContext, *words: jax.Array) -> Any:
+    """Splits the Threefry hash, using the backend's kernel if it has one and unrolled rounds otherwise."""
+
+    def lower(context: ShardContext, *words: jax.Array) -> Any:
         # On CPUs JAX emits a loop over the rounds. That cannot be fused, and stores several copies of the block.
-        shape = local.result().block_shape
-        if kernel := local.kernel("threefry2x32"):
+        shape = context.result().block_shape
+        if kernel := context.kernel("threefry2x32"):
             return kernel(*words[:2], *(jnp.broadcast_to(counters, shape) for counters in words[2:]))
         return jax_compat.unrolled_threefry(*(jnp.broadcast_to(word, shape) for word in words))
 
@@ -125,15 +140,16 @@ def threefry(op: Op) -> Rule:
 
 @rule("philox2x32", "philox4x32")
 def philox(op: Op) -> Rule:
-    """Salmon et al., 2011. Spelled out because JAX's version uses a `mulhi` that it cannot compile for many devices."""
+    """Splits the Philox hash (Salmon et al., 2011).
+
+    It is written out here because JAX's version uses `mulhi`, which XLA cannot compile for several devices.
+    """
     pairs = len(op.results) // 2
     multipliers, bumps = np.array(_PHILOX_MULTIPLIERS[pairs], np.uint32), np.array(_PHILOX_BUMPS[:pairs], np.uint32)
 
-    def lower(local: ShardContext, *operands: jax.Array) -> list[jax.Array]:
-        keys, words = (
-            list(operands[:pairs]),
-            [jnp.broadcast_to(x, local.result().block_shape) for x in operands[pairs:]],
-        )
+    def lower(context: ShardContext, *operands: jax.Array) -> list[jax.Array]:
+        keys = list(operands[:pairs])
+        words = [jnp.broadcast_to(x, context.result().block_shape) for x in operands[pairs:]]
         for _ in range(_PHILOX_ROUNDS):
             products = [(multiply_high(x, by), x * by) for x, by in zip(words[::2], multipliers, strict=True)]
             mixed = zip(reversed(products), words[1::2], keys, strict=True)
@@ -146,44 +162,49 @@ def philox(op: Op) -> Rule:
 
 @rule("iota_2x32_shape")
 def row_major_positions(op: Op) -> Rule:
+    """Splits the operation that numbers an array's elements in row-major order, as pairs of 32-bit words."""
     shape = op.results[0].shape
     dims = parallel(shape)
 
-    def lower(local: ShardContext) -> Wide:
-        placed = local.result()
-        high = low = jnp.zeros(placed.block_shape, np.uint32)
+    def lower(context: ShardContext) -> WordPair:
+        shard = context.result()
+        high = low = jnp.zeros(shard.block_shape, np.uint32)
         for dim in range(len(shape)):
             stride_high, stride_low = map(np.uint32, divmod(math.prod(shape[dim + 1 :]), 1 << 32))
-            position = placed.positions(dim).astype(np.uint32)
+            position = shard.positions(dim).astype(np.uint32)
             if math.prod(shape) <= 1 << 32:
                 low += position * stride_low
             else:
-                product = (
-                    position * stride_high + multiply_high(position, jnp.uint32(stride_low)),
-                    position * stride_low,
-                )
-                high, low = _add((high, low), product)
+                product_high = position * stride_high + multiply_high(position, jnp.uint32(stride_low))
+                high, low = _add((high, low), (product_high, position * stride_low))
         return high, low
 
     return Rule([], [dims, dims], lower=lower)
 
 
-def _add(one: Wide, other: Wide) -> Wide:
+def _add(one: WordPair, other: WordPair) -> WordPair:
+    """Adds two 64-bit numbers."""
     low = one[1] + other[1]
     return one[0] + other[0] + (low < one[1]).astype(np.uint32), low
 
 
 @decomposition("rng_bit_generator")
-def open_philox(op: Op) -> Callable[..., Any] | None:
-    """XLA's generator on CPUs and GPUs: element i is a word of the hash of counter + i // (elements per hash)."""
+def inline_philox(op: Op) -> Callable[..., Any] | None:
+    """Rewrites `lax.rng_bit_generator` as the Philox hash that XLA uses for it on CPUs and GPUs.
+
+    Element i is one word of the hash of `counter + i // elements_per_hash`, so it depends only on its position.
+    """
     state, result = op.operands[0], op.results[1]
     if op.params["algorithm"] == lax.RandomAlgorithm.RNG_THREE_FRY or state.type != ((4,), np.uint32):
         return None
     shift = 1 if result.dtype.itemsize == 8 else 2
 
     def generate(words: jax.Array) -> tuple[jax.Array, jax.Array]:
-        def counter(offset: Wide) -> list[jax.Array]:
-            """128 bits, least significant first. The upper half starts out as the key."""
+        def counter(offset: WordPair) -> list[jax.Array]:
+            """Returns the 128-bit counter plus an offset, least significant word first.
+
+            Its upper half starts as the key.
+            """
             high, low = _add((words[3], words[2]), offset)
             carry = (high < words[3]) | ((high == words[3]) & (low < words[2]))
             return [low, high, *_add((words[1], words[0]), (np.uint32(0), carry.astype(np.uint32)))[::-1]]

@@ -1,4 +1,10 @@
-"""Reshapes. Dimensions fall into groups of equal size on both sides, and each group is reshaped by itself."""
+"""Defines the rule for reshapes.
+
+The dimensions fall into groups that have the same number of elements before and after, and each group is reshaped by
+itself. [6, 4, 5] -> [4, 6, 5] has the groups [6, 4] -> [4, 6] and [5] -> [5]. A device merges a group's old dimensions
+into one and then splits that into the new ones (helpers/regroup.py). Where blocks are even and their order is
+unchanged, neither step moves any data.
+"""
 
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -10,22 +16,25 @@ from jax import lax
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
-from meshcut.rules.helpers.regroup import ShardedValue, divide, drift, merge, reorder, with_dims
+from meshcut.rules.helpers.regroup import ShardedValue, merge_dims, misalignment, reshard_dim, split_dim, with_dims
 from meshcut.rules.registry import decomposition, replicated, rule
 
-Group = tuple[dict[int, int], dict[int, int]]
-"""The sizes of some of the operand's dimensions, by position, and of those that they become."""
-Factors = tuple[dict[int, Dim], dict[int, Dim]]
+DimGroup = tuple[dict[int, int], dict[int, int]]
+"""A group's dimensions in the operand and in the result, each as a map from position to size."""
+DimFactors = tuple[dict[int, Dim], dict[int, Dim]]
+"""The factors of a group's dimensions in the operand and in the result, each as a map from position to factors."""
 
 
 @decomposition("reshape")
 def transpose_first(op: Op) -> Callable[[jax.Array], jax.Array] | None:
+    """Rewrites a reshape that also permutes its operand as a transpose followed by a plain reshape."""
     order = op.params["dimensions"]
     return None if order is None else lambda x: lax.reshape(lax.transpose(x, order), op.results[0].shape)
 
 
 @rule("reshape")
 def reshape(op: Op) -> Rule:
+    """Splits a reshape, choosing the factors of each group of dimensions separately."""
     operand, result = op.operands[0], op.results[0]
     if result.type.size == 0:
         return replicated(op)
@@ -44,8 +53,8 @@ def reshape(op: Op) -> Rule:
     )
 
 
-def _groups(old_shape: Sequence[int], new_shape: Sequence[int]) -> Iterator[Group]:
-    """Dimensions of size 1 are left out."""
+def _groups(old_shape: Sequence[int], new_shape: Sequence[int]) -> Iterator[DimGroup]:
+    """Yields the smallest groups of dimensions whose sizes have equal products. Dimensions of size 1 are left out."""
     old_left, new_left = ([item for item in enumerate(shape) if item[1] > 1] for shape in (old_shape, new_shape))
     while old_left:
         old, new = dict([old_left.pop(0)]), dict([new_left.pop(0)])
@@ -55,8 +64,11 @@ def _groups(old_shape: Sequence[int], new_shape: Sequence[int]) -> Iterator[Grou
         yield old, new
 
 
-def _common_factors(group: Group) -> Factors | None:
-    """[8, 4] -> [2, 16] is (ab, c) -> (a, bc). None where there is no such spelling, as for [6, 4] -> [4, 6]."""
+def _common_factors(group: DimGroup) -> DimFactors | None:
+    """Writes both sides of a group as products of the same factors, or returns None if that is impossible.
+
+    [8, 4] -> [2, 16] is (ab, c) -> (a, bc), with a = 2, b = 4 and c = 4. [6, 4] -> [4, 6] has no such form.
+    """
     old_left, new_left = map(dict, group)
     is_unchanged = len(old_left) == len(new_left) == 1
     found: tuple[dict[int, list[Factor]], ...] = ({}, {})
@@ -64,7 +76,7 @@ def _common_factors(group: Group) -> Factors | None:
         size = math.gcd(old_left[min(old_left)], new_left[min(new_left)])
         if size == 1:
             return None
-        factor = Factor(size, None if is_unchanged else partial(drift, size))
+        factor = Factor(size, None if is_unchanged else partial(misalignment, size))
         for left, factors in zip((old_left, new_left), found, strict=True):
             dim = min(left)
             factors.setdefault(dim, []).append(factor)
@@ -75,10 +87,12 @@ def _common_factors(group: Group) -> Factors | None:
     return dict(old), dict(new)
 
 
-def _paired_factors(group: Group) -> Factors:
-    """Pairs large dimensions with large ones, so that the array can be split many ways on both sides.
+def _paired_factors(group: DimGroup) -> DimFactors:
+    """Gives one factor to each of some pairs of an old and a new dimension, for a group that has no common factors.
 
-    Splitting only the two leading dimensions moves little or nothing, so they pair up unless that loses much.
+    Large dimensions are paired with large ones, so that both sides can have many shards. But splitting the two leading
+    dimensions moves little or no data, so those form a pair unless that costs more than three quarters of the possible
+    shards.
     """
     old, new = group
 
@@ -91,32 +105,32 @@ def _paired_factors(group: Group) -> Factors:
 
     def factor(before: int, after: int) -> Factor:
         reshuffles = (before != min(old)) + (after != min(new))
-        size = min(old[before], new[after])
-        return Factor(
-            size, lambda num_shards: reshuffles + drift(old[before], num_shards) + drift(new[after], num_shards)
-        )
+
+        def comm_fraction(num_shards: int) -> float:
+            return reshuffles + misalignment(old[before], num_shards) + misalignment(new[after], num_shards)
+
+        return Factor(min(old[before], new[after]), comm_fraction)
 
     factors = {pair: factor(*pair) for pair in pairs(1 if 4 * most_ways(1) >= most_ways(0) else 0)}
     return {pair[0]: each for pair, each in factors.items()}, {pair[1]: each for pair, each in factors.items()}
 
 
-def _lower(groups: Sequence[Group], local: ShardContext, block: jax.Array) -> jax.Array:
-    operand, result = local.operand(), local.result()
-    held = ShardedValue(operand, block)
-    # Last first, so that the dimensions of the groups still to come keep their positions.
+def _lower(groups: Sequence[DimGroup], context: ShardContext, block: jax.Array) -> jax.Array:
+    """Reshapes one device's block, group by group."""
+    operand, result = context.operand(), context.result()
+    sharded = ShardedValue(operand, block)
+    # The last group goes first, so that the dimensions of the groups still to come keep their positions.
     for old, new in reversed(groups):
-        old_sub_axes, new_sub_axes = (
-            [operand.sharding.dims[dim] for dim in old],
-            [result.sharding.dims[dim] for dim in new],
-        )
+        old_sub_axes = [operand.sharding.dims[dim] for dim in old]
+        new_sub_axes = [result.sharding.dims[dim] for dim in new]
         first, order = min(old), sum(new_sub_axes, ())
         if not order or len(old) == len(new) == 1:
             continue
-        without_ones = with_dims(held.placed, first, max(old) + 1 - first, list(old.values()), old_sub_axes)
-        held = ShardedValue(without_ones, lax.reshape(held.block, without_ones.block_shape))
+        without_ones = with_dims(sharded.shard, first, max(old) + 1 - first, list(old.values()), old_sub_axes)
+        sharded = ShardedValue(without_ones, lax.reshape(sharded.block, without_ones.block_shape))
         for _ in range(len(old) - 1):
-            held = merge(local, held, first)
-        held = reorder(local, held, first, order)
+            sharded = merge_dims(context, sharded, first)
+        sharded = reshard_dim(context, sharded, first, order)
         for dim in reversed(list(new)[1:]):
-            held = divide(local, held, first, new[dim], result.sharding.dims[dim])
-    return lax.reshape(held.block, result.block_shape)
+            sharded = split_dim(context, sharded, first, new[dim], result.sharding.dims[dim])
+    return lax.reshape(sharded.block, result.block_shape)

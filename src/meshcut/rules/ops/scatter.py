@@ -1,7 +1,11 @@
-"""Scatter. A device drops the updates that fall outside its block of the table.
+"""Defines the rule for scatters. helpers/addressing.py explains the terms.
 
-Where the updates are split too, the result is partial, and only the first device keeps the table's old values.
-Of several updates that overwrite one element, the last wins, as it does on one device.
+Where the table is split, each device drops the updates that fall outside its block. Where the updates are split, each
+device applies its own to a copy of the table, and the result is partial. Only the first of those copies starts with the
+table's old values, so that they count once. If the same devices split both, the updates travel to the rows' owners
+instead (helpers/all_to_all.py).
+
+Of several updates that overwrite one element, the last wins, as it does on one CPU.
 """
 
 import math
@@ -18,19 +22,23 @@ from jax.extend.core import ClosedJaxpr, jaxpr_as_fun
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import Factor, Rule
-from meshcut.rules.helpers.addressing import Addressing, Points, on_key_data, where_rows
-from meshcut.rules.helpers.all_to_all import Route, Routing, Stay
-from meshcut.rules.helpers.groups import Group
+from meshcut.rules.helpers.addressing import Addressing, Lookups, on_key_data, where_rows
+from meshcut.rules.helpers.all_to_all import LocalAccess, LookupFactors, RemoteAccess
+from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp
 
 
 class _Kind(NamedTuple):
+    """Describes one of the scatter primitives."""
+
     scatter: Callable[..., jax.Array]
     on_element: Callable[[jax.Array, jax.Array], jax.Array]
+    """Computes an element's new value from its old value and an update."""
     reduce_op: ReduceOp
+    """Combines the copies of the table to which different devices have applied their updates."""
     merge: str = ""
-    """The method of `x.at[i]` that makes one update out of several."""
+    """The name of the method of `x.at[i]` that combines several updates into one."""
 
 
 _KINDS = {
@@ -47,70 +55,83 @@ _ON_BOOLS = {
     ReduceOp.PROD: ReduceOp.AND,
     ReduceOp.MIN: ReduceOp.AND,
 }
+"""The logical operation that each arithmetic `ReduceOp` amounts to on booleans."""
 
 
 @rule(*_KINDS)
 def scatter(op: Op) -> Rule:
+    """Splits a scatter along any dimension of its table or its updates."""
     addressing, reduce_op = Addressing.of(op), _KINDS[op.name].reduce_op
     if addressing.table.dtype == np.bool_:
         reduce_op = _ON_BOOLS.get(reduce_op, reduce_op)
-    routing = Routing(addressing, sum(operand.type.bytes for operand in op.operands))
-    free = _free_factors(op, addressing)
-    table_dims, index_dims, update_dims = routing.dims(free)
+    lookup_factors = LookupFactors(addressing, sum(operand.type.bytes for operand in op.operands))
+    free = _update_factors(op, addressing)
+    table_dims, index_dims, update_dims = lookup_factors.dims(free)
 
-    def lower(local: ShardContext, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
-        writers = Group(
-            local, tuple(sub_axis for factor in free.values() if factor for sub_axis in local.sub_axes(factor))
-        )
-        contested = op.name == "scatter"
-        if writers.sub_axes and not contested:
+    def lower(context: ShardContext, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
+        writers = DeviceGroup(context, context.sub_axes(*filter(None, free.values())))
+        overwrites = op.name == "scatter"
+        if writers.sub_axes and not overwrites:
             table = where_rows(writers.member == 0, table, identity(reduce_op, table.dtype))
-        placed = local.operand(2)
-        padded = any(placed.shape[dim] % placed.num_shards(dim) for dim in addressing.free)
-        if addressing.is_local(local.operand(0), placed) and not padded and not (contested and writers.sub_axes):
-            return local.apply(table, indices, updates, indices_are_sorted=False, unique_indices=False)
+        shard = context.operand(2)
+        padded = any(shard.shape[dim] % shard.num_shards(dim) for dim in addressing.free)
+        if addressing.is_local(context.operand(0), shard) and not padded and not (overwrites and writers.sub_axes):
+            return context.apply(table, indices, updates, indices_are_sorted=False, unique_indices=False)
 
-        points = Points(addressing, local.operand(0), placed, indices)
-        route = routing.route(local, points, points.inside | _clips(op))
-        if contested:
-            return _overwrite(writers, route, points, table, points.to_rows(updates))
+        lookups = Lookups(addressing, context.operand(0), shard, indices)
+        access = lookup_factors.access(context, lookups, lookups.inside | _clips(op))
+        if overwrites:
+            return _overwrite(writers, access, lookups, table, lookups.to_rows(updates))
         kind = _KINDS[op.name]
-        return route.write(partial(points.write, kind.scatter), table, route.merge(points.to_rows(updates), kind.merge))
+        rows = access.merge(lookups.to_rows(updates), kind.merge)
+        return access.write(partial(lookups.write, kind.scatter), table, rows)
 
     linear = [[0, 2]] if reduce_op is ReduceOp.SUM else []
     return Rule([table_dims, index_dims, update_dims], [table_dims], reduce_op, linear, lower=lower)
 
 
 def _clips(op: Op) -> bool:
+    """Returns whether an index that is out of bounds is clamped, and its update not dropped."""
     return op.params["mode"] == lax.GatherScatterMode.CLIP
 
 
-def _free_factors(op: Op, addressing: Addressing) -> dict[int, Factor | None]:
-    if not addressing.searched:
+def _update_factors(op: Op, addressing: Addressing) -> dict[int, Factor | None]:
+    """Returns the factors that split the updates but not the table.
+
+    Overwriting prices the all-reduce of `_overwrite`.
+    """
+    if not addressing.looked_up:
         return dict.fromkeys(addressing.free)
-    turn_bytes = 4 * math.prod(addressing.table.shape[dim] for dim in (*addressing.searched, *addressing.paired))
+    order_bytes = 4 * math.prod(addressing.table.shape[dim] for dim in (*addressing.looked_up, *addressing.batching))
 
-    def compare_turns(num_shards: int) -> float:
-        return 2 * turn_bytes * (num_shards - 1) / (addressing.indices.type.bytes + addressing.slices.type.bytes)
+    def compare_orders(num_shards: int) -> float:
+        return 2 * order_bytes * (num_shards - 1) / (addressing.indices.type.bytes + addressing.slices.type.bytes)
 
-    moved = compare_turns if op.name == "scatter" else None
+    comm_fraction = compare_orders if op.name == "scatter" else None
     if op.name in ("scatter-min", "scatter-max") and jnp.issubdtype(addressing.table.dtype, jnp.complexfloating):
-        moved = lambda num_shards: math.inf  # noqa: E731 (engines do not order complex numbers)
-    return {dim: Factor(addressing.slices.shape[dim], moved) for dim in addressing.free}
+        comm_fraction = lambda num_shards: math.inf  # noqa: E731 (backends do not order complex numbers)
+    return {dim: Factor(addressing.slices.shape[dim], comm_fraction) for dim in addressing.free}
 
 
-def _overwrite(writers: Group, route: Route | Stay, points: Points, table: jax.Array, rows: jax.Array) -> jax.Array:
-    """Beside each row of the table we note the latest turn that wrote it, so the order of arrival does not matter."""
+def _overwrite(
+    writers: DeviceGroup, access: RemoteAccess | LocalAccess, lookups: Lookups, table: jax.Array, rows: jax.Array
+) -> jax.Array:
+    """Writes updates over rows so that the last in the original order wins, wherever and whenever it arrives.
 
-    def write(state: Any, addresses: jax.Array, rows: jax.Array, turns: jax.Array) -> Any:
+    Beside each row we keep the order (`Lookups.order`) of the latest update that wrote it. If several `writers` have
+    copies of the table, an all-reduce of those numbers shows whose update was last. The others zero that row, so that
+    the copies can be combined by a bitwise OR.
+    """
+
+    def write(state: Any, addresses: jax.Array, rows: jax.Array, orders: jax.Array) -> Any:
         table, latest = state
-        latest = points.write(lax.scatter_max, latest, addresses, turns)
-        wins = (points.read(latest, addresses) == turns).ravel()
-        return points.write(lax.scatter, table, where_rows(wins, addresses, -1), rows), latest
+        latest = lookups.write(lax.scatter_max, latest, addresses, orders)
+        wins = (lookups.read(latest, addresses) == orders).ravel()
+        return lookups.write(lax.scatter, table, where_rows(wins, addresses, -1), rows), latest
 
-    turns = points.order().reshape(-1, *[1] * len(points.row_shape))
-    never = jnp.full([size if dim in points.coordinates else 1 for dim, size in enumerate(table.shape)], -1, np.int32)
-    table, latest = route.write(write, (table, never), rows, turns)
+    orders = lookups.order().reshape(-1, *[1] * len(lookups.row_shape))
+    never = jnp.full([size if dim in lookups.coordinates else 1 for dim, size in enumerate(table.shape)], -1, np.int32)
+    table, latest = access.write(write, (table, never), rows, orders)
     if not writers.sub_axes:
         return table
     overall = writers.all_reduce(latest, ReduceOp.MAX)
@@ -119,6 +140,7 @@ def _overwrite(writers: Group, route: Route | Stay, points: Points, table: jax.A
 
 @decomposition(*_KINDS)
 def simpler_scatter(op: Op) -> Callable[..., Any] | None:
+    """Rewrites scatters that the rule does not handle, such as those of typed keys, of nothing, or of one slice."""
     addressing = Addressing.of(op)
     if addressing.table.type.size == 0 or addressing.slices.type.size == 0:
         return lambda table, indices, updates: table
@@ -139,7 +161,10 @@ def simpler_scatter(op: Op) -> Callable[..., Any] | None:
 
 
 def _with_one_index(op: Op, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
-    """XLA loses updates whose index vector is empty. So the table gets a dimension of size 1 for them to index."""
+    """Rewrites a scatter whose index vector is empty, since XLA loses updates of those.
+
+    It adds a dimension to index.
+    """
     numbers = op.params["dimension_numbers"]
     numbers = numbers._replace(
         inserted_window_dims=(*numbers.inserted_window_dims, table.ndim), scatter_dims_to_operand_dims=(table.ndim,)
@@ -149,7 +174,10 @@ def _with_one_index(op: Op, table: jax.Array, indices: jax.Array, updates: jax.A
 
 
 def _apply_once_per_hit(op: Op, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
-    """`x.at[i].apply(f)` has no partial form, but the number of times that it hits each element has."""
+    """Rewrites `x.at[i].apply(f)` as a count of each element's hits, and a loop that applies `f` that often.
+
+    Partial results of an arbitrary `f` cannot be combined, but partial counts can.
+    """
     numbers, mode = op.params["dimension_numbers"], op.params["mode"]
     hits = lax.scatter_add(
         jnp.zeros(table.shape, np.int32), indices, jnp.ones(updates.shape, np.int32), numbers, mode=mode

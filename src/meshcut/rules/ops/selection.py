@@ -1,4 +1,8 @@
-"""Reductions that no reduce_op describes. Each device finds its candidates, and small groups merge them in stages."""
+"""Defines the rules for reductions that no `ReduceOp` describes: `argmax`, `top_k`, and `lax.reduce` with any function.
+
+Each device reduces its own block to a few candidates, and the rule itself then merges those among the devices. So the
+results are complete, and never partial.
+"""
 
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -12,31 +16,37 @@ from jax.extend.core import jaxpr_as_fun
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import AnyOf, Dim, Factor, Rule
-from meshcut.rules.helpers.groups import Group, blocks_sent_in_stages
-from meshcut.rules.helpers.regroup import with_dims
+from meshcut.rules.helpers.groups import DeviceGroup, blocks_sent_in_stages
+from meshcut.rules.helpers.regroup import resized, with_dims
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp, Transfer, ceil_div
 from meshcut.target import Work, WorkKind
 
 _MOST_CANDIDATES = 1 << 15
-"""Every device holds all k results of a merge. For a larger k we sort instead, which splits them."""
+"""The largest k for which `top_k` merges candidates. A device holds all k of a row, so a larger k becomes a sort."""
 _PIECE = 1 << 16
+"""The length of the pieces in which a long row is ranked."""
 
 
 def _factors(
     op: Op, axes: Sequence[int], candidate_bytes: int, sets_sent: Callable[[int], float] = blocks_sent_in_stages
 ) -> list[Dim]:
-    """`candidate_bytes` is the size of one set of candidates for the whole result."""
+    """Returns a factor for each dimension of the operand. Those of the reduced `axes` price the merge.
+
+    `candidate_bytes` is the size of one set of candidates for the whole result. `sets_sent` gives, for a number of
+    shards, how many such sets each device sends.
+    """
     operand_bytes = max(sum(operand.type.bytes for operand in op.operands), 1)
 
-    def moved(num_shards: int) -> float:
+    def comm_fraction(num_shards: int) -> float:
         return sets_sent(num_shards) * candidate_bytes * num_shards / operand_bytes
 
-    return [Factor(size, moved if dim in axes else None) for dim, size in enumerate(op.operands[0].shape)]
+    return [Factor(size, comm_fraction if dim in axes else None) for dim, size in enumerate(op.operands[0].shape)]
 
 
-def _along(local: ShardContext, axes: Sequence[int]) -> Group:
-    return Group(local, tuple(sub_axis for axis in axes for sub_axis in local.operand().sharding.dims[axis]))
+def _devices_along(context: ShardContext, axes: Sequence[int]) -> DeviceGroup:
+    """Returns the group of devices that split these axes of the operand."""
+    return DeviceGroup(context, tuple(sub_axis for axis in axes for sub_axis in context.operand().sharding.dims[axis]))
 
 
 @rule("reduce")
@@ -56,16 +66,16 @@ def reduce_by_function(op: Op) -> Rule:
         chosen = (lax.select(right_is_real, lax.select(left_is_real, both, b), a) for both, a, b in choices)
         return [left_is_real | right_is_real, *chosen]
 
-    def lower(local: ShardContext, *operands: jax.Array) -> Any:
-        blocks, initial, group = operands[:count], operands[count:], _along(local, axes)
+    def lower(context: ShardContext, *operands: jax.Array) -> Any:
+        blocks, initial, group = operands[:count], operands[count:], _devices_along(context, axes)
         if group.size == 1:
-            return local.apply(*operands)
-        is_real, nothing = local.operand().mask(jnp.ones(blocks[0].shape, bool), axes, False), [np.False_, *initial]
-        flagged = lax.reduce([is_real, *blocks], nothing, combine, axes)
+            return context.apply(*operands)
+        is_real, neutral = context.operand().mask(jnp.ones(blocks[0].shape, bool), axes, False), [np.False_, *initial]
+        flagged = lax.reduce([is_real, *blocks], neutral, combine, axes)
         for stage in group.stages():
-            flagged = lax.reduce([stage.all_gather(x) for x in flagged], nothing, combine, [0])
+            flagged = lax.reduce([stage.all_gather(x) for x in flagged], neutral, combine, [0])
         start = [jnp.broadcast_to(x, flagged[0].shape) for x in (jnp.ones((), bool), *initial)]
-        return lax.reduce([jnp.stack(pair) for pair in zip(start, flagged, strict=True)], nothing, combine, [0])[1:]
+        return lax.reduce([jnp.stack(pair) for pair in zip(start, flagged, strict=True)], neutral, combine, [0])[1:]
 
     kept = [factor for dim, factor in enumerate(dims) if dim not in axes]
     return Rule([dims] * count + [[]] * count, [kept] * count, lower=lower)
@@ -73,28 +83,32 @@ def reduce_by_function(op: Op) -> Rule:
 
 @rule("argmax", "argmin")
 def arg_extreme(op: Op) -> Rule:
-    """Finds the best value, and then the first position that has it. A NaN spreads, so then only NaNs can win."""
+    """Splits `argmax` and `argmin` with two all-reduces: of the best value, and of the first position that has it.
+
+    If any device has a NaN then the best value is NaN, which equals nothing. So a device with a NaN counts as a winner,
+    and the first NaN wins, as on one device.
+    """
     (axis,), operand, result = op.params["axes"], op.operands[0], op.results[0]
     candidate_bytes = result.type.size * (operand.dtype.itemsize + result.dtype.itemsize)
     dims = _factors(op, [axis], candidate_bytes, sets_sent=lambda num_shards: 2 * (num_shards - 1) / num_shards)
     reduce_op = ReduceOp.MAX if op.name == "argmax" else ReduceOp.MIN
     worst = identity(reduce_op, operand.dtype)
 
-    def lower(local: ShardContext, block: jax.Array) -> jax.Array:
-        placed = local.operand()
-        if placed.num_shards(axis) == 1:
-            return local.apply(block)
-        block = placed.mask(block, [axis], worst)
-        found = local.apply(block, index_dtype=np.dtype(np.int32))
-        best, position = _pick(block, found, axis), found + placed.start(axis)
-        group = _along(local, [axis])
+    def lower(context: ShardContext, block: jax.Array) -> jax.Array:
+        shard = context.operand()
+        if shard.num_shards(axis) == 1:
+            return context.apply(block)
+        block = shard.mask(block, [axis], worst)
+        found = context.apply(block, index_dtype=np.dtype(np.int32))
+        best, position = _take(block, found, axis), found + shard.start(axis)
+        group = _devices_along(context, [axis])
         has_won = (best == group.all_reduce(best, reduce_op)) | jnp.isnan(best)
         return group.all_reduce(jnp.where(has_won, position, operand.shape[axis]), ReduceOp.MIN).astype(result.dtype)
 
     return Rule([dims], [dims[:axis] + dims[axis + 1 :]], lower=lower)
 
 
-def _pick(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
+def _take(array: jax.Array, index: jax.Array, axis: int) -> jax.Array:
     return jnp.take_along_axis(array, jnp.expand_dims(index, axis), axis, mode="clip").squeeze(axis)
 
 
@@ -113,25 +127,26 @@ def top_k(op: Op) -> Rule:
     dims: list[Any] = _factors(op, [axis], candidate_bytes)
     staged = dims[axis]
 
-    def moved(num_shards: int) -> float:
+    def comm_fraction(num_shards: int) -> float:
         return (num_shards - 1) * candidate_bytes / max(operand.type.bytes, 1)
 
     # Each of these factors splits the operand along the axis, and the results along a dimension of rows.
     rows = {dim: min(size, operand.shape[axis]) for dim, size in enumerate(operand.shape) if dim != axis}
-    exchanged = {dim: Factor(size, moved) for dim, size in rows.items() if size > 1}
+    exchanged = {dim: Factor(size, comm_fraction) for dim, size in rows.items() if size > 1}
     result = [AnyOf((factor, exchanged[dim])) if dim in exchanged else factor for dim, factor in enumerate(dims)]
     dims[axis], result[axis] = AnyOf((staged, *exchanged.values())), None
 
-    def lower(local: ShardContext, block: jax.Array) -> Any:
-        placed, group = local.operand(), Group(local, local.sub_axes(staged))
-        values, positions = _best(placed.mask(block.astype(dtype), [axis], _lowest(dtype)), k, axis)
-        positions += placed.start(axis)
-        if placed.num_shards(axis) > group.size:
-            total = values.shape[axis] * placed.num_shards(axis)
-            source = with_dims(placed, axis, 1, [total], [placed.sharding.dims[axis]])
-            target = with_dims(local.result(), axis, 1, [total], [group.sub_axes])
-            exchange = Transfer(source.shape, source.sharding, target.sharding)
-            values, positions = _merge(local.transfer(exchange, values), local.transfer(exchange, positions), k, axis)
+    def lower(context: ShardContext, block: jax.Array) -> Any:
+        shard, group = context.operand(), DeviceGroup(context, context.sub_axes(staged))
+        values, positions = _best(shard.mask(block.astype(dtype), [axis], _lowest(dtype)), k, axis)
+        positions += shard.start(axis)
+        if shard.num_shards(axis) > group.size:
+            total = values.shape[axis] * shard.num_shards(axis)
+            source = resized(shard, axis, total)
+            destination = with_dims(context.result(), axis, 1, [total], [group.sub_axes])
+            exchange = Transfer(source.shape, source.sharding, destination.sharding)
+            values, positions = context.transfer(exchange, values), context.transfer(exchange, positions)
+            values, positions = _merge(values, positions, k, axis)
         for stage in group.stages():
             values, positions = (jnp.concatenate(stage.all_gather(x), axis) for x in (values, positions))
             values, positions = _merge(values, positions, k, axis)
@@ -147,15 +162,17 @@ def _merge(values: jax.Array, positions: jax.Array, k: int, axis: int) -> tuple[
 
 
 def _best(candidates: jax.Array, k: int, axis: int) -> tuple[jax.Array, jax.Array]:
-    """At most k. XLA's scratch is many times the length of a line, so a long line goes in pieces."""
+    """Returns the k largest values along an axis and their positions, or all of them if there are fewer.
+
+    XLA's scratch memory is many times the length of a row, so a long row is ranked in pieces.
+    """
     length, piece = candidates.shape[axis], max(_PIECE, 8 * k)
     if length <= 2 * piece:
         return lax.top_k(candidates, min(k, length), axis=axis)
     padding = [(0, -length % piece if dim == axis else 0, 0) for dim in range(candidates.ndim)]
     before, after = candidates.shape[:axis], candidates.shape[axis + 1 :]
-    pieces = lax.pad(candidates, _lowest(candidates.dtype), padding).reshape(
-        *before, ceil_div(length, piece), piece, *after
-    )
+    padded = lax.pad(candidates, _lowest(candidates.dtype), padding)
+    pieces = padded.reshape(*before, ceil_div(length, piece), piece, *after)
     values, positions = lax.top_k(pieces, k, axis=axis + 1)
     positions += piece * lax.broadcasted_iota(np.int32, positions.shape, axis)
     return _merge(lax.collapse(values, axis, axis + 2), lax.collapse(positions, axis, axis + 2), k, axis)
@@ -170,7 +187,7 @@ def _comparable(dtype: Any) -> np.dtype:
 
 
 def _lowest(dtype: Any) -> np.ndarray:
-    """top_k orders floats by their bits, which puts a NaN with every bit set below minus infinity."""
+    """Returns a value that `top_k` ranks last. It orders floats by their bits, so that is a NaN with every bit set."""
     if jnp.issubdtype(dtype, jnp.floating):
         return np.asarray(-1, f"int{8 * dtype.itemsize}").view(dtype)
     return identity(ReduceOp.MAX, dtype)
@@ -178,6 +195,7 @@ def _lowest(dtype: Any) -> np.ndarray:
 
 @decomposition("top_k")
 def top_k_by_sorting(op: Op) -> Callable[..., Any] | None:
+    """Rewrites a `top_k` with a very large k as a sort and a slice, whose results can be split along the axis."""
     k, axis = op.params["k"], op.params["axis"]
 
     def by_sorting(x: jax.Array) -> list[jax.Array]:
@@ -194,7 +212,10 @@ def top_k_by_sorting(op: Op) -> Callable[..., Any] | None:
 
 @decomposition("approx_top_k")
 def exact_top_k(op: Op) -> Callable[..., Any]:
-    """The exact answer meets any recall target, and is what JAX gives on anything but a TPU."""
+    """Rewrites `approx_max_k` and `approx_min_k` as `top_k`.
+
+    That meets any recall target, and JAX does it off TPUs too.
+    """
     axis, sign = op.params["reduction_dimension"], jnp.positive if op.params["is_max_k"] else jnp.negative
 
     def exact(x: jax.Array) -> tuple[jax.Array, jax.Array]:

@@ -1,4 +1,4 @@
-"""Primitives that only stand for other code, or for no work at all."""
+"""Decomposes the primitives that only wrap other JAX code, or that compute nothing."""
 
 from collections.abc import Callable
 from functools import partial
@@ -17,16 +17,21 @@ _BODIES = {
     "remat_opt": "fwd_jaxpr",
     "custom_partitioning": "call",
 }
+"""For each wrapper, the name of the parameter that holds its jaxpr."""
 
 
 @decomposition(*_BODIES)
 def body(op: Op) -> Callable[..., Any]:
+    """Replaces a wrapper by the code that it wraps."""
     return jaxpr_as_fun(op.params[_BODIES[op.name]])
 
 
 @decomposition("custom_linear_solve")
 def solver(op: Op) -> Callable[..., Any]:
-    """The operands are the constants of four functions and then the right-hand side. Only `solve` runs."""
+    """Replaces `custom_linear_solve` by its `solve` function.
+
+    Its operands are four functions' constants, and then `b`.
+    """
     lengths, solve = op.params["const_lengths"], jaxpr_as_fun(op.params["jaxprs"].solve)
     first = lengths.matvec + lengths.vecmat
     return lambda *operands: solve(*operands[first : first + lengths.solve], *operands[sum(lengths) :])
@@ -34,10 +39,11 @@ def solver(op: Op) -> Callable[..., Any]:
 
 @decomposition("scaled_dot")
 def scale_then_dot(op: Op) -> Callable[..., Any]:
+    """Replaces a block-scaled matmul by JAX's own code for it, which scales the operands and then multiplies."""
     return partial(jax_compat.scaled_dot, **op.params)
 
 
 @decomposition("empty", "empty2")
 def zeros(op: Op) -> Callable[..., Any]:
-    """Uninitialised memory would make results differ from run to run."""
+    """Replaces an uninitialized array by zeros, so that results are the same in every run."""
     return lambda: lax.full(op.results[0].shape, 0, op.results[0].dtype)

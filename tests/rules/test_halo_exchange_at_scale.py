@@ -1,4 +1,4 @@
-"""On 512 devices, each holds about a 512th, whichever dimension is split. These tests only compile."""
+"""Checks that on 512 devices each holds about a 512th of an operation with halos. These tests only compile."""
 
 from functools import partial
 

@@ -1,4 +1,4 @@
-"""Gathers and scatters whose table and indices are split over the same devices."""
+"""Checks gathers and scatters whose table and indices are split over the same devices."""
 
 import jax
 import numpy as np
@@ -32,13 +32,14 @@ PATTERNS = {
 """Indices, and the most rounds that they may take. Only an owner with much to do needs more than one."""
 
 
-def routed_program(function, arguments, mesh=MESH):
+def all_to_all_program(function, arguments, mesh=MESH):
+    """Returns a program in which every gather and scatter uses all-to-all lookups over the whole mesh."""
     problem = problem_of(function, arguments, mesh)
 
     def strategy(rule):
         rows = rule.operands[0][0] if rule.operands and rule.operands[0] else None
-        routed = rows[-1] if isinstance(rows, AnyOf) else None
-        return tuple(problem.mesh.sub_axes if slot is routed else () for slot in (*rule.factors, *rule.linear))
+        shared = rows[-1] if isinstance(rows, AnyOf) else None
+        return tuple(problem.mesh.sub_axes if slot is shared else () for slot in (*rule.factors, *rule.linear))
 
     return partition(problem.sharded([strategy(node.rule) for node in problem.nodes], Target()))
 
@@ -63,7 +64,7 @@ def test_answers_and_rounds(name, pattern, rounds):
     indices, most_rounds = PATTERNS[pattern]
     table, rows = RNG.integers(-1000, 1000, (2, ROWS, 2), np.int32)
     arguments = table, indices.astype(np.int32), rows
-    got = run_poisoned(routed_program(CALLS[name], arguments), arguments)
+    got = run_poisoned(all_to_all_program(CALLS[name], arguments), arguments)
     assert_all_close(got, run_on_one_device(CALLS[name], arguments), None, pattern)
     assert 1 <= max(rounds) <= most_rounds
 
@@ -76,6 +77,6 @@ def test_several_rounds_on_workers():
     table, rows = RNG.integers(-1000, 1000, (2, ROWS, 2), np.int32)
     arguments = table, PATTERNS["one owner"][0].astype(np.int32), rows
     with LocalPool() as workers:
-        program = routed_program(both, arguments, {"x": 2, "y": 3})
+        program = all_to_all_program(both, arguments, {"x": 2, "y": 3})
         got = run_on_workers(program, arguments, Target(devices_per_machine=3), workers)
     assert_all_close(got, run_on_one_device(both, arguments), None, "on workers")

@@ -1,4 +1,4 @@
-"""The geometry of the range exchange against brute force, and the code that it emits when splits are even."""
+"""Checks the geometry of halos against brute force, and the code that is emitted when splits are even."""
 
 import itertools
 import random
@@ -10,11 +10,11 @@ import pytest
 from jax import lax
 
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.rules import ShardContext, expand, rule_for
+from meshcut.rules import ShardContext, decomposition_for, rule_for
 from meshcut.rules.helpers.halo import Sweep, positions_moved
 from meshcut.sharding import Mesh, Window, ceil_div
 
-WAYS = 4
+NUM_SHARDS = 4
 
 
 def test_traffic_counts_the_busiest_device():
@@ -35,22 +35,23 @@ def test_every_step_reads_the_same_positions_locally():
         (-3, 0, 5), (1, 2, 3), (1, 4), (1, 2, 3, 4), (2, 3, 7)
     ):
         sweep = Sweep(20, 11, low, stride, extent, dilation)
-        reach, own = sweep.reach(num_shards), ceil_div(sweep.steps, num_shards)
+        halo, own = sweep.halo(num_shards), ceil_div(sweep.steps, num_shards)
         for step, tap in itertools.product(range(sweep.steps), range(extent)):
             device, local_step = divmod(step, own)
-            position, hole = divmod((local_step + reach.skips[device]) * stride + tap - reach.padding[0], dilation)
-            assert (reach.window.starts[device] + position, hole) == divmod(step * stride + tap - low, dilation), sweep
-            assert hole or 0 <= position < reach.window.size, sweep
+            position, hole = divmod((local_step + halo.skips[device]) * stride + tap - halo.padding[0], dilation)
+            assert (halo.window.starts[device] + position, hole) == divmod(step * stride + tap - low, dilation), sweep
+            assert hole or 0 <= position < halo.window.size, sweep
 
 
 def lowered(function, *shapes, dim):
-    """With `dim` of the first operand split: the primitives, the transfers, and the rule's estimate."""
+    """Splits `dim` of the first operand, and returns the emitted primitives, the transfers and the rule's estimate."""
     arguments = [jax.ShapeDtypeStruct(shape, np.float32) for shape in shapes]
-    (op,) = import_jaxpr(jax.make_jaxpr(function)(*arguments), expand).ops
+    (op,) = import_jaxpr(jax.make_jaxpr(function)(*arguments), decomposition_for).ops
     rule, transfers = rule_for(op), []
     slot = rule.ports[0].dims[dim][0]
     strategy = tuple(
-        Mesh.of({"x": WAYS}).sub_axes if index == slot else () for index in range(len(rule.factors) + len(rule.linear))
+        Mesh.of({"x": NUM_SHARDS}).sub_axes if index == slot else ()
+        for index in range(len(rule.factors) + len(rule.linear))
     )
 
     def transfer(move, block):
@@ -66,7 +67,7 @@ def lowered(function, *shapes, dim):
     ]
     names = [equation.primitive.name for equation in jax.make_jaxpr(run)(np.int32(0), *blocks).eqns]
     moved = rule.factors[slot].comm_fraction
-    return names, transfers, moved(WAYS) if moved else 0
+    return names, transfers, moved(NUM_SHARDS) if moved else 0
 
 
 def pool(x, window, stride, padding):

@@ -1,4 +1,4 @@
-"""Hard cases for the operations that exchange ranges, with the whole mesh forced onto the dimension they act on."""
+"""Checks hard cases of the operations that exchange halos, with the whole mesh on the dimension that they act on."""
 
 from functools import partial
 
@@ -20,7 +20,7 @@ def numbers(*shape, dtype=np.float32):
 
 
 def acting_strategy(rule, sub_axes):
-    """The largest factor that must communicate, or that a result lacks, gets all parts that its majors leave."""
+    """Gives as many sub-axes as possible to the largest factor that must communicate, or that a result lacks."""
     strategy = [()] * (len(rule.factors) + len(rule.linear))
     acting = [
         slot for slot, factor in enumerate(rule.factors) if factor.comm_fraction or slot in rule.ports[-1].partial
