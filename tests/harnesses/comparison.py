@@ -29,11 +29,21 @@ def assert_agree(
     if harness.group_name == "approx_top_k":
         _assert_indices_hold_the_values(operands[0], *got, details)
         got, wanted = got[:1], wanted[:1]
+    if harness.group_name == "sort" and not harness.params["is_stable"] and len(got) > 1:
+        keys = harness.params["num_keys"]
+        assert_all_close(got[:keys], wanted[:keys], 0, details)
+        got, wanted = (_with_ties_in_order(side, harness.params["dimension"]) for side in (got, wanted))
     got, wanted = ([without_complex_infinities(array) for array in side] for side in (got, wanted))
     assert_all_close(got, wanted, None, details)
 
 
+def _with_ties_in_order(arrays: Sequence[np.ndarray], axis: int) -> list[np.ndarray]:
+    """Sorts by all the arrays, since an unstable sort leaves open the order of the elements that have equal keys."""
+    order = np.lexsort(arrays[::-1], axis)
+    return [np.take_along_axis(array, order, axis) for array in arrays]
+
+
 def _assert_indices_hold_the_values(operand: Any, values: np.ndarray, indices: np.ndarray, details: str) -> None:
-    """`approx_max_k` does not say which of several equal elements it returns, or in what order."""
+    """Checks `approx_max_k`, which does not say which of several equal elements it returns, or in what order."""
     assert (jnp.take_along_axis(operand, indices, axis=-1) == values).all(), details
     assert np.diff(np.sort(indices)).all(), f"an index is repeated in {details}"

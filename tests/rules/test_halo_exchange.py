@@ -12,6 +12,7 @@ from meshcut import sharding
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
 from meshcut.spmd import partition
 from meshcut.spmd.verifier import verify
+from meshcut.target import Target
 from tests.support import partitioned
 
 
@@ -40,7 +41,7 @@ def split_where_it_acts(function, arguments, num_shards):
     problem = partitioned.problem_of(function, arguments, {"x": num_shards})
     strategies = [acting_strategy(node.rule, problem.mesh.sub_axes) for node in problem.nodes]
     assert any(map(any, strategies))
-    program = partition(problem.sharded(strategies, sharding.Target()))
+    program = partition(problem.sharded(strategies, Target()))
     verify(program)
     return VirtualMesh(program, poison_padding, partitioned.QUICK_COMPILE)
 

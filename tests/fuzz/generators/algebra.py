@@ -76,7 +76,7 @@ def solve(d: Draws) -> None:
     d.apply(lambda a, b: linalg.triangular_solve(a, b, **options), a, b, rounds=True, bound=16)
 
 
-@generator("ragged_dot_general", weight=1.5)
+@generator("ragged_dot_general", weight=1.5, finite_only=True)
 def ragged_dot(d: Draws) -> None:
     left = d.array(FLOATS, rank=2)
     (rows, depth), groups, columns = left.shape, d.size(7), d.size(8)
