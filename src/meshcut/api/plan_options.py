@@ -25,6 +25,8 @@ class PlanOptions(TypedDict, total=False):
     """The hardware that the plan is priced for. By default it has typical figures for CPU machines."""
     engine: str
     """Which backend runs the program: "native", which is the default, or "jax"."""
+    ignore_constraints: bool
+    """Whether to ignore the sharding constraints and partitioning metadata in the model's code."""
     replay: bytes | None
     """The contents of a file that `Plan.save` wrote. That plan is then used, and there is no search."""
 
@@ -48,7 +50,12 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
     """
     if unknown := sorted(given.keys() - PlanOptions.__annotations__.keys()):
         raise BadInput(f"There is no option `{unknown[0]}`. Choose among: {', '.join(PlanOptions.__annotations__)}.")
-    return {"memory": parse_cap(given.get("memory", "job")), "target": _target(given), "replay": given.get("replay")}
+    return {
+        "memory": parse_cap(given.get("memory", "job")),
+        "target": _target(given),
+        "ignore_constraints": given.get("ignore_constraints", False),
+        "replay": given.get("replay"),
+    }
 
 
 def _target(given: PlanOptions) -> Target:

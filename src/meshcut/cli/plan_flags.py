@@ -37,6 +37,9 @@ class PlanFlags:
     ] = None
     links: Annotated[Path | None, _flag("--links", "A JSON file that describes the machines' links.")] = None
     engine: Annotated[str, _flag("--engine", "native or jax.")] = "native"
+    ignore_constraints: Annotated[
+        bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
+    ] = False
     replay: Annotated[Path | None, _flag("--plan", "Replay a plan from `meshcut plan --save`.")] = None
 
     def option_fields(self) -> dict[str, Any]:
@@ -74,5 +77,6 @@ class PlanFlags:
             workers_per_machine=self.workers_per_machine,
             target=read_links(self.links) if self.links else None,
             engine=self.engine,
+            ignore_constraints=self.ignore_constraints,
             replay=read_file(self.replay, "--plan"),
         )

@@ -45,7 +45,8 @@ def _without_garbage_collection() -> Iterator[None]:
 @_without_garbage_collection()
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
-    return _compile(trace_job(job), Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
+    functions = trace_job(job, options.ignore_constraints)
+    return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
 def compile_function(
@@ -57,7 +58,7 @@ def compile_function(
     options: Options = Options(),
 ) -> Compiled:
     """Compiles a plain function for the shapes of `arguments`. In the bundle it is named "call"."""
-    traced = trace_function(function, arguments, mesh, in_shardings, out_shardings)
+    traced = trace_function(function, arguments, mesh, in_shardings, out_shardings, options.ignore_constraints)
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 

@@ -34,7 +34,8 @@ def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> di
         raise BadInput(f"There cannot be {devices} devices. Ask for 1 or more.")
     job = load_job(spec, Mesh.of({OWN_AXIS: devices}).sizes)
     axes = axes_named_by(job) or [OWN_AXIS]
-    step = trace_job(replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices}))["step"]
+    job = replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices})
+    step = trace_job(job, options.ignore_constraints)["step"]
     constrained = [axis for op in step.graph.walk() if isinstance(op, Constrain) for axis in op.spec.axes]
     axes = list(dict.fromkeys([*axes_named_by(job), *constrained])) or [OWN_AXIS]
     cap_bytes = options.cap_bytes(job.memory_per_device)

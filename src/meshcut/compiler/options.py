@@ -18,6 +18,8 @@ class Options:
     """The instruction set and kernels to compile for. None takes the best that this machine has."""
     replay: bytes | None = None
     """An earlier `Compiled.plan_file` to use in place of a search. It brings its own target."""
+    ignore_constraints: bool = False
+    """Whether to drop the sharding constraints in the code, so that only the annotations of arguments bind the plan."""
     cache: bool = True
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:

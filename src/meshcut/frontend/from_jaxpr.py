@@ -5,23 +5,23 @@ have few cases to handle:
 
 - Calls (`jit`, `custom_vjp`, `jax.checkpoint` and so on) are inlined, since differentiation is already done.
 - `scan`, `while` and `cond` become the typed operations of ir/control_flow.py.
-- Every way to ask for a sharding becomes a `Constrain`.
+- Every way to ask for a sharding becomes a `Constrain`, unless placement.py finds that it means nothing.
 - Primitives that return their operand unchanged are dropped.
 - A primitive that has a decomposition is replaced by the simpler operations that it decomposes into.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import jax
 import numpy as np
 from jax.extend.core import ClosedJaxpr, Jaxpr, Literal
-from jax.sharding import NamedSharding
 
 from meshcut.errors import BadInput
 from meshcut.frontend.batched_while import with_scalar_test
 from meshcut.frontend.constants import ConstantFolder
-from meshcut.frontend.placement import ignored_request, is_constraint, platform_branch
+from meshcut.frontend.placement import ConstraintPolicy, ignored_request, platform_branch
 from meshcut.frontend.sources import source_of
 from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
@@ -73,6 +73,7 @@ def import_jaxpr(
     decomposer: Decomposer,
     platform: str = "cpu",
     warn: Callable[[str], None] = lambda message: None,
+    constraints: ConstraintPolicy = ConstraintPolicy(),
 ) -> Region:
     """Returns the jaxpr as a graph.
 
@@ -80,7 +81,8 @@ def import_jaxpr(
     is ignored. Raises BadInput for what workers cannot run, such as a host callback.
     """
     warn_if_untested()
-    return _Importer(decomposer, ConstantFolder(), platform, warn).region(to_plain_jaxpr(jaxpr), Source())
+    importer = _Importer(decomposer, ConstantFolder(), platform, warn, constraints)
+    return importer.region(to_plain_jaxpr(jaxpr), Source())
 
 
 def _new_value(aval: Any) -> Value:
@@ -95,19 +97,23 @@ def _constant(array: Any, aval: Any) -> Value:
     return value
 
 
+@dataclass
 class _Importer:
     """Builds the operations of one region. Each loop body or branch gets an importer of its own.
 
     The methods that add an operation return the values that stand for its results from then on.
     """
 
-    def __init__(self, decomposer: Decomposer, folder: ConstantFolder, platform: str, warn: Callable[[str], None]):
-        self.decomposer, self.folder, self.platform, self.warn = decomposer, folder, platform, warn
-        self.ops: list[Op] = []
+    decomposer: Decomposer
+    folder: ConstantFolder
+    platform: str
+    warn: Callable[[str], None]
+    constraints: ConstraintPolicy
+    ops: list[Op] = field(default_factory=list)
 
     def region(self, jaxpr: ClosedJaxpr, caller: Source, invariant: Sequence[Value] = ()) -> Region:
         """Converts a jaxpr to a new region, whose leading parameters always equal the outer values `invariant`."""
-        inner = _Importer(self.decomposer, self.folder, self.platform, self.warn)
+        inner = replace(self, ops=[])
         params = [_new_value(var.aval) for var in jaxpr.jaxpr.invars]
         self.folder.copy(invariant, params)
         return Region(params, inner.ops, inner.inline(jaxpr, params, caller))
@@ -174,15 +180,15 @@ class _Importer:
 
         def constrained(values: list[Value], key: str) -> list[Value]:
             shardings = op.params.get(key) or [None] * len(values)
-            return [
-                self.constrain(value, sharding, op.source) if isinstance(sharding, NamedSharding) else value
-                for value, sharding in zip(values, shardings, strict=True)
-            ]
+            return [self.constrain(value, each, op.source) for value, each in zip(values, shardings, strict=True)]
 
         results = self.inline(op.params[CALLS[op.name]], constrained(op.operands, "in_shardings"), op.source)
         return constrained(results, "out_shardings")
 
     def constrain(self, value: Value, sharding: Any, source: Source) -> Value:
+        """Adds a constraint, if `sharding` is one that binds the plan."""
+        if not self.constraints.binds(sharding):
+            return value
         spec = Spec.parse(sharding, value.rank, f"the constraint at {source}")
         return self.emit(Constrain([value], [Value(value.type)], source=source, spec=spec))[0]
 
@@ -248,10 +254,8 @@ class _Importer:
 
     def add_device_put(self, op: Op) -> list[Value]:
         """Adds a constraint for each operand that is sent to a sharding, and passes the others through."""
-        return [
-            self.constrain(value, destination, op.source) if is_constraint(destination) else value
-            for value, destination in zip(op.operands, op.params["devices"], strict=True)
-        ]
+        destinations = zip(op.operands, op.params["devices"], strict=True)
+        return [self.constrain(value, destination, op.source) for value, destination in destinations]
 
 
 STRUCTURED: dict[str, Callable[[_Importer, Op], list[Value]]] = {

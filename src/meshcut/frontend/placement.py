@@ -1,4 +1,4 @@
-"""Decides what becomes of requests about where things run: `device_put`, offloading, `platform_dependent` and so on.
+"""Decides what becomes of requests about where things run: constraints, `device_put`, offloading and so on.
 
 A `device_put` to a sharding over mesh axes is a sharding constraint, as it is in JAX. Requests for a particular device
 or for host memory change no value, and Meshcut cannot honour them. It warns, because a step that counts on host memory
@@ -6,10 +6,11 @@ may need much more on the device.
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import jax
-from jax.sharding import NamedSharding
+from jax.sharding import AbstractMesh, NamedSharding, PartitionSpec
 
 from meshcut.errors import BadInput
 from meshcut.ir.graph import Op, Source
@@ -18,12 +19,25 @@ _HINTS = {"shard_alike": "shard_alike", "layout_constraint": "with_layout_constr
 """Primitives that give XLA a hint which Meshcut drops, and the names under which users call them."""
 
 
-def is_constraint(destination: Any) -> bool:
-    """Tells whether the destination of a `device_put` says how to shard the array.
+@dataclass(frozen=True)
+class ConstraintPolicy:
+    """Decides which of the sharding constraints in the code bind the plan.
 
-    A replicated sharding on a mesh of one device does not: it only means that the code was written for one device.
+    Library code that is run on one device still builds a `Mesh`, of that one device, and constrains its arrays on it.
+    Under `jax.jit` that does nothing. Read literally, `P()` would copy the array to every device of Meshcut's mesh, so
+    a constraint on a mesh of one device is dropped.
     """
-    return isinstance(destination, NamedSharding) and (destination.mesh.size > 1 or any(destination.spec))
+
+    job_mesh: AbstractMesh | None = None
+    """The mesh that bare `PartitionSpec`s were traced under. They bind even if it has one device, so that the program
+    is the same on every mesh and a run can be resumed on a larger one."""
+    ignore_all: bool = False
+
+    def binds(self, sharding: Any) -> bool:
+        """Tells whether a constraint to this `PartitionSpec` or `NamedSharding` is kept."""
+        if self.ignore_all or not isinstance(sharding, PartitionSpec | NamedSharding):
+            return False
+        return isinstance(sharding, PartitionSpec) or sharding.mesh.size > 1 or sharding.mesh == self.job_mesh
 
 
 def ignored_request(op: Op, compute_type: str | None) -> str | None:
@@ -66,4 +80,4 @@ def _is_host_memory(destination: Any) -> bool:
 
 
 def _is_honoured(destination: Any) -> bool:
-    return destination is None or destination is jax.memory.Space.Device or is_constraint(destination)
+    return destination is None or destination is jax.memory.Space.Device or isinstance(destination, NamedSharding)

@@ -3,7 +3,7 @@
 import logging
 import warnings
 from collections.abc import Callable, Mapping, Sequence
-from functools import wraps
+from functools import partial, wraps
 from typing import Any
 
 import jax
@@ -15,44 +15,48 @@ from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.job import Job, named_leaves
+from meshcut.frontend.placement import ConstraintPolicy
 from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
 from meshcut.ir.printer import fingerprint
+from meshcut.jax_compat import abstract_mesh
 from meshcut.passes import Simplify, run_passes
 from meshcut.rules import decomposition_for
 
 logger = logging.getLogger(__name__)
 
 
-def trace_job(job: Job) -> dict[str, TracedFunction]:
+def trace_job(job: Job, ignore_constraints: bool = False) -> dict[str, TracedFunction]:
     """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 
         init        (key data)      -> state
         step        (state, batch)  -> (state, metrics)
         evaluate    (state, batch)  -> metrics               only if the job has one
 
-    Metrics are replicated. Raises BadInput if the job cannot be traced, or could not be run faithfully.
+    Metrics are replicated. `ignore_constraints` leaves the job's partition rules as the only annotations.
+    Raises BadInput if the job cannot be traced, or could not be run faithfully.
     """
+    to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints))
     key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
     from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
     init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
     state = init.result
     state_leaves = by_rules(state, job.state_rules, "state_rules")
-    functions = {"init": _to_graph(init, replicated({"key": key_data}), state_leaves)}
+    functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves)}
 
     batch = _batch_shapes(job.batch, "batch")
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = _to_graph(step, inputs, state_leaves + replicated(step.result[1]), carried=len(state_leaves))
+    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), carried=len(state_leaves))
 
     evaluate = None
     if job.evaluate and job.eval_batch:
         batch = _batch_shapes(job.eval_batch, "eval_batch")
         evaluate = make_jaxpr(job.evaluate, [state, batch], job.mesh, "evaluate")
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
-        functions["evaluate"] = _to_graph(evaluate, inputs, replicated(evaluate.result))
+        functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result))
 
     require_one_program(job, step, evaluate)
     return functions
@@ -64,21 +68,27 @@ def trace_function(
     mesh: Mapping[str, int],
     in_shardings: Any,
     out_shardings: Any,
+    ignore_constraints: bool = False,
 ) -> TracedFunction:
     """Traces a plain function for arguments like these. The shardings are pytree prefixes, as for `jax.jit`."""
     shapes = tuple(jax.tree.map(shape_of, list(arguments)))
     trace = make_jaxpr(function, shapes, mesh, getattr(function, "__name__", "the function"))
     in_shardings = tuple(in_shardings) if isinstance(in_shardings, list) else in_shardings
     inputs = by_prefix(shapes, in_shardings, "in_shardings")
-    return _to_graph(trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"))
+    constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
+    return _to_graph(constraints, trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"))
 
 
 def _to_graph(
-    trace: Trace, inputs: list[AnnotatedLeaf], outputs: list[AnnotatedLeaf], carried: int = 0
+    constraints: ConstraintPolicy,
+    trace: Trace,
+    inputs: list[AnnotatedLeaf],
+    outputs: list[AnnotatedLeaf],
+    carried: int = 0,
 ) -> TracedFunction:
     """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
     ignored: list[str] = []
-    graph = import_jaxpr(trace.jaxpr, decomposition_for, warn=ignored.append)
+    graph = import_jaxpr(trace.jaxpr, decomposition_for, warn=ignored.append, constraints=constraints)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
