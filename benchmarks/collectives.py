@@ -19,7 +19,7 @@ from meshcut.sharding import Mesh, Sharding, Transfer, num_shards
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.target import Target
 
-VARIANTS = {"default": Tuning(), "rings": Tuning(lend=False), "sleep": Tuning(spin_s=0), "tcp": Tuning()}
+VARIANTS = {"default": Tuning(), "rings": Tuning(zero_copy=False), "sleep": Tuning(spin_s=0), "tcp": Tuning()}
 Buckets = list[list[Transfer]]
 
 

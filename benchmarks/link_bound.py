@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from meshcut.backends.cpu.transport.message_plan import schedule
+from meshcut.backends.cpu.transport.message_plan import message_plan
 from meshcut.backends.executable import Bucket, Bundle, Move
 from meshcut.compiler import Options, compile_job
 from meshcut.frontend import JobSpec, load_job
@@ -25,7 +25,7 @@ def bytes_leaving(program: Program, bundle: Bundle, ranks: list[int]) -> int:
     for sending in sendings(program, bundle.target):
         dtype = np.dtype(sending.instruction.transfers[sending.position][1])
         bucket = Bucket((Move(sending.transfer, dtype.name),))
-        rounds = [each for rank in ranks for each in schedule(bucket, bundle.mesh, bundle.target, rank).rounds]
+        rounds = [each for rank in ranks for each in message_plan(bucket, bundle.mesh, bundle.target, rank).rounds]
         leaving = [send.regions for each in rounds for send in each.sends if send.peer not in ranks]
         total += sending.trips * sum(int(regions.rows[:, 2].sum()) * regions.itemsize for regions in leaving)
     return total

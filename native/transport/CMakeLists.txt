@@ -1,3 +1,3 @@
 meshcut_module(_transport
-  combine.cc generation.cc exchange.cc ffi.cc flight.cc frame.cc lane.cc module.cc regions.cc schedule.cc shared_channel.cc
-  stream.cc tcp_channel.cc)
+  collective_queue.cc ffi.cc generation.cc message_format.cc message_plan.cc module.cc pending_collective.cc
+  pending_round.cc reduce.cc regions.cc shared_channel.cc stream.cc tcp_channel.cc)

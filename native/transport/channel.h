@@ -1,4 +1,5 @@
-// An ordered stream of bytes each way between two workers. Nothing here blocks, and one thread uses it at a time.
+// A channel is an ordered stream of bytes in each direction between two workers, over TCP or shared memory. No
+// operation blocks, and only one thread may use a channel at a time.
 #pragma once
 
 #include <poll.h>
@@ -11,9 +12,10 @@
 
 namespace meshcut {
 
+// What a blocked message is waiting for: bytes to read, or room to write.
 enum class Need { kData, kRoom };
 
-// Every operation may throw a Fault if the peer has gone.
+// The interface of both kinds of channel. Any operation may throw a Fault if the peer has gone.
 class Channel {
  public:
   explicit Channel(int peer) : peer_(peer) {}
@@ -22,14 +24,16 @@ class Channel {
 
   // Takes some bytes from the cursor, and returns how many. They may be held back until flush().
   virtual size_t write(Cursor& from) = 0;
-  // Whether all that was written is on its way.
+  // Sends what write() held back, and returns whether all of it is on its way.
   virtual bool flush() = 0;
-  // Whether the memory that was written from may be changed again.
-  virtual bool settled() { return true; }
-  // After a fault: the peer must not trust what it reads from our memory any more.
+  // Returns whether the memory that was written from may be changed again. A zero-copy write holds it until the peer
+  // has read it.
+  virtual bool is_released() { return true; }
+  // Tells the peer, after a fault, that it must no longer trust what it reads from this process's memory.
   virtual void withdraw() {}
 
-  // The bytes that come next, or none if fewer than `at_least` have arrived. They last until the next call.
+  // Returns the bytes that come next, or none if fewer than `at_least` have arrived. They are valid until the next
+  // call. consume() then moves past some of them.
   virtual ConstBytes peek(size_t at_least) = 0;
   virtual void consume(size_t bytes) = 0;
   // Moves some bytes to the cursor, and returns how many.
@@ -39,20 +43,21 @@ class Channel {
     return bytes;
   }
 
-  // The checksums of all the bytes that have been written, and that have been consumed or read. They are always zero
-  // on a channel that does not leave the machine.
+  // These return the checksums of all the bytes that have been written, and that have been consumed or read. They are
+  // always zero on a channel that does not leave the machine.
   virtual uint64_t sent_checksum() const { return 0; }
   virtual uint64_t received_checksum() const { return 0; }
 
-  // Whether trying again costs so little that it can beat going to sleep.
-  virtual bool worth_spinning() const { return false; }
-  // To sleep: prepare_wait(), try once more, poll(), and pass the result to end_wait().
+  // Returns whether the peer is on this machine. Polling such a channel is cheaper than going to sleep.
+  virtual bool is_shared_memory() const { return false; }
+  // A caller that wants to sleep calls prepare_wait(), tries the operation once more, calls poll(), and passes the
+  // result to end_wait().
   virtual pollfd prepare_wait(Need need) = 0;
   virtual void end_wait(short /*events*/) {}
 
-  // A number that changes while the link works, whatever the peer is doing. None if silence would prove nothing
-  // now. This alone may be called from any thread.
-  virtual std::optional<uint32_t> sign_of_life() const { return std::nullopt; }
+  // Returns a count that grows while the link works, whatever the peer is doing, or nothing if silence would prove
+  // nothing at the moment. This is the only method that any thread may call.
+  virtual std::optional<uint32_t> packets_received() const { return std::nullopt; }
 
  protected:
   Fault closed() const { return {"closed", "rank " + std::to_string(peer_) + " closed its connection", peer_}; }
@@ -61,16 +66,19 @@ class Channel {
   int peer_;
 };
 
-// Each holds at most `budget_bytes` of memory.
+// Makes a channel over a connected TCP socket. Its buffers take at most `budget_bytes`.
 std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes);
 
-// Both ends map the same zeroed `memory`, of shared_bytes(budget_bytes).
+// Returns how much of a shared-memory channel's budget is the memory that both ends map.
 size_t shared_bytes(size_t budget_bytes);
 struct SharedOptions {
   size_t budget_bytes;
-  bool first;   // True at exactly one end.
-  bool borrow;  // Whether to read long runs straight from the peer's memory, where the kernel allows it.
+  // This is true at exactly one of the two ends.
+  bool first;
+  // Whether this end may read long runs straight from the peer's memory, where the kernel allows it.
+  bool zero_copy;
 };
+// Makes a channel to a worker on this machine. Both ends map the same zeroed `memory`, of shared_bytes(budget_bytes).
 std::unique_ptr<Channel> shared_channel(int peer, File socket, std::shared_ptr<Mapping> memory, SharedOptions options);
 
 }  // namespace meshcut

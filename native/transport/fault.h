@@ -1,4 +1,4 @@
-// How a generation ends. The first fault wins, wakes every thread that waits, and is never cleared.
+// The fault that ends a generation, and the flag through which all of the generation's threads learn of it.
 #pragma once
 
 #include <sys/eventfd.h>
@@ -13,16 +13,18 @@
 
 namespace meshcut {
 
-// Thrown inside a lane, and never beyond it. The kinds are those of engines.native.transport.Fault.
+// The reason why a generation ended. A queue throws it internally, but never to its caller. The kinds are those of
+// TransportFault in backends/cpu/transport/transport.py.
 struct Fault {
   std::string kind;
   std::string reason;
   std::optional<int> suspect;
 };
 
-class Alarm {
+// Holds a generation's first fault. Raising it wakes every thread that polls fd(), and it is never cleared.
+class AbortFlag {
  public:
-  Alarm() : event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  AbortFlag() : event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     if (event_.fd() < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
   }
 
@@ -39,7 +41,7 @@ class Alarm {
     std::lock_guard lock(mutex_);
     return fault_;
   }
-  // Readable from the first fault on.
+  // Returns a descriptor that is readable from the first fault on.
   int fd() const { return event_.fd(); }
 
  private:

@@ -15,7 +15,8 @@ struct Registry {
 };
 
 Registry& registry() {
-  static auto* instance = new Registry;  // Never destroyed: a call may still be blocked when the process exits.
+  // It is never destroyed, because a call may still be blocked when the process exits.
+  static auto* instance = new Registry;
   return *instance;
 }
 
@@ -27,7 +28,7 @@ std::shared_ptr<Generation> find_generation(Token token) {
 
 Bytes memory(ffi::AnyBuffer buffer) { return {static_cast<std::byte*>(buffer.untyped_data()), buffer.size_bytes()}; }
 
-// The first `sources` operands, then all results. The token is in neither.
+// Returns the memory of the first `sources` operands, and then of all results. The token is in neither list.
 Buffers buffers(ffi::RemainingArgs operands, size_t sources, ffi::RemainingRets results) {
   thread_local std::vector<Bytes> list;
   list.clear();
@@ -44,44 +45,48 @@ ffi::Error on_generation(Token token, Action action) {
   return {ffi::ErrorCode::kAborted, generation->fault()->reason};
 }
 
-// The operand that follows the sources.
+// Reads the flag that follows the sources. If it is false, the collective moves nothing.
 bool is_wanted(ffi::RemainingArgs operands, size_t moves) {
   return *operands.get<ffi::Buffer<ffi::PRED>>(moves)->typed_data();
 }
 
-// The results are the targets, then scratch.
+// Runs a collective on the calling thread. The results are the destinations, and then the scratch buffer.
 ffi::Error transfer(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                     uint64_t key, uint32_t site) {
   size_t moves = results.size() - 1;
   if (!is_wanted(operands, moves)) return ffi::Error::Success();
-  return on_generation(token, [&](Generation& generation) { return generation.transfer({key, site}, buffers(operands, moves, results)); });
+  return on_generation(token, [&](Generation& generation) {
+    return generation.transfer({key, site}, buffers(operands, moves, results));
+  });
 }
 
-// The results are the sources, the targets, then scratch.
+// Starts a background collective. The results are the sources, the destinations, and then the scratch buffer.
 ffi::Error begin(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results, uint64_t key,
                  uint32_t site) {
   bool wanted = is_wanted(operands, results.size() / 2);
-  return on_generation(token, [&](Generation& generation) { return generation.begin({key, site}, buffers(operands, 0, results), wanted); });
+  return on_generation(token, [&](Generation& generation) {
+    return generation.begin({key, site}, buffers(operands, 0, results), wanted);
+  });
 }
 
 ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results) {
   return on_generation(token, [&](Generation& generation) { return generation.finish(buffers(operands, 0, results)); });
 }
 
-// The results are the sources, the targets, then scratch. `table` has the five fields of each slab.
+// Opens a stream. The results are as for begin(), and `table` holds the five fields of each Slab.
 ffi::Error open_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
-                       uint32_t site, ffi::Span<const int64_t> table, bool leaves) {
+                       uint32_t site, ffi::Span<const int64_t> table, bool is_outgoing) {
   thread_local std::vector<Slab> slabs;
   slabs.clear();
   auto at = [&](size_t i) { return static_cast<uint64_t>(table[i]); };
   for (size_t i = 0; i < table.size(); i += 5) slabs.push_back({at(i), at(i + 1), at(i + 2), at(i + 3), at(i + 4)});
   return on_generation(token, [&](Generation& generation) {
     generation.stream(site).open(site, slabs, buffers(operands, 0, results));
-    return leaves || generation.stream(site).send_all(generation);
+    return is_outgoing || generation.stream(site).send_all(generation);
   });
 }
 
-// The operand before the last.
+// Reads the row number, which is the last operand but one. The last only orders the call.
 int32_t row_number(ffi::RemainingArgs operands) {
   return *operands.get<ffi::Buffer<ffi::S32>>(operands.size() - 2)->typed_data();
 }
@@ -89,18 +94,24 @@ int32_t row_number(ffi::RemainingArgs operands) {
 ffi::Error take(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                 uint32_t site) {
   Buffers rows = buffers(operands, 0, results);
-  return on_generation(token, [&](Generation& generation) { return generation.stream(site).take(generation, row_number(operands), rows); });
+  return on_generation(token, [&](Generation& generation) {
+    return generation.stream(site).take(generation, row_number(operands), rows);
+  });
 }
 
 ffi::Error give(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                 uint32_t site) {
   Buffers rows = buffers(operands, operands.size() - 2, results);
-  return on_generation(token, [&](Generation& generation) { return generation.stream(site).give(generation, row_number(operands), rows); });
+  return on_generation(token, [&](Generation& generation) {
+    return generation.stream(site).give(generation, row_number(operands), rows);
+  });
 }
 
 ffi::Error close_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                         uint32_t site) {
-  return on_generation(token, [&](Generation& generation) { return generation.stream(site).close(generation, buffers(operands, 0, results)); });
+  return on_generation(token, [&](Generation& generation) {
+    return generation.stream(site).close(generation, buffers(operands, 0, results));
+  });
 }
 
 auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
@@ -108,8 +119,9 @@ auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Toke
 XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
-XLA_FFI_DEFINE_HANDLER(kOpenStream, open_stream,
-                       signature().Attr<uint32_t>("site").Attr<ffi::Span<const int64_t>>("table").Attr<bool>("leaves"));
+XLA_FFI_DEFINE_HANDLER(
+    kOpenStream, open_stream,
+    signature().Attr<uint32_t>("site").Attr<ffi::Span<const int64_t>>("table").Attr<bool>("is_outgoing"));
 XLA_FFI_DEFINE_HANDLER(kTake, take, signature().Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kGive, give, signature().Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kCloseStream, close_stream, signature().Attr<uint32_t>("site"));

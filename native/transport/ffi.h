@@ -1,4 +1,4 @@
-// The custom calls that backends/cpu/transport/ops.py traces.
+// The XLA custom calls through which an executable runs its collectives. backends/cpu/transport/ops.py traces them.
 #pragma once
 
 #include <map>
@@ -9,10 +9,10 @@ namespace meshcut {
 
 class Generation;
 
-// From now on, calls whose token holds this number run on `generation`. Null makes them fail.
+// Makes the calls whose token holds this number run on `generation`. After a null one is bound, they fail.
 void bind_token(int32_t token, std::shared_ptr<Generation> generation);
 
-// XLA FFI handlers, by name.
+// Returns the XLA FFI handlers by name.
 std::map<std::string, void*> ffi_targets();
 
 }  // namespace meshcut

@@ -1,72 +1,86 @@
-// A worker's connections from one connect() to the first fault.
+// A generation holds a worker's connections from one connect() until the first fault. The classes nest like this:
 //
-// There are two lanes. The foreground lane runs on the calling thread. The background lane has a thread and channels
-// of its own, so a slow transfer between machines holds up neither arithmetic nor the collectives inside a machine.
+//     Generation               all of one worker's connections, with an abort flag
+//       CollectiveQueue (2)    collectives in program order, over one Channel for each peer
+//         PendingCollective    one collective, which follows the rounds of its MessagePlan
+//           PendingRound       one message to and from each peer
+//
+// The foreground queue runs on the calling thread. The background queue has its own thread and channels, so that a slow
+// transfer between machines holds up neither arithmetic nor the collectives inside a machine.
 #pragma once
 
 #include <condition_variable>
 #include <list>
 #include <thread>
 
-#include "lane.h"
+#include "collective_queue.h"
 #include "stream.h"
 
 namespace meshcut {
 
-using Schedules = std::map<uint64_t, Schedule>;  // By key.
+// The message plans of all the collectives in a program, by Call::key.
+using MessagePlans = std::map<uint64_t, MessagePlan>;
 
 struct GenerationOptions {
   Identity identity;
   int rank;
   int64_t spin_ns;
-  int64_t silence_ns;  // After which a link counts as cut.
+  // A link that is silent for this long counts as cut.
+  int64_t silence_ns;
 };
 
+// Runs one worker's collectives, and watches its links. Destroying it aborts them and closes the connections.
 class Generation {
  public:
-  Generation(GenerationOptions options, std::shared_ptr<const Schedules> schedules, Channels foreground, Channels background,
-        std::shared_ptr<Status> status);
+  Generation(GenerationOptions options, std::shared_ptr<const MessagePlans> plans, Channels foreground,
+             Channels background, std::shared_ptr<Status> status);
   ~Generation();
 
-  // Before each call of a function. Otherwise a worker that left a loop one trip early would find that trip's
-  // collective again in its next step, and the two would match.
+  // Marks the start of a call of a function, such as the step. Without it, a worker that left a loop one trip early
+  // would find that trip's collective again in its next step, and the two would match.
   void next_invocation();
 
-  // Each returns false after a fault. By then no thread uses the buffers of any collective, so they may be freed.
+  // transfer() runs a collective on the calling thread. begin() starts one in the background, and finish() waits for
+  // the one that has these buffers. Each returns false after a fault. By then no thread uses the buffers of any
+  // collective, so they may be freed.
   bool transfer(Call call, Buffers buffers);
-  bool begin(Call call, Buffers buffers, bool wanted = true);  // One that is not wanted is done at once.
+  // A collective that is not `wanted` moves nothing, and is complete at once.
+  bool begin(Call call, Buffers buffers, bool wanted = true);
   bool finish(Buffers buffers);
   Stream& stream(uint32_t first_site) { return streams_[first_site]; }
 
-  // From any thread. Nothing is sent once this has returned.
+  // Ends the generation with this fault, unless it has one already. Any thread may call it, and nothing is sent once it
+  // has returned.
   void abort(Fault fault);
-  std::optional<Fault> fault() const { return alarm_.fault(); }
+  std::optional<Fault> fault() const { return abort_flag_.fault(); }
   Progress progress() const;
 
  private:
-  struct Job {
-    const Schedule* schedule;
+  struct BackgroundCall {
+    const MessagePlan* plan;
     Call call;
     std::vector<Bytes> buffers;
-    bool launched, done;
+    bool enqueued, done;
   };
 
-  const Schedule* find(Call call, Buffers buffers);
+  const MessagePlan* find(Call call, Buffers buffers);
   bool stop();
   void run_background();
   void watch_links();
 
   const GenerationOptions options_;
-  const std::shared_ptr<const Schedules> schedules_;
+  const std::shared_ptr<const MessagePlans> plans_;
   const std::shared_ptr<Status> status_;
-  Alarm alarm_;
-  Lane foreground_, background_;
+  AbortFlag abort_flag_;
+  CollectiveQueue foreground_, background_;
   std::map<uint32_t, Stream> streams_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  File new_job_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};  // Wakes the background lane while it waits for peers.
-  std::list<Job> jobs_, spare_jobs_;                      // Finished jobs are used again, so a step allocates nothing.
+  // This wakes the background queue when a call is added while it waits for peers.
+  File new_call_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  // Finished calls are recycled, so that a step allocates nothing.
+  std::list<BackgroundCall> calls_, recycled_calls_;
   std::atomic<bool> finishing_ = false;
 
   std::thread runner_, watcher_;

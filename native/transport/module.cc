@@ -1,4 +1,5 @@
-// meshcut._transport. Its only users are in backends/cpu/, which documents what crosses this boundary.
+// The Python module meshcut._transport. Its only users are in backends/cpu/transport/, which documents the values that
+// cross this boundary.
 #include <fcntl.h>
 #include <nanobind/nanobind.h>
 #include <nanobind/ndarray.h>
@@ -7,8 +8,8 @@
 #include <nanobind/stl/vector.h>
 
 #include "checksum.h"
-#include "generation.h"
 #include "ffi.h"
+#include "generation.h"
 
 namespace nb = nanobind;
 using namespace nb::literals;
@@ -26,7 +27,7 @@ Regions to_regions(nb::handle described) {
   auto itemsize = field<size_t>(described, "itemsize");
   auto strides = field<std::vector<size_t>>(described, "strides");
   auto rows = field<nb::ndarray<const int64_t, nb::ndim<2>>>(described, "rows");
-  if (rows.shape(1) != 3 + strides.size()) throw std::invalid_argument("Bad schedule: a row has the wrong length");
+  if (rows.shape(1) != 3 + strides.size()) throw std::invalid_argument("Bad message plan: a row has the wrong length");
   Regions regions;
   std::vector<Axis> box(strides.size());
   for (size_t row = 0; row < rows.shape(0); ++row) {
@@ -37,36 +38,37 @@ Regions to_regions(nb::handle described) {
 }
 
 Receive to_receive(nb::handle described) {
-  nb::object target = described.attr("destination");
-  Combine combine = find_combine(field<std::string>(described, "dtype"), field<std::string>(described, "reduce_op"));
-  Receive receive{to_regions(target), {}, field<size_t>(target, "itemsize"), combine};
+  nb::object destination = described.attr("destination");
+  ReduceFunction reduce =
+      find_reduce_function(field<std::string>(described, "dtype"), field<std::string>(described, "reduce_op"));
+  Receive receive{to_regions(destination), {}, field<size_t>(destination, "itemsize"), reduce};
   for (nb::handle term : described.attr("terms")) {
     receive.terms.push_back(nb::isinstance<int>(term) ? Term(nb::cast<int>(term)) : Term(to_regions(term)));
   }
   return receive;
 }
 
-Schedule to_schedule(nb::handle described, uint8_t padding) {
+MessagePlan to_schedule(nb::handle described, uint8_t padding) {
   auto rounds = field<nb::list>(described, "rounds");
-  Schedule schedule(field<std::vector<size_t>>(described, "buffer_bytes"),
-                    field<std::vector<size_t>>(described, "padded"), std::byte{padding}, rounds.size());
+  MessagePlan plan(field<std::vector<size_t>>(described, "buffer_bytes"),
+                   field<std::vector<size_t>>(described, "padded"), std::byte{padding}, rounds.size());
   for (size_t round = 0; round < rounds.size(); ++round) {
     for (nb::handle send : rounds[round].attr("sends")) {
-      schedule.send(round, field<int>(send, "peer"), to_regions(send.attr("regions")));
+      plan.send(round, field<int>(send, "peer"), to_regions(send.attr("regions")));
     }
-    for (nb::handle receive : rounds[round].attr("receives")) schedule.receive(round, to_receive(receive));
+    for (nb::handle receive : rounds[round].attr("receives")) plan.receive(round, to_receive(receive));
   }
-  return schedule;
+  return plan;
 }
 
-// Python keeps its own descriptor, and closes it.
+// Duplicates a Python file's descriptor. Python keeps its own, and closes it.
 File duplicate(nb::handle file) {
   File copy(fcntl(nb::cast<int>(file.attr("fileno")()), F_DUPFD_CLOEXEC, 0));
   if (copy.fd() < 0) throw std::system_error(errno, std::generic_category(), "dup");
   return copy;
 }
 
-Channels to_channels(nb::list connections, bool background, int rank, bool lend) {
+Channels to_channels(nb::list connections, bool background, int rank, bool zero_copy) {
   Channels channels;
   for (nb::handle connection : connections) {
     if (field<bool>(connection, "background") != background) continue;
@@ -78,15 +80,15 @@ Channels to_channels(nb::list connections, bool background, int rank, bool lend)
       channels[peer] = tcp_channel(peer, std::move(socket), budget_bytes);
     } else {
       auto mapping = std::make_shared<Mapping>(duplicate(memory), shared_bytes(budget_bytes));
-      channels[peer] = shared_channel(peer, std::move(socket), mapping, {budget_bytes, rank < peer, lend});
+      channels[peer] = shared_channel(peer, std::move(socket), mapping, {budget_bytes, rank < peer, zero_copy});
     }
   }
   return channels;
 }
 
 // Objects that threads without the GIL may outlive are owned by C++, and Python holds only these handles.
-struct Program {
-  std::shared_ptr<Schedules> schedules = std::make_shared<Schedules>();
+struct PlanTable {
+  std::shared_ptr<MessagePlans> plans = std::make_shared<MessagePlans>();
 };
 struct StatusHandle {
   std::shared_ptr<Status> status = std::make_shared<Status>();
@@ -104,13 +106,13 @@ void bind_status(nb::module_& module) {
       .def("offer_cores",
            [](StatusHandle& self, nb::capsule cores) { self.status->cores = static_cast<Cores*>(cores.data()); })
       .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
-      .def("beats", [](StatusHandle& self) { return self.status->beats.load(); })
+      .def("wakeups", [](StatusHandle& self) { return self.status->wakeups.load(); })
       .def("silence_ns", [](StatusHandle& self) { return self.status->silence_ns.load(); })
       .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
       .def("take_spans", [](StatusHandle& self) {
         nb::list spans;
-        for (const Span& s : self.status->spans.take()) {
+        for (const CollectiveSpan& s : self.status->spans.take()) {
           spans.append(nb::make_tuple(s.site, s.background, s.start_ns, s.end_ns, s.waited_ns, s.waited_for));
         }
         return spans;
@@ -118,12 +120,13 @@ void bind_status(nb::module_& module) {
 }
 
 void bind_generation(nb::module_& module) {
-  auto make = [](GenerationHandle* self, Program& program, StatusHandle& status, nb::list connections, uint64_t run,
-                 uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, int64_t silence_ns, bool lend) {
+  auto make = [](GenerationHandle* self, PlanTable& plan_table, StatusHandle& status, nb::list connections,
+                 uint64_t run, uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, int64_t silence_ns,
+                 bool zero_copy) {
     GenerationOptions options{{run, plan, generation}, rank, spin_ns, silence_ns};
-    new (self)
-        GenerationHandle{std::make_shared<Generation>(options, program.schedules, to_channels(connections, false, rank, lend),
-                                            to_channels(connections, true, rank, lend), status.status)};
+    new (self) GenerationHandle{
+        std::make_shared<Generation>(options, plan_table.plans, to_channels(connections, false, rank, zero_copy),
+                                     to_channels(connections, true, rank, zero_copy), status.status)};
   };
   auto abort = [](GenerationHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
     self.generation->abort({kind, reason, suspect});
@@ -135,8 +138,8 @@ void bind_generation(nb::module_& module) {
     return self.generation->transfer({key, site}, buffers);
   };
   nb::class_<GenerationHandle>(module, "Generation")
-      .def("__init__", make, "program"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "generation"_a, "rank"_a,
-           "spin_ns"_a, "silence_ns"_a, "lend"_a)
+      .def("__init__", make, "plans"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "generation"_a, "rank"_a,
+           "spin_ns"_a, "silence_ns"_a, "zero_copy"_a)
       .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
       .def("next_invocation", [](GenerationHandle& self) { self.generation->next_invocation(); })
       .def("transfer", transfer)
@@ -167,17 +170,18 @@ void set_hash_functions(nb::kwargs addresses) {
 }  // namespace
 
 NB_MODULE(_transport, module) {
-  nb::class_<Program>(module, "Program")
+  nb::class_<PlanTable>(module, "PlanTable")
       .def(nb::init())
-      .def("add", [](Program& self, uint64_t key, nb::handle schedule, uint8_t padding) {
-        self.schedules->emplace(key, to_schedule(schedule, padding));
+      .def("add", [](PlanTable& self, uint64_t key, nb::handle plan, uint8_t padding) {
+        self.plans->emplace(key, to_schedule(plan, padding));
       });
   bind_status(module);
   bind_generation(module);
   module.def("set_hash_functions", set_hash_functions);
   module.def("unbind", [](int32_t token) { bind_token(token, nullptr); });
-  module.def("can_combine",
-             [](std::string dtype, std::string combiner) { return find_combine(dtype, combiner) != nullptr; });
+  module.def("can_reduce", [](std::string dtype, std::string reduce_op) {
+    return find_reduce_function(dtype, reduce_op) != nullptr;
+  });
   module.def("ffi_targets", [] {
     nb::dict targets;
     for (const auto& [name, handler] : ffi_targets()) targets[name.c_str()] = nb::capsule(handler);

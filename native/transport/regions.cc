@@ -7,7 +7,7 @@
 namespace meshcut {
 namespace {
 
-// The processor does not foresee short runs with gaps between them.
+// Prefetches a run some way ahead, because the processor does not foresee short runs with gaps between them.
 void prefetch_later_run(const Region& region, const std::byte* run, size_t runs_left) {
   constexpr size_t kAheadBytes = 4096, kLineBytes = 64;
   if (region.run_bytes < kLineBytes || region.run_bytes > kAheadBytes) return;

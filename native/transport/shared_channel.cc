@@ -1,7 +1,9 @@
-// Inside a machine: a ring of shared memory each way, and a Unix socket that wakes a sleeper and reveals a death.
+// The channel between two workers on one machine. It has a ring buffer in shared memory for each direction, and a Unix
+// socket that wakes a sleeping peer and closes when the peer dies.
 //
-// A ring costs two copies. So a long run is lent instead: the ring says where it is, and the reader copies it
-// straight out of the writer's memory with process_vm_readv. Where the kernel does not allow that, all goes by ring.
+// A ring costs two copies. So for a long run the writer publishes only a zero-copy reference, and the reader copies the
+// bytes straight from the writer's memory with process_vm_readv. Where the kernel does not allow that, everything goes
+// through the ring.
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -9,37 +11,45 @@
 #include <vector>
 
 #include "channel.h"
-#include "frame.h"
+#include "message_format.h"
 
 namespace meshcut {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64, kPageBytes = 4096;
-constexpr size_t kChunkBytes = 32 * 1024;         // Of a ring, published at a time, so that both ends work at once.
-constexpr size_t kLoanBytes = 32 * 1024;          // A shorter run is not worth a system call.
-constexpr size_t kLoanMessageBytes = 128 * 1024;  // A smaller message is not worth waiting for its reader.
+// Bytes are published to the ring in chunks of this size, so that both ends work at once.
+constexpr size_t kChunkBytes = 32 * 1024;
+// A shorter run is not worth a system call.
+constexpr size_t kMinZeroCopyRunBytes = 32 * 1024;
+// A smaller message is not worth waiting for its reader.
+constexpr size_t kMinZeroCopyMessageBytes = 128 * 1024;
 constexpr size_t kBounceBytes = 128 * 1024;
-constexpr size_t kDirectBytes = 16 * 1024;  // A loan goes straight into a run this long.
-constexpr size_t kPullBytes = 4 << 20;      // At a time, so that an abort is noticed soon.
-constexpr size_t kLoans = 32;
+// Referenced bytes go straight into a run of this length, and otherwise through the bounce buffer.
+constexpr size_t kDirectBytes = 16 * 1024;
+// One read is limited, so that an abort is noticed soon.
+constexpr size_t kMaxReadBytes = 4 << 20;
+constexpr size_t kMaxRefs = 32;
 
-struct Loan {
-  uint64_t position;  // It comes after this many bytes of the ring.
+// A range of the writer's memory that stands in the stream in place of its bytes.
+struct ZeroCopyRef {
+  // The range comes after this many bytes of the ring.
+  uint64_t position;
   uint64_t address;
   uint64_t bytes;
 };
 
-// Counters only grow. Each cache line has one regular writer.
+// The header of one direction's ring, which its data follows. Counters only grow, and each cache line has one regular
+// writer.
 struct Ring {
   alignas(kCacheLineBytes) std::atomic<uint64_t> written;
-  std::atomic<uint64_t> lent;
+  std::atomic<uint64_t> refs_written;
   std::atomic<bool> withdrawn;
   alignas(kCacheLineBytes) std::atomic<uint64_t> consumed;
-  std::atomic<uint64_t> returned;
+  std::atomic<uint64_t> refs_read;
   alignas(kCacheLineBytes) std::atomic<bool> reader_sleeps;
   std::atomic<bool> writer_sleeps;
-  std::atomic<bool> reader_borrows;
-  alignas(kCacheLineBytes) Loan loans[kLoans];
+  std::atomic<bool> reader_takes_refs;
+  alignas(kCacheLineBytes) ZeroCopyRef refs[kMaxRefs];
 };
 
 class SharedChannel final : public Channel {
@@ -52,12 +62,12 @@ class SharedChannel final : public Channel {
         out_(reinterpret_cast<Ring*>(memory_->data() + (options.first ? 0 : memory_->size() / 2))),
         in_(reinterpret_cast<Ring*>(memory_->data() + (options.first ? memory_->size() / 2 : 0))),
         bounce_(options.budget_bytes - memory_->size()) {
-    in_->reader_borrows = options.borrow && !bounce_.empty() && can_read_peer();
+    in_->reader_takes_refs = options.zero_copy && !bounce_.empty() && can_read_peer();
   }
 
   size_t write(Cursor& from) override {
-    bool is_long = from.size() >= kLoanMessageBytes && from.run().size() >= kLoanBytes;
-    if (is_long && out_->reader_borrows) return lend(from);
+    bool is_long = from.size() >= kMinZeroCopyMessageBytes && from.run().size() >= kMinZeroCopyRunBytes;
+    if (is_long && out_->reader_takes_refs) return write_ref(from);
     size_t at = written_ % capacity_;
     size_t room = std::min({capacity_ - (written_ - out_->consumed), capacity_ - at, kChunkBytes});
     size_t bytes = from.gather({data(out_) + at, room});
@@ -73,14 +83,14 @@ class SharedChannel final : public Channel {
     return true;
   }
 
-  bool settled() override { return out_->returned == lent_; }
+  bool is_released() override { return out_->refs_read == refs_written_; }
   void withdraw() override { out_->withdrawn = true; }
 
   ConstBytes peek(size_t at_least) override {
     if (bounced_.empty()) {
       Next next = look();
-      if (!next.loan) return next.in_ring.size() < at_least ? ConstBytes() : next.in_ring;
-      bounced_ = Bytes(bounce_).first(borrow(*next.loan, bounce_));
+      if (!next.ref) return next.in_ring.size() < at_least ? ConstBytes() : next.in_ring;
+      bounced_ = Bytes(bounce_).first(read_from_peer(*next.ref, bounce_));
     }
     return bounced_;
   }
@@ -95,17 +105,17 @@ class SharedChannel final : public Channel {
   }
 
   size_t read(Cursor& into) override {
-    const Loan* loan = bounced_.empty() && into.run().size() >= kDirectBytes ? look().loan : nullptr;
-    if (!loan) return Channel::read(into);
-    size_t bytes = borrow(*loan, into.run());
+    const ZeroCopyRef* ref = bounced_.empty() && into.run().size() >= kDirectBytes ? look().ref : nullptr;
+    if (!ref) return Channel::read(into);
+    size_t bytes = read_from_peer(*ref, into.run());
     into.advance(bytes);
     return bytes;
   }
 
-  bool worth_spinning() const override { return true; }
+  bool is_shared_memory() const override { return true; }
 
   pollfd prepare_wait(Need need) override {
-    // All that the peer wrote before it went has been looked at since.
+    // The caller has tried once more since the socket closed, so all that the peer wrote has been read.
     if (peer_gone_) throw closed();
     (need == Need::kData ? in_->reader_sleeps : out_->writer_sleeps) = true;
     return {socket_.fd(), POLLIN, 0};
@@ -114,15 +124,15 @@ class SharedChannel final : public Channel {
   void end_wait(short events) override {
     in_->reader_sleeps = out_->writer_sleeps = false;
     if (events == 0) return;
-    char bells[64];
-    ssize_t result = recv(socket_.fd(), bells, sizeof bells, MSG_DONTWAIT);
+    char wakeup_bytes[64];
+    ssize_t result = recv(socket_.fd(), wakeup_bytes, sizeof wakeup_bytes, MSG_DONTWAIT);
     peer_gone_ |= result == 0 || (result < 0 && errno != EAGAIN && errno != EINTR);
   }
 
  private:
   struct Next {
     ConstBytes in_ring;
-    const Loan* loan;
+    const ZeroCopyRef* ref;
   };
 
   static std::byte* data(Ring* ring) { return reinterpret_cast<std::byte*>(ring + 1); }
@@ -131,7 +141,8 @@ class SharedChannel final : public Channel {
     if (sleeps && sleeps.exchange(false)) send(socket_.fd(), "!", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 
-  // Reading address zero fails either way, but with EFAULT only if we were allowed to try.
+  // Returns whether the kernel lets us read the peer's memory. Reading address zero fails either way, but with EFAULT
+  // only if we were allowed to try.
   bool can_read_peer() {
     ucred credentials{};
     socklen_t length = sizeof credentials;
@@ -141,40 +152,41 @@ class SharedChannel final : public Channel {
     return process_vm_readv(peer_pid_, &local, 1, &remote, 1, 0) < 0 && errno == EFAULT;
   }
 
-  size_t lend(Cursor& from) {
+  size_t write_ref(Cursor& from) {
     flush();
-    if (lent_ - out_->returned == kLoans) return 0;
+    if (refs_written_ - out_->refs_read == kMaxRefs) return 0;
     size_t bytes = from.run().size() / kAlignmentBytes * kAlignmentBytes;  // Keeps the ring aligned.
-    out_->loans[lent_ % kLoans] = {written_, reinterpret_cast<uint64_t>(from.run().data()), bytes};
-    out_->lent = ++lent_;
+    out_->refs[refs_written_ % kMaxRefs] = {written_, reinterpret_cast<uint64_t>(from.run().data()), bytes};
+    out_->refs_written = ++refs_written_;
     wake(out_->reader_sleeps);
     from.advance(bytes);
     return bytes;
   }
 
   Next look() const {
-    uint64_t written = in_->written;  // First: a loan that comes before these bytes is then sure to be seen.
-    if (in_->lent != returned_) {
-      const Loan& loan = in_->loans[returned_ % kLoans];
-      if (loan.position == consumed_) return {{}, in_->withdrawn ? nullptr : &loan};
-      written = loan.position;
+    // This is read first, so that a reference that comes before these bytes is sure to be seen.
+    uint64_t written = in_->written;
+    if (in_->refs_written != refs_read_) {
+      const ZeroCopyRef& ref = in_->refs[refs_read_ % kMaxRefs];
+      if (ref.position == consumed_) return {{}, in_->withdrawn ? nullptr : &ref};
+      written = ref.position;
     }
     size_t at = consumed_ % capacity_;
     return {{data(in_) + at, std::min<size_t>(written - consumed_, capacity_ - at)}, nullptr};
   }
 
-  size_t borrow(const Loan& loan, Bytes into) {
-    size_t bytes = std::min({into.size(), loan.bytes - borrowed_bytes_, kPullBytes});
-    iovec local{into.data(), bytes}, remote{reinterpret_cast<void*>(loan.address + borrowed_bytes_), bytes};
+  size_t read_from_peer(const ZeroCopyRef& ref, Bytes into) {
+    size_t bytes = std::min({into.size(), ref.bytes - ref_bytes_read_, kMaxReadBytes});
+    iovec local{into.data(), bytes}, remote{reinterpret_cast<void*>(ref.address + ref_bytes_read_), bytes};
     bool copied = process_vm_readv(peer_pid_, &local, 1, &remote, 1, 0) == static_cast<ssize_t>(bytes);
-    // A writer withdraws before it frees anything, so the copy is good if it has not done so by now. If it has,
-    // it is just silent, like any peer that has aborted.
+    // A writer withdraws before it frees anything, so the copy is good if it has not withdrawn by now. If it has, it is
+    // treated as silent, like any peer that has aborted.
     if (in_->withdrawn) return 0;
     if (!copied) throw closed();
-    borrowed_bytes_ += bytes;
-    if (borrowed_bytes_ == loan.bytes) {
-      borrowed_bytes_ = 0;
-      in_->returned = ++returned_;
+    ref_bytes_read_ += bytes;
+    if (ref_bytes_read_ == ref.bytes) {
+      ref_bytes_read_ = 0;
+      in_->refs_read = ++refs_read_;
       wake(in_->writer_sleeps);
     }
     return bytes;
@@ -186,9 +198,10 @@ class SharedChannel final : public Channel {
   std::shared_ptr<Mapping> memory_;
   size_t capacity_;
   Ring *out_, *in_;
-  uint64_t written_ = 0, lent_ = 0;
-  uint64_t consumed_ = 0, returned_ = 0, borrowed_bytes_ = 0;
-  std::vector<std::byte> bounce_;  // Holds part of a loan that is to be combined or scattered.
+  uint64_t written_ = 0, refs_written_ = 0;
+  uint64_t consumed_ = 0, refs_read_ = 0, ref_bytes_read_ = 0;
+  // This holds referenced bytes that are to be reduced or scattered.
+  std::vector<std::byte> bounce_;
   ConstBytes bounced_;
 };
 

@@ -1,4 +1,5 @@
-// What outlives a generation: the lease that lets a worker send, and what it tells about itself. Any thread may use it.
+// The state of a transport that outlives its generations: the lease that lets the worker send, and the counters that it
+// reports. Any thread may use it.
 #pragma once
 
 #include <atomic>
@@ -11,14 +12,16 @@
 
 namespace meshcut {
 
-struct Span {
+// The timing of one collective, for traces.
+struct CollectiveSpan {
   uint32_t site;
   bool background;
   int64_t start_ns, end_ns, waited_ns;
-  std::optional<int> waited_for;  // In the longest wait.
+  // The peer that the longest wait was for.
+  std::optional<int> waited_for;
 };
 
-// Keeps the latest spans, or none until it is given room.
+// A ring buffer of the latest spans. It keeps none until reserve() is called.
 class SpanLog {
  public:
   void reserve(size_t capacity) {
@@ -27,15 +30,15 @@ class SpanLog {
     added_ = 0;
   }
 
-  void add(const Span& span) {
+  void add(const CollectiveSpan& span) {
     std::lock_guard lock(mutex_);
     if (!spans_.empty()) spans_[added_++ % spans_.size()] = span;
   }
 
-  // Oldest first.
-  std::vector<Span> take() {
+  // Removes the spans and returns them, oldest first.
+  std::vector<CollectiveSpan> take() {
     std::lock_guard lock(mutex_);
-    std::vector<Span> taken;
+    std::vector<CollectiveSpan> taken;
     for (size_t i = added_ - std::min(added_, spans_.size()); i < added_; ++i)
       taken.push_back(spans_[i % spans_.size()]);
     added_ = 0;
@@ -44,18 +47,23 @@ class SpanLog {
 
  private:
   std::mutex mutex_;
-  std::vector<Span> spans_;
+  std::vector<CollectiveSpan> spans_;
   size_t added_ = 0;
 };
 
+// The lease and the counters, which Python sets and reads while collectives run.
 struct Status {
   std::atomic<int64_t> lease_end_ns = std::numeric_limits<int64_t>::max();
   std::atomic<uint64_t> sent_bytes = 0;
-  std::atomic<uint64_t> beats = 0;      // Grows while a lane waits, which tells waiting from being frozen.
-  std::atomic<int64_t> stalled_ns = 0;  // That the calling thread has spent waiting for peers.
-  std::atomic<int64_t> silence_ns = 0;  // Of the link that has been silent longest.
+  // This grows while a queue waits, which tells a waiting thread from a frozen one.
+  std::atomic<uint64_t> wakeups = 0;
+  // The total time that the calling thread has spent waiting for peers.
+  std::atomic<int64_t> stalled_ns = 0;
+  // The silence of the link that has been silent longest.
+  std::atomic<int64_t> silence_ns = 0;
   SpanLog spans;
-  Cores* cores = nullptr;  // If set, the calling thread offers its core while it waits.
+  // If this is set, the calling thread offers its core to other workers while it waits.
+  Cores* cores = nullptr;
 };
 
 }  // namespace meshcut

@@ -7,7 +7,7 @@
 namespace meshcut {
 namespace {
 
-bool misused(Generation& generation) {
+bool abort_on_misuse(Generation& generation) {
   generation.abort({"diverged", "a loop did not keep to the rows or buffers of its stream", std::nullopt});
   return false;
 }
@@ -32,14 +32,14 @@ bool Stream::send_all(Generation& generation) {
 bool Stream::take(Generation& generation, uint64_t row, Buffers rows) {
   bool has_arrived = finished_ > 0 && slabs_[finished_ - 1].holds(row);
   bool is_next = finished_ < begun_ && slabs_[finished_].holds(row);
-  if (!(has_arrived || is_next) || !fits(stacks(), rows)) return misused(generation);
+  if (!(has_arrived || is_next) || !fits(stacks(), rows)) return abort_on_misuse(generation);
   if (is_next && !finish_next(generation)) return false;
   for (size_t i = 0; i < rows.size(); ++i) std::ranges::copy(rows_of(stacks() + i, row, 1), rows[i].begin());
   return true;
 }
 
 bool Stream::give(Generation& generation, uint64_t row, Buffers rows) {
-  if (begun_ == slabs_.size() || !slabs_[begun_].holds(row) || !fits(0, rows)) return misused(generation);
+  if (begun_ == slabs_.size() || !slabs_[begun_].holds(row) || !fits(0, rows)) return abort_on_misuse(generation);
   for (size_t i = 0; i < rows.size(); ++i) std::ranges::copy(rows[i], rows_of(i, row, 1).begin());
   if (++rows_given_ < slabs_[begun_].rows) return true;
   rows_given_ = 0;
@@ -47,7 +47,7 @@ bool Stream::give(Generation& generation, uint64_t row, Buffers rows) {
 }
 
 bool Stream::close(Generation& generation, Buffers buffers) {
-  if (begun_ < slabs_.size() || !same_memory(buffers, buffers_)) return misused(generation);
+  if (begun_ < slabs_.size() || !same_memory(buffers, buffers_)) return abort_on_misuse(generation);
   while (finished_ < begun_) {
     if (!finish_next(generation)) return false;
   }

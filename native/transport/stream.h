@@ -1,7 +1,9 @@
-// A background transfer of stacks that a loop reads or fills one row a trip. It travels in slabs of rows, each a
-// collective of its own, so the loop waits only for the slab that it has reached and never holds the link up.
+// A stream is a background transfer of stacked arrays that a loop reads or fills one row in each trip, such as the
+// weights or gradients of a stack of layers. It travels in slabs of consecutive rows, and each slab is a collective of
+// its own. With 48 layers in slabs of 3, trip 0 waits for rows 0 to 2 while rows 3 to 47 are still on their way.
 //
-// The loop does not hold the stacks, because XLA may copy what a loop holds. Rows are copied out and in here.
+// The loop does not carry the stacks, because XLA may copy what a loop carries. Instead, take() and give() copy single
+// rows out and in.
 #pragma once
 
 #include <span>
@@ -13,6 +15,7 @@ namespace meshcut {
 
 class Generation;
 
+// The rows that one collective of a stream moves, with its message plan's key and its part of the scratch buffer.
 struct Slab {
   uint64_t key;
   uint64_t first_row, rows;
@@ -21,15 +24,17 @@ struct Slab {
   bool holds(uint64_t row) const { return row - first_row < rows; }
 };
 
-// Each call returns false after a fault, like those of the Generation.
+// The state of one stream. Each call returns false after a fault, like those of Generation.
 class Stream {
  public:
-  // The slabs are in the order of the loop, and have consecutive sites. The buffers are sources, targets and scratch.
+  // Starts a stream. The slabs are in the order of the loop, and have consecutive sites. The buffers are the sources,
+  // the destinations and the scratch buffer.
   void open(uint32_t first_site, std::span<const Slab> slabs, Buffers buffers);
-  // For sources that are complete already.
+  // Begins every slab at once. This is for an incoming stream, whose sources are complete before the loop.
   bool send_all(Generation& generation);
+  // Copies one row of each destination to `rows`, after waiting for its slab if necessary.
   bool take(Generation& generation, uint64_t row, Buffers rows);
-  // A slab leaves once all its rows have been given.
+  // Copies `rows` into one row of each source. A slab is sent once all its rows have been given.
   bool give(Generation& generation, uint64_t row, Buffers rows);
   // Waits for every slab. The buffers must be those that it was opened with.
   bool close(Generation& generation, Buffers buffers);
@@ -45,7 +50,8 @@ class Stream {
   uint32_t first_site_ = 0;
   std::vector<Slab> slabs_;
   std::vector<Bytes> buffers_, slab_buffers_;
-  uint64_t rows_ = 0, rows_given_ = 0;  // The second counts within the slab that is being filled.
+  // `rows_given_` counts within the slab that is being filled.
+  uint64_t rows_ = 0, rows_given_ = 0;
   size_t begun_ = 0, finished_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// Small wrappers of the operating system.
+// Owners of the operating system's resources, which release them when they are destroyed.
 #pragma once
 
 #include <sys/mman.h>
@@ -15,6 +15,7 @@ namespace meshcut {
 
 constexpr int64_t kMillisecondNs = 1'000'000;
 
+// Owns a file descriptor.
 class File {
  public:
   explicit File(int fd) : fd_(fd) {}
@@ -28,7 +29,7 @@ class File {
   int fd_;
 };
 
-// A whole file, shared with whoever else maps it, and resident from the start.
+// Maps a whole file. The memory is shared with every process that maps it, and is resident from the start.
 class Mapping {
  public:
   Mapping(const File& file, size_t bytes)

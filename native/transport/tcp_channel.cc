@@ -1,4 +1,5 @@
-// Between machines.
+// The channel between workers on different machines. It buffers short runs, sends long ones straight from their arrays,
+// and keeps a checksum of each direction.
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -38,12 +39,12 @@ class TcpChannel final : public Channel {
   TcpChannel(int peer, File socket, size_t buffer_bytes)
       : Channel(peer), socket_(std::move(socket)), out_(buffer_bytes), in_(buffer_bytes) {
     set(IPPROTO_TCP, TCP_NODELAY, 1);
-    // The kernels of an idle connection greet each other every second, for sign_of_life() to see.
+    // Both kernels send keepalive probes every second on an idle connection, which packets_received() counts.
     set(SOL_SOCKET, SO_KEEPALIVE, 1);
     set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
     set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
     set(IPPROTO_TCP, TCP_KEEPCNT, 60);
-    // Where the kernel has it: do not back off so far that a short outage looks twice as long.
+    // Where the kernel supports it, this limits the backoff, so that a short outage does not look twice as long.
     set(IPPROTO_TCP, kMaxRetransmitMsOption, 1000);
     // The whole mesh waits for a lost segment, and the usual 200 ms is meant for the Internet.
     set(IPPROTO_TCP, kMinRetransmitUsOption, 10'000);
@@ -99,7 +100,7 @@ class TcpChannel final : public Channel {
 
   // The peer's kernel answers however long the peer computes. But a peer that finds our window full backs off for
   // minutes, so silence counts only once we have read all that it sent.
-  std::optional<uint32_t> sign_of_life() const override {
+  std::optional<uint32_t> packets_received() const override {
     tcp_info info{};
     socklen_t length = sizeof info;
     int unread_bytes = 0;
@@ -113,7 +114,8 @@ class TcpChannel final : public Channel {
  private:
   void set(int level, int option, int value) { setsockopt(socket_.fd(), level, option, &value, sizeof value); }
 
-  // With BBR, steps on 64 machines were slower (journal/cluster.md). Any other choice of the site's stands.
+  // Replaces BBR by CUBIC, because steps on 64 machines were slower with it (journal/cluster.md). Any other congestion
+  // control that the site has chosen is kept.
   void avoid_bbr() {
     constexpr std::string_view kCubic = "cubic";
     char name[16] = {};

@@ -16,7 +16,7 @@ def test_the_fit_recovers_the_links_behind_the_times():
     mesh, true = Mesh.of({"between": 4, "inside": 8}), Target(8, Link(5e9, 3e-6), Link(4e7, 7e-4), 9e10, 3e10)
     between, inside = mesh.sub_axes_of("between"), mesh.sub_axes_of("inside")
     each_s = {
-        "products": 2 * probes.WIDTH**3 / true.flops_per_s,
+        "matmul": 2 * probes.WIDTH**3 / true.flops_per_s,
         "memory": 8 * probes.STREAMED_ELEMENTS / true.memory_bytes_per_s,
     }
     for axis, gathered, other in (("inside", inside, between), ("between", between, inside)):

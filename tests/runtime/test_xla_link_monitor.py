@@ -8,7 +8,7 @@ import pytest
 
 from meshcut.backends.xla.monitors.link_monitor import LinkMonitor, listen_for_probes, watched_peers
 from meshcut.rpc import Address
-from tests.backends.test_native_faults import SO_ATTACH_FILTER, drop_all_filter
+from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 
 SAMPLE_S = 0.25
 

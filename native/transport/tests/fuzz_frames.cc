@@ -45,7 +45,7 @@ Stream damaged(std::mt19937& random) {
   return stream;
 }
 
-// The kind of fault that the stream deserves, if any.
+// Returns the kind of fault that the receiver must raise for a stream, or an empty string if it must succeed.
 std::string verdict(const Stream& stream) {
   Stream good = conversation();
   for (size_t start : {size_t{0}, kMessageBytes}) {
@@ -72,13 +72,13 @@ std::string receive(const Stream& stream, unsigned seed) {
   });
   Channels channels;
   channels[1] = tcp_channel(1, std::move(ours), 8 << 10);
-  Alarm alarm;
+  AbortFlag abort_flag;
   Status status;
-  Lane lane({kIdentity, 0, false, 0}, std::move(channels), alarm, status);
+  CollectiveQueue queue({kIdentity, 0, false, 0}, std::move(channels), abort_flag, status);
   Arrays arrays(kSum.elements());
-  if (lane.run(kSum.schedule(0), kCall, arrays.buffers())) return "";
-  expect(alarm.fault()->suspect == 1 && alarm.fault()->reason.starts_with("rank 1 "));
-  return alarm.fault()->kind;
+  if (queue.run(kSum.plan(0), kCall, arrays.buffers())) return "";
+  expect(abort_flag.fault()->suspect == 1 && abort_flag.fault()->reason.starts_with("rank 1 "));
+  return abort_flag.fault()->kind;
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// A mesh of workers as threads of one process, so that the sanitizers see both ends of every channel.
+// This runs a mesh of workers as threads of one process, so that the sanitizers see both ends of every channel.
 #pragma once
 
 #include <arpa/inet.h>
@@ -35,7 +35,8 @@ inline void install_test_hash() {
       .create_state = []() -> void* { return new Fnv; },
       .free_state = [](void* state) { return delete static_cast<Fnv*>(state), 0; },
       .reset = [](void* state) { return *static_cast<Fnv*>(state) = {}, 0; },
-      .update = [](void* state, const void* data, size_t bytes) { return static_cast<Fnv*>(state)->add(data, bytes), 0; },
+      .update = [](void* state, const void* data,
+                   size_t bytes) { return static_cast<Fnv*>(state)->add(data, bytes), 0; },
       .digest = [](const void* state) { return static_cast<const Fnv*>(state)->value; },
   };
 }
@@ -60,10 +61,10 @@ struct Wiring {
   int ranks;
   int per_machine;
   size_t budget_bytes;
-  bool borrow;
+  bool zero_copy;
 };
 
-// Every rank's channels to every other.
+// Returns, for each rank, its channels to every other rank.
 inline std::vector<Channels> wire(Wiring wiring) {
   std::vector<Channels> channels(wiring.ranks);
   for (int low = 0; low < wiring.ranks; ++low) {
@@ -78,16 +79,17 @@ inline std::vector<Channels> wire(Wiring wiring) {
       File file(memfd_create("test", 0));
       expect(ftruncate(file.fd(), wiring.budget_bytes) == 0);
       auto memory = std::make_shared<Mapping>(file, shared_bytes(wiring.budget_bytes));
-      channels[low][high] = shared_channel(high, std::move(one), memory, {wiring.budget_bytes, true, wiring.borrow});
-      channels[high][low] = shared_channel(low, std::move(other), memory, {wiring.budget_bytes, false, wiring.borrow});
+      channels[low][high] = shared_channel(high, std::move(one), memory, {wiring.budget_bytes, true, wiring.zero_copy});
+      channels[high][low] =
+          shared_channel(low, std::move(other), memory, {wiring.budget_bytes, false, wiring.zero_copy});
     }
   }
   return channels;
 }
 
-// Sums an int32[rows, ranks * columns] over all ranks. Each rank combines one band of columns, then spreads it.
+// Sums an int32[rows, ranks * columns] over all ranks. Each rank reduces one band of columns, and then broadcasts it.
 struct AllReduce {
-  static constexpr uint32_t kSource = 0, kTarget = 1;
+  static constexpr uint32_t kSource = 0, kDestination = 1;
   int ranks;
   size_t rows, columns;
 
@@ -100,28 +102,28 @@ struct AllReduce {
     return regions;
   }
 
-  Schedule schedule(int rank) const {
-    Schedule schedule({elements() * sizeof(int32_t), elements() * sizeof(int32_t), 0}, {}, {}, 2);
-    Receive sum{band(kTarget, rank), {}, sizeof(int32_t), find_combine("int32", "sum")};
+  MessagePlan plan(int rank) const {
+    MessagePlan plan({elements() * sizeof(int32_t), elements() * sizeof(int32_t), 0}, {}, {}, 2);
+    Receive sum{band(kDestination, rank), {}, sizeof(int32_t), find_reduce_function("int32", "sum")};
     for (int peer = 0; peer < ranks; ++peer) {
       sum.terms.push_back(peer == rank ? Term(band(kSource, rank)) : Term(peer));
       if (peer == rank) continue;
-      schedule.send(0, peer, band(kSource, peer));
-      schedule.send(1, peer, band(kTarget, rank));
-      schedule.receive(1, {band(kTarget, peer), {peer}, sizeof(int32_t), nullptr});
+      plan.send(0, peer, band(kSource, peer));
+      plan.send(1, peer, band(kDestination, rank));
+      plan.receive(1, {band(kDestination, peer), {peer}, sizeof(int32_t), nullptr});
     }
-    schedule.receive(0, std::move(sum));
-    return schedule;
+    plan.receive(0, std::move(sum));
+    return plan;
   }
 };
 
 // The arrays of one call, exactly as large as they must be, and freed as soon as it has ended.
 struct Arrays {
-  explicit Arrays(size_t elements) : source(elements), target(elements) {}
+  explicit Arrays(size_t elements) : source(elements), destination(elements) {}
   std::array<Bytes, 3> buffers() {
-    return {std::as_writable_bytes(std::span(source)), std::as_writable_bytes(std::span(target)), Bytes()};
+    return {std::as_writable_bytes(std::span(source)), std::as_writable_bytes(std::span(destination)), Bytes()};
   }
-  std::vector<int32_t> source, target;
+  std::vector<int32_t> source, destination;
 };
 
 }  // namespace meshcut::test

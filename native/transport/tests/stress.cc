@@ -1,4 +1,4 @@
-// Both lanes of every rank work at once, while other threads watch them and abort them at a random moment.
+// Both queues of every rank work at once, while other threads watch them and abort them at a random moment.
 #include <numeric>
 #include <random>
 
@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kRanks = 4;
 constexpr uint64_t kStepsBeforeAbort = 8;
-// Tiny, many short runs, runs that wrap around the rings, and runs long enough to be lent.
+// The cases have a tiny message, many short runs, runs that wrap around the rings, and runs long enough for zero-copy.
 constexpr AllReduce kCases[] = {{kRanks, 1, 1}, {kRanks, 700, 3}, {kRanks, 5, 1021}, {kRanks, 2, 20'001}};
 
 Arrays inputs(const AllReduce& sum, int rank, int step) {
@@ -19,8 +19,8 @@ Arrays inputs(const AllReduce& sum, int rank, int step) {
 }
 
 void check(const Arrays& arrays, int step) {
-  for (size_t i = 0; i < arrays.target.size(); ++i) {
-    expect(arrays.target[i] == kRanks * (step + static_cast<int>(i)) + kRanks * (kRanks - 1) / 2);
+  for (size_t i = 0; i < arrays.destination.size(); ++i) {
+    expect(arrays.destination[i] == kRanks * (step + static_cast<int>(i)) + kRanks * (kRanks - 1) / 2);
   }
 }
 
@@ -65,14 +65,15 @@ void run_generation(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
   status->spans.reserve(16);
   std::vector<std::unique_ptr<Generation>> generations;
   for (int rank = 0; rank < kRanks; ++rank) {
-    auto schedules = std::make_shared<Schedules>();
-    for (uint64_t key = 0; key < 4; ++key) schedules->emplace(key, kCases[key].schedule(rank));
+    auto plans = std::make_shared<MessagePlans>();
+    for (uint64_t key = 0; key < 4; ++key) plans->emplace(key, kCases[key].plan(rank));
     GenerationOptions options{{1, 2, 3}, rank, spin_ns, 60'000 * kMillisecondNs};
     generations.push_back(
-        std::make_unique<Generation>(options, schedules, std::move(foreground[rank]), std::move(background[rank]), status));
+        std::make_unique<Generation>(options, plans, std::move(foreground[rank]), std::move(background[rank]), status));
   }
   std::vector<std::jthread> threads;
-  for (int rank = 0; rank < kRanks; ++rank) threads.emplace_back(step_until_aborted, std::ref(*generations[rank]), rank);
+  for (int rank = 0; rank < kRanks; ++rank)
+    threads.emplace_back(step_until_aborted, std::ref(*generations[rank]), rank);
 
   for (uint64_t sequence = 6 * kStepsBeforeAbort + random() % 24; generations[0]->progress().sequence < sequence;) {
     for (const auto& generation : generations) expect(!generation->fault());
@@ -100,8 +101,9 @@ int main() {
   std::mt19937 random(0);
   for (int per_machine : {1, 2, 4}) {
     for (size_t budget_bytes : {8 << 10, 20 << 10, 512 << 10}) {
-      for (bool borrow : {false, true}) {
-        for (int64_t spin_ns : {0, 20'000}) run_generation({kRanks, per_machine, budget_bytes, borrow}, spin_ns, random);
+      for (bool zero_copy : {false, true}) {
+        for (int64_t spin_ns : {0, 20'000})
+          run_generation({kRanks, per_machine, budget_bytes, zero_copy}, spin_ns, random);
       }
     }
   }

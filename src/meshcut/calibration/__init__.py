@@ -1,4 +1,7 @@
-"""Measures the machines at hand, as the Links that the planner takes."""
+"""Measures the machines at hand, and describes them as a `Target` for the planner. This is `meshcut calibrate`.
+
+It trains the job in `probes`, whose steps each do one kind of work, and reads the rates off the steps' durations.
+"""
 
 import itertools
 import statistics
@@ -17,17 +20,17 @@ from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Link, Target
 
 ROUNDS = 5
-"""Of every probe, after one that warms up. The median counts."""
+"""The number of times that each probe is timed, after one run that warms up. The median is used."""
 ITEM_BYTES = 4
 LEAST_S = 1e-7
+"""The floor on a measured time, which noise could otherwise make zero or negative."""
 
 
 def calibrate(machines: int, workers_per_machine: int, run_dir: Path, cluster: Cluster) -> Target:
+    """Runs the probes on this many machines and workers, in a new `run_dir`, and returns the target that fits them."""
     mesh = Mesh.of({probes.BETWEEN: machines, probes.INSIDE: workers_per_machine})
-    chosen, guess = (
-        probes.probes(mesh.sizes),
-        replace(Target.for_machines(workers_per_machine), inner_axis=probes.INSIDE),
-    )
+    chosen = probes.probes(mesh.sizes)
+    guess = replace(Target.for_machines(workers_per_machine), inner_axis=probes.INSIDE)
     steps, ends_s = (ROUNDS + 1) * len(chosen), dict[int, float]()
 
     def note(event: Event) -> None:
@@ -49,10 +52,10 @@ def calibrate(machines: int, workers_per_machine: int, run_dir: Path, cluster: C
 
 
 def fit(each_s: Mapping[str, float], mesh: Mesh, guess: Target) -> Target:
-    """From the seconds for one repeat of each probe. A link that was not there to measure keeps its guess."""
+    """Returns the target that explains the seconds for one repeat of each probe. An unmeasured link keeps its guess."""
     target = replace(
         guess,
-        flops_per_s=_rounded(2 * probes.WIDTH**3 / each_s["products"]),
+        flops_per_s=_rounded(2 * probes.WIDTH**3 / each_s["matmul"]),
         memory_bytes_per_s=_rounded(2 * probes.STREAMED_ELEMENTS * ITEM_BYTES / each_s["memory"]),
     )
     inside, between = (_fit_link(axis, each_s, mesh, target) for axis in (probes.INSIDE, probes.BETWEEN))
@@ -60,7 +63,11 @@ def fit(each_s: Mapping[str, float], mesh: Mesh, guess: Target) -> Target:
 
 
 def _fit_link(axis: str, each_s: Mapping[str, float], mesh: Mesh, target: Target) -> Link | None:
-    """The figures with which the planner's own model gives the measured times."""
+    """Returns the bandwidth and latency with which the planner's cost model gives the measured times along an axis.
+
+    The model is linear in both. So a link with a latency of 1 s and endless bandwidth makes it count the rounds, and
+    one of 1 byte a second with no latency makes it count the bytes.
+    """
     if mesh.sizes[axis] == 1:
         return None
 

@@ -1,7 +1,7 @@
-"""A job whose steps take turns at one kind of work each, so that their durations describe the machines.
+"""The calibration job. Each of its steps runs one probe, in turn, so that the steps' durations describe the machines.
 
-It is compiled and run like any other job. So it measures the kernels and the transport that jobs really get, with
-every worker busy at once.
+It is compiled and run like any other job. So it measures the kernels and the transport that jobs really get, with every
+worker busy at once. Its mesh has one axis between machines and one inside them.
 """
 
 import math
@@ -18,12 +18,14 @@ from meshcut.frontend import Job
 
 AXES = BETWEEN, INSIDE = "between", "inside"
 WIDTH = 960
-"""Each worker squares a matrix this wide. Slicing out two operands would time their copies too."""
+"""Each worker squares a matrix of this width. With two operands, the copies that slice them out would be timed too."""
 STREAMED_ELEMENTS = 1 << 22
 GATHERED_ELEMENTS = 1 << 19
 
 
 class Probe(NamedTuple):
+    """One kind of work, which a step applies `repeats` times to an array of this shape and sharding."""
+
     repeats: int
     shape: tuple[int, ...]
     sharding: P
@@ -31,10 +33,11 @@ class Probe(NamedTuple):
 
 
 def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
+    """Returns the probes by name: an empty step, matmuls, a pass over memory, and all-gathers along each axis."""
     devices = math.prod(mesh.values())
     found = {
         "idle": Probe(0, (devices,), P(AXES), jnp.negative),
-        "products": Probe(10, (devices, WIDTH, WIDTH), P(AXES), lambda x: x @ x),
+        "matmul": Probe(10, (devices, WIDTH, WIDTH), P(AXES), lambda x: x @ x),
         "memory": Probe(64, (devices, STREAMED_ELEMENTS), P(AXES), jnp.negative),
     }
     for axis, other, small_repeats, large_repeats in ((INSIDE, BETWEEN, 8000, 200), (BETWEEN, INSIDE, 200, 16)):
@@ -47,6 +50,8 @@ def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
 
 
 def _gather_along(axis: str, other: str) -> Callable[[jax.Array], jax.Array]:
+    """Returns a function that forces one all-gather along `axis`, and then keeps only its own block again."""
+
     def gather(x: jax.Array) -> jax.Array:
         whole = lax.with_sharding_constraint(lax.with_sharding_constraint(-x, P(other, axis)), P(other))
         return lax.with_sharding_constraint(whole, P(other, axis))
@@ -55,6 +60,7 @@ def _gather_along(axis: str, other: str) -> Callable[[jax.Array], jax.Array]:
 
 
 def build(mesh: dict[str, int]) -> Job:
+    """Returns the job. A step's batch holds the repeats of each probe, which are zero for all but one."""
     chosen = list(probes(mesh).values())
 
     def batch(step: int) -> np.ndarray:

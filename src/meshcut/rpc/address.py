@@ -1,4 +1,4 @@
-"""Where a process listens."""
+"""The host and port at which a process listens, and their spelling on the command line."""
 
 from typing import NamedTuple
 
@@ -8,13 +8,15 @@ LOOPBACK = "127.0.0.1"
 
 
 class Address(NamedTuple):
+    """A host name or IP address, and a TCP port."""
+
     host: str = LOOPBACK
     port: int = 0
     """Listening on port 0 takes any free port."""
 
     @staticmethod
     def parse(text: str) -> "Address":
-        """Accepts "host3:7070", "[::1]:7070", and ":7070" for loopback."""
+        """Parses "host3:7070", "[::1]:7070", or ":7070" for loopback. Anything else raises `BadInput`."""
         host, colon, port = text.strip().rpartition(":")
         is_port = port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 2**16
         if not (colon and is_port) or any(map(str.isspace, host)):

@@ -1,4 +1,4 @@
-"""The same frames on a blocking socket, for threads and processes that run no event loop."""
+"""A channel on a blocking socket, for threads and processes that run no event loop."""
 
 import contextlib
 import socket
@@ -13,11 +13,14 @@ from meshcut.rpc.secret import Secret, tls_context
 from meshcut.rpc.tcp import tune_for_low_latency
 
 GROWTH_BYTES = 1 << 22
-"""A frame gets memory as it arrives, whatever length it announces."""
+"""A frame gets memory in steps of this size as it arrives, whatever length it announces."""
 
 
 class BlockingChannel:
-    """Any thread may send, and one may receive. Over TLS, only one thread may use it at a time."""
+    """Sends any msgspec value, and receives values of the type `incoming`. Failures raise `ChannelClosed`.
+
+    Any thread may send, and one may receive. Over TLS, only one thread may use it at a time.
+    """
 
     def __init__(self, sock: socket.socket, incoming: Any) -> None:
         self._socket = sock
@@ -25,6 +28,7 @@ class BlockingChannel:
         self._sending = threading.Lock()
 
     def send(self, message: Any) -> None:
+        """Sends one message, and waits until the kernel has taken all of it."""
         frame = frames.encode(message)
         try:
             with self._sending:
@@ -34,6 +38,7 @@ class BlockingChannel:
             raise ChannelClosed(str(error)) from None
 
     def receive(self) -> Any:
+        """Waits for the next message, and returns it."""
         try:
             size = frames.body_bytes(self._read(frames.LENGTH.size))
             return frames.decode(self._read(size), self._incoming)
@@ -42,6 +47,7 @@ class BlockingChannel:
             raise ChannelClosed(str(error)) from None
 
     def close(self) -> None:
+        """Closes the connection. A thread that is receiving gets `ChannelClosed`."""
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)  # Wakes a thread that is receiving.
         self._socket.close()
@@ -59,7 +65,7 @@ class BlockingChannel:
 
 
 def connect_blocking(address: Address, secret: Secret, incoming: Any, timeout_s: float) -> BlockingChannel:
-    """Whenever the peer is silent for `timeout_s` while it is being waited for, the channel closes."""
+    """Connects to a server that knows the secret. The channel closes if any wait for the peer lasts `timeout_s`."""
     try:
         with socket.create_connection(address, timeout_s) as plain:
             tune_for_low_latency(plain)

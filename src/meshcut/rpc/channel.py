@@ -1,4 +1,4 @@
-"""A connection on an asyncio loop."""
+"""A channel is one end of a connection that carries typed messages. This one runs on an asyncio loop."""
 
 import asyncio
 import socket
@@ -13,6 +13,7 @@ from meshcut.rpc.tcp import tune_for_low_latency
 
 READ_AHEAD_BYTES = 1 << 20
 MAX_BACKLOG_BYTES = frames.MAX_FRAME_BYTES
+"""A peer that leaves this much unread is disconnected, so that it cannot use up the memory of the sender."""
 LINGER_S = 5.0
 """How long a closed channel keeps trying to deliver what was already sent."""
 
@@ -32,10 +33,11 @@ class Channel:
 
     @property
     def closed(self) -> bool:
+        """Whether the channel is closed or closing."""
         return self._writer.is_closing()
 
     def send(self, message: Any) -> None:
-        """Never waits, so that one stuck peer cannot hold up the others. Failures show up in `receive`."""
+        """Queues a message. It never waits, so one stuck peer cannot hold up others. Failures show in `receive`."""
         if self.closed:
             return
         if self._writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
@@ -51,7 +53,7 @@ class Channel:
             raise ChannelClosed(str(error)) from None
 
     async def receive(self) -> Any:
-        """May be cancelled, by a timeout for instance, without losing its place in the stream."""
+        """Returns the next message, or raises `ChannelClosed`. If it is cancelled, no message is lost."""
         try:
             if self._body_bytes is None:
                 self._body_bytes = frames.body_bytes(await self._reader.readexactly(frames.LENGTH.size))
@@ -63,6 +65,7 @@ class Channel:
             raise ChannelClosed("the peer hung up" if isinstance(error, EOFError) else str(error)) from None
 
     def close(self) -> None:
+        """Closes the channel. Messages that are already queued get `LINGER_S` to leave."""
         if not self.closed and not self._loop.is_closed():
             self._writer.close()
             self._loop.call_later(LINGER_S, self._drop_unsent)
@@ -83,7 +86,7 @@ class Channel:
 
 
 async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: float = 5.0) -> Channel:
-    """Raises ChannelClosed unless a listener that knows the secret answers in time."""
+    """Connects to a server. It raises `ChannelClosed` unless one that knows the secret answers in time."""
     tls = tls_context(secret, server=False)
     try:
         async with asyncio.timeout(timeout_s):
@@ -95,11 +98,12 @@ async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: fl
 
 
 async def adopt(sock: socket.socket, incoming: Any) -> Channel:
-    """For one end of a socket pair, which nobody else can reach and so needs no proof."""
+    """Makes a channel of one end of a socket pair. Nobody else can reach such a socket, so it needs no TLS."""
     return Channel(*await asyncio.open_connection(sock=sock, limit=READ_AHEAD_BYTES), incoming)
 
 
 def connection_failure(address: Address, error: OSError) -> ChannelClosed:
+    """Returns the exception to raise for a connection that could not be made."""
     if isinstance(error, ssl.SSLCertVerificationError):
         return WrongSecret(f"{address} has a different secret")
     return ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}")

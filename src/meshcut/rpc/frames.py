@@ -1,4 +1,7 @@
-"""A frame is a four-byte length and a MessagePack message of a declared type. Nothing else is ever decoded."""
+"""Encodes messages as frames, which are a four-byte length followed by MessagePack.
+
+A frame is decoded only as the type that the receiver declared, so that a peer cannot make it build arbitrary objects.
+"""
 
 import functools
 import struct
@@ -7,7 +10,7 @@ from typing import Any
 import msgspec
 
 MAX_FRAME_BYTES = 1 << 30
-"""Room for a compiled program. Only peers that have proved the secret get to send a length at all."""
+"""The limit has room for a compiled program. Only a peer that has proved the secret can send a length at all."""
 
 LENGTH = struct.Struct("<I")
 
@@ -21,6 +24,7 @@ class WrongSecret(ChannelClosed):
 
 
 def encode(message: Any) -> bytearray:
+    """Returns the frame of a message."""
     frame = bytearray(LENGTH.size)
     msgspec.msgpack.Encoder().encode_into(message, frame, LENGTH.size)
     size = len(frame) - LENGTH.size
@@ -31,6 +35,7 @@ def encode(message: Any) -> bytearray:
 
 
 def body_bytes(prefix: bytes | bytearray) -> int:
+    """Returns the length that a frame's first four bytes announce, or raises `ChannelClosed` if it is too large."""
     (size,) = LENGTH.unpack(prefix)
     if size > MAX_FRAME_BYTES:
         raise ChannelClosed(f"the peer announced a frame of {size} bytes")
@@ -38,6 +43,7 @@ def body_bytes(prefix: bytes | bytearray) -> int:
 
 
 def decode(body: bytes | bytearray, incoming: Any) -> Any:
+    """Decodes a frame's body as the type `incoming`, or raises `ChannelClosed`."""
     try:
         return _decoder(incoming).decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -19,24 +19,29 @@ import msgspec
 from meshcut.errors import BadInput
 
 MIN_SECRET_BYTES = 32
-"""Anyone who can connect sees the certificate and can test guesses against it, so a password will not do."""
+"""A password is too weak, because anyone who connects sees the certificate and can test guesses against it."""
 
 
 class Secret(msgspec.Struct, frozen=True):
+    """A job's secret key, and the TLS certificate and private key (as PEM) that are derived from it."""
+
     key: bytes
     certificate: str
     private_key: str
 
     @staticmethod
     def of(key: bytes) -> "Secret":
+        """Derives the TLS identity from a key."""
         return Secret(key, *_identity(_derive(key, "tls")))
 
     @staticmethod
     def generate() -> "Secret":
+        """Returns a new random secret."""
         return Secret.of(secrets.token_hex(32).encode())
 
     @staticmethod
     def read(path: str | Path) -> "Secret":
+        """Reads a secret file. It raises `BadInput` if the key is short or other users have access to the file."""
         try:
             mode, key = os.stat(path).st_mode, Path(path).read_bytes().strip()
         except OSError as error:
@@ -54,7 +59,7 @@ class Secret(msgspec.Struct, frozen=True):
 
     @staticmethod
     def read_or_create(path: str | Path) -> "Secret":
-        """Processes that race to create the file all end with the same secret."""
+        """Reads a secret file, and creates it first if it is missing. Processes that race all get the same secret."""
         if not os.path.exists(path):
             try:
                 Secret.generate().write(path)
@@ -65,7 +70,7 @@ class Secret(msgspec.Struct, frozen=True):
         return Secret.read(path)
 
     def write(self, path: str | Path) -> None:
-        """The file appears whole and for its owner alone. An existing one raises FileExistsError."""
+        """Creates the secret file atomically, for its owner alone. It raises `FileExistsError` if there is one."""
         with tempfile.NamedTemporaryFile(dir=Path(path).parent, prefix=".secret") as draft:
             draft.write(self.key + b"\n")
             draft.flush()
@@ -73,7 +78,7 @@ class Secret(msgspec.Struct, frozen=True):
             os.link(draft.name, path)
 
     def derive(self, purpose: str) -> bytes:
-        """32 bytes that reveal nothing of the secret, nor of the keys for other purposes."""
+        """Returns a 32-byte key for one purpose. It reveals nothing of the secret or of other purposes' keys."""
         return _derive(self.key, purpose)
 
     def __repr__(self) -> str:
@@ -85,6 +90,7 @@ class Secret(msgspec.Struct, frozen=True):
 
 @functools.lru_cache(maxsize=8)
 def tls_context(secret: Secret, *, server: bool) -> ssl.SSLContext:
+    """Returns a TLS context that presents the secret's certificate, and accepts no other from the peer."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
@@ -105,7 +111,7 @@ def _derive(key: bytes, purpose: str) -> bytes:
 
 
 def _identity(seed: bytes) -> tuple[str, str]:
-    """The certificate and its key, as PEM. Ed25519 signs deterministically, so all machines get the same bytes."""
+    """Returns the certificate and its key as PEM. Ed25519 signs deterministically, so all machines get equal bytes."""
     # Imported here because workers are handed a finished Secret, and their memory is counted.
     from cryptography import x509
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey

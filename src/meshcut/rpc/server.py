@@ -1,4 +1,4 @@
-"""Accepts connections, and shows its owner only those that have proved the secret."""
+"""A server that accepts connections, and passes on only those that have proved the job's secret."""
 
 import asyncio
 import contextlib
@@ -15,13 +15,13 @@ from meshcut.rpc.tcp import tune_for_low_latency
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
-"""Beyond this the oldest is dropped, so idle strangers can neither use up descriptors nor lock others out."""
+"""The most handshakes in progress. One more drops the oldest, so that idle strangers cannot lock real peers out."""
 
 Handler = Callable[[Channel], Awaitable[None]]
 
 
 class Server:
-    """Each channel goes to `handler` in a task of its own, and is closed when the handler returns."""
+    """Runs `handler` on each authenticated channel in a task of its own, and closes the channel when it returns."""
 
     def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
         self.address = Address(*listener.getsockname()[:2])
@@ -47,7 +47,7 @@ class Server:
             self._loop.add_reader(self._listener, self._accept)
 
     def _accept(self) -> None:
-        """One connection for each turn of the loop, so that a flood cannot starve the proven ones."""
+        """Accepts one connection in each turn of the event loop, so that a flood cannot starve the open channels."""
         try:
             sock, _ = self._listener.accept()
         except (BlockingIOError, ConnectionError):
@@ -73,6 +73,7 @@ class Server:
             await self._handler(channel)
 
     async def _prove(self, sock: socket.socket) -> Channel:
+        """Carries out the TLS handshake, in which the peer proves the secret."""
         tune_for_low_latency(sock)
         _notice_dead_peers(sock)
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)
@@ -83,6 +84,7 @@ class Server:
 
 
 async def listen(address: Address, secret: Secret, incoming: Any, handler: Handler) -> Server:
+    """Starts a server that receives messages of the type `incoming`. It raises `BadInput` if it cannot listen."""
     try:
         family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
         listener = socket.create_server(tuple(address), family=family, backlog=4096)
@@ -93,7 +95,7 @@ async def listen(address: Address, secret: Secret, incoming: Any, handler: Handl
 
 
 def _notice_dead_peers(sock: socket.socket) -> None:
-    """Frees the handler of a machine that vanished, after about a minute. Leases, not this, detect faults."""
+    """Makes TCP close the connection of a vanished machine after about a minute. Faults are found by leases instead."""
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)

@@ -5,7 +5,7 @@ import socket
 
 _TCP_THIN_LINEAR_TIMEOUTS = 16
 _TCP_RTO_MAX_MS = 44
-"""It exists from Linux 6.15. Its least value is one second."""
+"""This option caps the retransmission timeout, at one second or more. It exists from Linux 6.15."""
 
 
 def tune_for_low_latency(sock: socket.socket) -> None:

@@ -8,7 +8,7 @@ import numpy as np
 
 from meshcut import _kernels
 from meshcut.backends.cpu.runner import Runner, process_client
-from meshcut.backends.cpu.transport.transport import Address, Transport
+from meshcut.backends.cpu.transport.transport import Transport, WorkerAddress
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, CollectiveTime, DeviceFault, DeviceSetup, FaultKind, Platform, Waits
 from meshcut.errors import BadInput
@@ -60,7 +60,7 @@ class CpuDevice:
         if rank != self._planned_rank:
             self.transport.load(self._bundle, rank)
             self._runner.rank = self._planned_rank = rank
-        peers = [msgspec.msgpack.decode(endpoint, type=Address) for endpoint in endpoints]
+        peers = [msgspec.msgpack.decode(endpoint, type=WorkerAddress) for endpoint in endpoints]
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
         try:
@@ -110,12 +110,12 @@ class CpuDevice:
             return Waits()
         # A thread that has not woken since the last sample may only be starved of a core.
         progress = self.transport.progress()
-        has_woken, self._beats = progress.beats != self._beats, progress.beats
+        has_woken, self._beats = progress.wakeups != self._beats, progress.wakeups
         return Waits(self.transport.link_silence_s(), progress.waited_s if has_woken else 0.0)
 
     def progress_counter(self) -> int:
         progress = self.transport.progress()
-        return progress.sequence + progress.beats
+        return progress.sequence + progress.wakeups
 
 
 def share_cores(table_path: str, transport: Transport) -> None:

@@ -34,6 +34,7 @@ def start_relay(service: Address) -> Address:
 
 
 def _connect_when_up(service: Address) -> socket.socket:
+    """Connects to the service, which rank 0 may not have started yet."""
     while True:
         with contextlib.suppress(OSError):
             return socket.create_connection(service)

@@ -1,1 +1,6 @@
-"""Collectives over shared memory and TCP, which can be aborted. The C++ half is in native/transport/."""
+"""The CPU backend's collectives, which run over shared memory and TCP and can be aborted at any moment.
+
+At compile time, `ops` and `streams` trace each collective as an XLA custom call. In a worker, `message_plan` works out
+that rank's messages, `connect` makes its connections, and `transport` hands both to the C++ library in
+native/transport/, which runs the calls. docs/transport.md describes the design.
+"""

@@ -1,12 +1,16 @@
-"""Making one generation's connections. Of two peers the higher rank dials, over TCP or, inside a machine, a Unix socket.
+"""Makes and authenticates one generation's connections between workers.
+
+Of two peers the higher rank dials, over TCP or, inside a machine, over a Unix socket. They then prove that they know
+the job's secret by challenge and response:
 
     listener -> dialer    a fresh random challenge
-    dialer -> listener    a greeting with its own challenge, signed with the job's secret
-    listener -> dialer    its own greeting, signed; inside a machine, then the shared memory
+    dialer -> listener    a greeting that holds the dialer's own challenge, and an HMAC
+    listener -> dialer    its own greeting and HMAC; inside a machine, then the descriptor of the shared memory
 
-Each signature covers the other side's challenge, so a recording is useless. The secret is never sent, the listener
-reads one fixed-size greeting and nothing else, and a stranger learns nothing but the challenge.
-"""  # noqa: E501
+Each HMAC covers the other side's challenge, so a recording cannot be replayed. The listener reads one fixed-size
+greeting and nothing else, and a stranger learns nothing but the challenge. The TLS of `meshcut.rpc` is not used here,
+because a worker makes up to a thousand connections in each recovery and its memory is bounded (journal/handshake.md).
+"""
 
 import asyncio
 import contextlib
@@ -25,13 +29,13 @@ import msgspec
 CHALLENGE_BYTES = SIGNATURE_BYTES = 32
 GREETING = struct.Struct("<QQQii?Q32s")
 GREETING_TIMEOUT_S = 5.0
-MAX_STRANGERS = 1024
-"""Connections that have yet to prove anything. One more pushes out the oldest."""
+MAX_UNAUTHENTICATED = 1024
+"""The most connections that may be waiting to prove the secret. One more makes the oldest be dropped."""
 REDIAL_S = 0.01
 
 
-class Address(msgspec.Struct, frozen=True):
-    """Where a worker listens. Workers with the same `machine` use `local_name`, and share memory."""
+class WorkerAddress(msgspec.Struct, frozen=True):
+    """The places where a worker listens. Peers on the same `machine` use the Unix socket `local_name`."""
 
     machine: str
     host: str
@@ -40,21 +44,23 @@ class Address(msgspec.Struct, frozen=True):
 
 
 class Identity(NamedTuple):
-    """What all workers of a generation agree on. The run and the plan are 64-bit hashes."""
+    """The values that all workers of a generation must agree on. The run and the plan are 64-bit hashes."""
 
     run: int
     plan: int
     generation: int
 
 
-class Line(NamedTuple):
-    """Each lane of the transport has its own connection to a peer."""
+class ChannelId(NamedTuple):
+    """Names one of a worker's connections. Foreground and background collectives each have their own to a peer."""
 
     peer: int
     background: bool
 
 
 class Greeting(NamedTuple):
+    """The one message that each end sends. It says who the sender is, and which connection it thinks this is."""
+
     run: int
     plan: int
     generation: int
@@ -62,11 +68,15 @@ class Greeting(NamedTuple):
     receiver: int
     background: bool
     budget_bytes: int
+    """The most memory that the sender allows for the channel's buffers. The smaller of the two ends' figures is used.
+    """
     challenge: bytes
 
 
 @dataclass(frozen=True)
 class Connection:
+    """An authenticated socket. `memory` is the file that both ends map, if they are on one machine."""
+
     peer: int
     background: bool
     budget_bytes: int
@@ -75,12 +85,12 @@ class Connection:
 
 
 class Listener:
-    """A worker's two listening sockets. Neither leaves a file behind. Callers wait in the backlog between generations."""  # noqa: E501
+    """A worker's two listening sockets. Between generations, peers that dial wait in their backlogs."""
 
     def __init__(self, machine: str, host: str, advertise: str | None, ports: Iterable[int] | None):
         self.remote = _listen(host, [0] if ports is None else ports)
         self.local = socket.socket(socket.AF_UNIX)
-        self.address = Address(
+        self.address = WorkerAddress(
             machine, advertise or host, self.remote.getsockname()[1], f"meshcut-{secrets.token_hex(16)}"
         )
         self.local.bind("\0" + self.address.local_name)
@@ -89,49 +99,55 @@ class Listener:
         self.remote.setblocking(False)
 
     def close(self) -> None:
+        """Closes both sockets. The Unix socket has an abstract name, so no file is left behind."""
         self.remote.close()
         self.local.close()
 
 
 class Dialer:
-    """Connects `lines`, each of which has a budget in bytes for its buffers.
+    """Makes the connection of each channel in `budgets`, which gives the bytes that its buffers may use.
 
-    Whatever it has connected is closed by `close`, so the caller makes its own duplicates.
+    `close` closes all that it has connected, so the caller must make its own duplicates of the descriptors.
     """
 
-    def __init__(self, listener: Listener, secret: bytes, identity: Identity, rank: int, lines: Mapping[Line, int]):
+    def __init__(
+        self, listener: Listener, secret: bytes, identity: Identity, rank: int, budgets: Mapping[ChannelId, int]
+    ):
         self._listener, self._secret, self._identity, self._rank = listener, secret, identity, rank
-        self._lines = lines
-        self._connections: dict[Line, Connection] = {}
+        self._budgets = budgets
+        self._connections: dict[ChannelId, Connection] = {}
         self._complete = asyncio.Event()
-        self._strangers: dict[asyncio.Task[None], None] = {}
+        self._unauthenticated: dict[asyncio.Task[None], None] = {}
         self.last_errors: dict[int, str] = {}
 
     @property
     def missing(self) -> list[int]:
-        return sorted({line.peer for line in self._lines if line not in self._connections})
+        """The ranks to which some connection has yet to be made."""
+        return sorted({channel.peer for channel in self._budgets if channel not in self._connections})
 
-    async def connect(self, peers: Sequence[Address]) -> list[Connection]:
+    async def connect(self, peers: Sequence[WorkerAddress]) -> list[Connection]:
+        """Dials the lower ranks and answers the higher ones, and retries until every channel is connected."""
         tasks = [self._accept(self._listener.remote), self._accept(self._listener.local)]
-        tasks += [self._dial(line, peers[line.peer]) for line in self._lines if line.peer < self._rank]
+        tasks += [self._dial(channel, peers[channel.peer]) for channel in self._budgets if channel.peer < self._rank]
         running = [asyncio.create_task(task) for task in tasks]
         try:
-            if self._lines:
+            if self._budgets:
                 await self._complete.wait()
         finally:
-            running += self._strangers
+            running += self._unauthenticated
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
         return list(self._connections.values())
 
     def close(self) -> None:
+        """Closes this object's sockets and files."""
         for connection in self._connections.values():
             _close(connection)
 
-    async def _dial(self, line: Line, address: Address) -> None:
+    async def _dial(self, channel: ChannelId, address: WorkerAddress) -> None:
         delay_s = REDIAL_S
-        while line not in self._connections:
+        while channel not in self._connections:
             try:
                 with contextlib.ExitStack() as cleanup:
                     family, place = self._place(address)
@@ -139,27 +155,28 @@ class Dialer:
                     sock.setblocking(False)
                     async with asyncio.timeout(GREETING_TIMEOUT_S):  # wait_for could swallow an abort's cancellation.
                         await asyncio.get_running_loop().sock_connect(sock, place)
-                    self._add(await self._greet(sock, line))
+                    self._add(await self._greet(sock, channel))
                     cleanup.pop_all()
             except OSError as error:  # The peer may still be in the generation before, or its backlog may be full.
-                self.last_errors[line.peer] = str(error) or "it does not answer"
+                self.last_errors[channel.peer] = str(error) or "it does not answer"
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, 0.25)
 
-    def _place(self, address: Address) -> tuple[socket.AddressFamily, str | tuple[str, int]]:
+    def _place(self, address: WorkerAddress) -> tuple[socket.AddressFamily, str | tuple[str, int]]:
         if address.machine == self._listener.address.machine:
             return socket.AF_UNIX, "\0" + address.local_name
         return _family(address.host), (address.host, address.port)
 
-    async def _greet(self, sock: socket.socket, line: Line) -> Connection:
+    async def _greet(self, sock: socket.socket, channel: ChannelId) -> Connection:
+        """Carries out the dialer's half of the handshake."""
         challenge = await _read(sock, CHALLENGE_BYTES)
-        ours = self._greeting(line)
+        ours = self._greeting(channel)
         sock.sendall(self._signed(b"dial", challenge, ours))
         theirs = await self._read_greeting(sock, b"answer", ours.challenge)
-        if Line(theirs.sender, theirs.background) != line:
+        if ChannelId(theirs.sender, theirs.background) != channel:
             raise ConnectionError(f"rank {theirs.sender} answered")
         memory = await _receive_memory(sock) if sock.family == socket.AF_UNIX else None
-        return Connection(*line, min(ours.budget_bytes, theirs.budget_bytes), sock, memory)
+        return Connection(*channel, min(ours.budget_bytes, theirs.budget_bytes), sock, memory)
 
     async def _accept(self, listening: socket.socket) -> None:
         while True:
@@ -170,40 +187,43 @@ class Dialer:
                 await asyncio.sleep(REDIAL_S)
                 continue
             sock.setblocking(False)
-            if len(self._strangers) >= MAX_STRANGERS:
-                next(iter(self._strangers)).cancel()
+            if len(self._unauthenticated) >= MAX_UNAUTHENTICATED:
+                next(iter(self._unauthenticated)).cancel()
             task = asyncio.create_task(self._answer(sock))
-            self._strangers[task] = None
-            task.add_done_callback(self._strangers.pop)
+            self._unauthenticated[task] = None
+            task.add_done_callback(self._unauthenticated.pop)
 
     async def _answer(self, sock: socket.socket) -> None:
+        """Carries out the listener's half of the handshake, and drops the connection if anything is wrong."""
         with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
             cleanup.enter_context(sock)
             challenge = secrets.token_bytes(CHALLENGE_BYTES)
             sock.sendall(challenge, socket.MSG_NOSIGNAL)
             async with asyncio.timeout(GREETING_TIMEOUT_S):
                 theirs = await self._read_greeting(sock, b"dial", challenge)
-            line = Line(theirs.sender, theirs.background)
-            if line not in self._lines or line in self._connections:
+            channel = ChannelId(theirs.sender, theirs.background)
+            if channel not in self._budgets or channel in self._connections:
                 return
-            budget_bytes = min(self._lines[line], theirs.budget_bytes)
-            sock.sendall(self._signed(b"answer", theirs.challenge, self._greeting(line)), socket.MSG_NOSIGNAL)
+            budget_bytes = min(self._budgets[channel], theirs.budget_bytes)
+            sock.sendall(self._signed(b"answer", theirs.challenge, self._greeting(channel)), socket.MSG_NOSIGNAL)
             memory = None
             if sock.family == socket.AF_UNIX:
                 memory = cleanup.enter_context(os.fdopen(os.memfd_create("meshcut"), "r+b", buffering=0))
                 memory.truncate(budget_bytes)
                 socket.send_fds(sock, [b"m"], [memory.fileno()])
-            self._add(Connection(*line, budget_bytes, sock, memory))
+            self._add(Connection(*channel, budget_bytes, sock, memory))
             cleanup.pop_all()
 
     def _add(self, connection: Connection) -> None:
-        self._connections[Line(connection.peer, connection.background)] = connection
-        if len(self._connections) == len(self._lines):
+        self._connections[ChannelId(connection.peer, connection.background)] = connection
+        if len(self._connections) == len(self._budgets):
             self._complete.set()
 
-    def _greeting(self, line: Line) -> Greeting:
+    def _greeting(self, channel: ChannelId) -> Greeting:
         challenge = secrets.token_bytes(CHALLENGE_BYTES)
-        return Greeting(*self._identity, self._rank, line.peer, line.background, self._lines[line], challenge)
+        return Greeting(
+            *self._identity, self._rank, channel.peer, channel.background, self._budgets[channel], challenge
+        )
 
     def _signed(self, role: bytes, challenge: bytes, greeting: Greeting) -> bytes:
         body = GREETING.pack(*greeting)
@@ -213,6 +233,7 @@ class Dialer:
         return hmac.digest(self._secret, b"meshcut transport 1 " + role + challenge + body, "sha256")
 
     async def _read_greeting(self, sock: socket.socket, role: bytes, challenge: bytes) -> Greeting:
+        """Reads a greeting, and raises `ConnectionError` unless it is authentic and meant for this worker."""
         message = await _read(sock, GREETING.size + SIGNATURE_BYTES)
         body, signature = message[: GREETING.size], message[GREETING.size :]
         if not hmac.compare_digest(signature, self._signature(role, challenge, body)):

@@ -1,7 +1,13 @@
-"""One device's part in a collective: rounds of what to send to whom, and where to put what arrives.
+"""Works out one device's part in a collective: in each round, what it sends to whom and where it puts what arrives.
 
-The transport knows nothing of meshes or shardings. It runs these schedules over the buffers of one call, which are
-numbered: each move's source, then each move's destination, then one scratch buffer.
+The C++ transport knows nothing of meshes or shardings. It runs these plans over the buffers of one call, which are
+numbered in this order: each move's source, each move's destination, and one scratch buffer. For example, this is the
+plan of rank 0 for an all-reduce of four elements over two devices:
+
+    round 0   send source[2:4] to rank 1        destination[0:2] = source[0:2] + what rank 1 sends
+    round 1   send destination[0:2] to rank 1   destination[2:4] = what rank 1 sends
+
+This module also bounds the memory of the message buffers, which is part of a plan's `peak_bytes`.
 """
 
 import itertools
@@ -28,26 +34,29 @@ SCRATCH_ALIGNMENT_BYTES = 64
 
 
 class Regions(NamedTuple):
-    """Strided boxes of one buffer, taken one after the other. Everything is counted in elements."""
+    """A list of strided boxes in one buffer, whose elements are taken one after the other."""
 
     buffer: int
     itemsize: int
     strides: tuple[int, ...]
     rows: Ints
-    """For each box: its offset, the first and the number of its elements to take, then its extents."""
+    """One row for each box, in elements: its offset, the first element to take, how many to take, and its extents."""
 
     @property
     def bytes(self) -> int:
+        """The size of all the elements that are taken."""
         return int(self.rows[:, 2].sum()) * self.itemsize
 
 
 class Send(NamedTuple):
+    """A part of the message to `peer`. All the sends to one peer in a round are joined into one message."""
+
     peer: int
     regions: Regions
 
 
 class Receive(NamedTuple):
-    """Fills `destination` by combining the terms from left to right. A term comes from a peer, or from local memory."""
+    """Fills `destination` by reducing the terms from left to right. A term is a peer's rank, or local regions."""
 
     destination: Regions
     terms: list[int | Regions]
@@ -57,21 +66,23 @@ class Receive(NamedTuple):
 
 @dataclass
 class Round:
-    """Each peer gets one message. A round starts when the one before has ended."""
+    """The sends and receives that proceed together. A round starts when the one before has ended."""
 
     sends: list[Send] = field(default_factory=list)
     receives: list[Receive] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
-class Schedule:
+class MessagePlan:
+    """One device's rounds in a collective, and the size of each buffer of the call."""
+
     buffer_bytes: list[int]
     padded: list[int]
-    """The destinations of which some part is padding."""
+    """The numbers of the destination buffers that have padding, which no message writes."""
     rounds: list[Round]
 
     def messages(self) -> Iterator[tuple[int, int]]:
-        """The peer and the bytes of each message, coming or going."""
+        """Yields the peer and the payload bytes of every message, in either direction."""
         for each in self.rounds:
             going, coming = Counter[int](), Counter[int]()
             for send in each.sends:
@@ -83,11 +94,12 @@ class Schedule:
 
 
 def bucket_key(bucket: Bucket) -> int:
-    """Names a bucket by its content, so that all functions of a bundle share one table of schedules."""
+    """Returns a hash of a bucket's content, by which all functions of a bundle share one table of message plans."""
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(bucket)) >> 1  # MLIR attributes take 63 bits.
 
 
-def schedule(bucket: Bucket, mesh: Mesh, target: Target, rank: int) -> Schedule:
+def message_plan(bucket: Bucket, mesh: Mesh, target: Target, rank: int) -> MessagePlan:
+    """Returns one rank's plan for a bucket. The moves of the bucket share their rounds and messages."""
     count = len(bucket.moves)
     *scratch_starts, scratch_total = _scratch_starts(bucket, mesh, target)
     # With the widest elements first, every element of a message is aligned.
@@ -95,72 +107,75 @@ def schedule(bucket: Bucket, mesh: Mesh, target: Target, rank: int) -> Schedule:
     rounds: list[Round] = []
     for index in order:
         buffers = _Buffers(index, count + index, 2 * count, scratch_starts[index])
-        steps = _MoveScheduler(bucket.moves[index], mesh, target, rank, buffers).rounds()
-        rounds += [Round() for _ in range(len(steps) - len(rounds))]
-        for merged, step in zip(rounds, steps, strict=False):
-            merged.sends += step.sends
-            merged.receives += step.receives
-    sizes = [*map(_source_bytes, bucket.moves), *map(_target_bytes, bucket.moves), scratch_total]
+        own_rounds = _MovePlanner(bucket.moves[index], mesh, target, rank, buffers).rounds()
+        rounds += [Round() for _ in range(len(own_rounds) - len(rounds))]
+        for merged, this_round in zip(rounds, own_rounds, strict=False):
+            merged.sends += this_round.sends
+            merged.receives += this_round.receives
+    sizes = [*map(_source_bytes, bucket.moves), *map(_destination_bytes, bucket.moves), scratch_total]
     padded = [count + index for index, move in enumerate(bucket.moves) if _has_padding(move.transfer, rank)]
-    return Schedule(sizes, padded, rounds)
+    return MessagePlan(sizes, padded, rounds)
 
 
 def scratch_bytes(bucket: Bucket, mesh: Mesh, target: Target) -> int:
-    """The size of a call's scratch buffer. It is the same on every device, and never zero."""
+    """Returns the size of a call's scratch buffer for partial sums. It is the same on all devices, and never 0."""
     return _scratch_starts(bucket, mesh, target)[-1]
 
 
 def buffer_bytes(buckets: Iterable[Bucket], mesh: Mesh, target: Target) -> int:
-    """Bound on the message buffers of a worker that runs these buckets, shared memory included."""
+    """Returns a bound on the message buffers of a worker that runs these buckets, including shared memory."""
     distinct = set(buckets)
     channels = 0
     for background in (False, True):
         transfers = {move.transfer for bucket in distinct if bucket.background == background for move in bucket.moves}
-        groups = {sub_axes for transfer in transfers for sub_axes in _groups_met(transfer, mesh, target)}
+        groups = {sub_axes for transfer in transfers for sub_axes in _peer_sub_axes(transfer, mesh, target)}
         channels += min(mesh.size - 1, sum(num_shards(sub_axes) - 1 for sub_axes in groups))
     wanted = channels * _useful_channel_bytes(distinct)
     return max(min(wanted, BUFFER_BUDGET_BYTES), channels * MIN_CHANNEL_BYTES)
 
 
-def channel_bytes(buckets: Iterable[Bucket], claims: Sequence[float]) -> list[int]:
-    """Shares a worker's budget among its channels in proportion to their claims, and stays within `buffer_bytes`."""
+def channel_bytes(buckets: Iterable[Bucket], weights: Sequence[float]) -> list[int]:
+    """Shares a worker's budget among its channels in proportion to their weights, within `buffer_bytes`."""
     useful_bytes = _useful_channel_bytes(buckets)
-    granted = [MIN_CHANNEL_BYTES] * len(claims)
-    spare_bytes, unmet = max(BUFFER_BUDGET_BYTES - sum(granted), 0), math.fsum(claims)
-    # The largest first, so that what they cannot use goes to the others.
-    for index in sorted(range(len(claims)), key=lambda index: -claims[index]):
-        share_bytes = int(spare_bytes * min(claims[index] / unmet, 1)) // PAGE_BYTES * PAGE_BYTES
+    granted = [MIN_CHANNEL_BYTES] * len(weights)
+    spare_bytes, unmet = max(BUFFER_BUDGET_BYTES - sum(granted), 0), math.fsum(weights)
+    # The heaviest channels are served first, so that what they cannot use goes to the others.
+    for index in sorted(range(len(weights)), key=lambda index: -weights[index]):
+        share_bytes = int(spare_bytes * min(weights[index] / unmet, 1)) // PAGE_BYTES * PAGE_BYTES
         granted[index] = min(MIN_CHANNEL_BYTES + share_bytes, useful_bytes)
         spare_bytes -= granted[index] - MIN_CHANNEL_BYTES
-        unmet -= claims[index]
+        unmet -= weights[index]
     return granted
 
 
 def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:
-    sizes = (sum(max(_source_bytes(move), _target_bytes(move)) for move in bucket.moves) for bucket in buckets)
+    """Returns the size beyond which a channel has no use for a larger buffer."""
+    sizes = (sum(max(_source_bytes(move), _destination_bytes(move)) for move in bucket.moves) for bucket in buckets)
     return min(_round_up(max(sizes, default=0), PAGE_BYTES) + MIN_CHANNEL_BYTES, MAX_CHANNEL_BYTES)
 
 
-def _groups_met(transfer: Transfer, mesh: Mesh, target: Target) -> list[SubAxes]:
-    """For each round, the parts along which a device can differ from its peers."""
-    way = collective_plan.route(transfer, mesh, target)
-    crossed = collective_plan.crossed_sub_axes(transfer, mesh, way)
-    return [*way.combine, tuple(sorted({*crossed, *way.fetch_terms}, reverse=True)), *way.spread]
+def _peer_sub_axes(transfer: Transfer, mesh: Mesh, target: Target) -> list[SubAxes]:
+    """Returns, for each round, the sub-axes along which a device can differ from its peers."""
+    phases = collective_plan.route(transfer, mesh, target)
+    crossed = collective_plan.crossed_sub_axes(transfer, mesh, phases)
+    return [*phases.combine, tuple(sorted({*crossed, *phases.fetch_terms}, reverse=True)), *phases.spread]
 
 
 def _scratch_starts(bucket: Bucket, mesh: Mesh, target: Target) -> list[int]:
+    """Returns where each move's part of the scratch buffer starts, followed by the buffer's size."""
     sizes = (collective_plan.staged_elements(move.transfer, mesh, target) * _itemsize(move) for move in bucket.moves)
     *starts, total = itertools.accumulate((_round_up(size, SCRATCH_ALIGNMENT_BYTES) for size in sizes), initial=0)
     return [*starts, max(total, 1)]
 
 
-def _target_origin(transfer: Transfer, rank: int) -> list[int]:
+def _destination_origin(transfer: Transfer, rank: int) -> list[int]:
+    """Returns where a rank's destination block starts in the whole array."""
     dims = enumerate(transfer.destination.dims)
     return [transfer.destination_window(dim).starts[block_index(sub_axes, rank)] for dim, sub_axes in dims]
 
 
 def _has_padding(transfer: Transfer, rank: int) -> bool:
-    spans = zip(_target_origin(transfer, rank), transfer.destination_shape, transfer.shape, strict=True)
+    spans = zip(_destination_origin(transfer, rank), transfer.destination_shape, transfer.shape, strict=True)
     return any(start < 0 or start + length > size for start, length, size in spans)
 
 
@@ -172,7 +187,7 @@ def _source_bytes(move: Move) -> int:
     return math.prod(move.transfer.source_shape) * _itemsize(move)
 
 
-def _target_bytes(move: Move) -> int:
+def _destination_bytes(move: Move) -> int:
     return math.prod(move.transfer.destination_shape) * _itemsize(move)
 
 
@@ -181,21 +196,23 @@ def _round_up(size: int, multiple: int) -> int:
 
 
 class _Buffers(NamedTuple):
+    """The numbers of one move's buffers, and where its part of the scratch buffer starts."""
+
     source: int
     destination: int
     scratch: int
     scratch_start_bytes: int
 
 
-class _MoveScheduler:
-    """Picks one device's rows out of the pieces of a transfer, and turns them into rounds (see sharding.flows)."""
+class _MovePlanner:
+    """Turns one device's pieces of a transfer into rounds. `sharding.collective_plan` describes the three phases."""
 
     def __init__(self, move: Move, mesh: Mesh, target: Target, rank: int, buffers: _Buffers):
         self.move, self.rank, self.buffers = move, rank, buffers
         self.transfer = transfer = move.transfer
         self.route = collective_plan.route(transfer, mesh, target)
         self.wanted = collective_plan.pieces_wanted(transfer, mesh, self.route, rank)
-        self.target_origin = _target_origin(transfer, rank)
+        self.destination_origin = _destination_origin(transfer, rank)
 
         # The pieces that this device still has a term of, and where the terms are. Each combining round replaces both.
         self.held = collective_plan.pieces_held(transfer, mesh, self.route, rank)
@@ -216,34 +233,39 @@ class _MoveScheduler:
         """Each member of the group takes over the pieces whose owners agree with it along `sub_axes`."""
         group, mine = self._group(sub_axes, self.rank), block_index(sub_axes, self.rank)
         taker = block_index(sub_axes, self.held.owner)
-        step = Round()
+        this_round = Round()
         for index, peer in enumerate(group):
             if index != mine and np.any(taker == index):
-                step.sends.append(Send(peer, self._terms_of(taker == index)))
+                this_round.sends.append(Send(peer, self._terms_of(taker == index)))
         own = self._terms_of(taker == mine)
         self.held = self.held[taker == mine]
         self.terms = self._in_scratch(self.held.count)
         if len(self.held.count):
-            step.receives.append(self._receive(self.terms, [own if peer == self.rank else peer for peer in group]))
-        return step
+            this_round.receives.append(
+                self._receive(self.terms, [own if peer == self.rank else peer for peer in group])
+            )
+        return this_round
 
     def _fetch(self) -> Round:
-        step = Round()
+        """Each piece goes to its owner, which reduces whatever terms remain."""
+        this_round = Round()
         for row, owner in enumerate(self.held.owner.tolist()):
             if owner != self.rank:
-                step.sends.append(Send(owner, self._terms_of(slice(row, row + 1))))
+                this_round.sends.append(Send(owner, self._terms_of(slice(row, row + 1))))
         own = self._terms_of(self.held.owner == self.rank)
         owned = self.wanted[self.wanted.owner == self.rank]
-        destinations = self._in_target(owned)
+        destinations = self._in_destination(owned)
         for row, holder in enumerate(owned.holder.tolist()):
             terms = [own if peer == self.rank else peer for peer in self._group(self.route.fetch_terms, holder)]
-            step.receives.append(self._receive(destinations._replace(rows=destinations.rows[row : row + 1]), terms))
-        return step
+            this_round.receives.append(
+                self._receive(destinations._replace(rows=destinations.rows[row : row + 1]), terms)
+            )
+        return this_round
 
     def _spread(self, sub_axes: SubAxes, collected: SubAxes) -> Round:
         """Each member of the group gives the others all that it has collected so far."""
         shared = self.wanted[collective_plan.agree(collected + sub_axes, self.wanted.owner, self.rank)]
-        regions, member = self._in_target(shared), block_index(sub_axes, shared.owner)
+        regions, member = self._in_destination(shared), block_index(sub_axes, shared.owner)
         group = self._group(sub_axes, self.rank)
         has = {peer: regions._replace(rows=regions.rows[member == index]) for index, peer in enumerate(group)}
         own = has.pop(self.rank)
@@ -262,8 +284,10 @@ class _MoveScheduler:
     def _terms_of(self, rows: np.ndarray | slice) -> Regions:
         return self.terms._replace(rows=self.terms.rows[rows])
 
-    def _in_target(self, pieces: Pieces) -> Regions:
-        return self._in_block(self.buffers.destination, self.transfer.destination_shape, self.target_origin, pieces)
+    def _in_destination(self, pieces: Pieces) -> Regions:
+        return self._in_block(
+            self.buffers.destination, self.transfer.destination_shape, self.destination_origin, pieces
+        )
 
     def _in_block(self, buffer: int, shape: Sequence[int], origin: Sequence[int], pieces: Pieces) -> Regions:
         strides = tuple(math.prod(shape[dim + 1 :]) for dim in range(len(shape)))

@@ -1,7 +1,7 @@
-"""Keeps the queues between machines short.
+"""Limits the bytes that each TCP connection keeps in flight, so that queues between machines stay short.
 
 Left alone, TCP sends more and more until some queue overflows. A machine has dozens of connections that all begin at
-once, small collectives then wait behind megabytes, and the whole mesh waits for whatever was lost (journal/streams.md).
+once. Small collectives then wait behind megabytes, and the whole mesh waits for whatever was lost (journal/streams.md).
 """
 
 import socket
@@ -11,16 +11,16 @@ from collections.abc import Sequence
 from meshcut.target import Target
 
 MACHINE_BYTES = 4 << 20
-"""Shared among a machine's connections. A few of them do no harm, and are better left alone."""
+"""The budget that a machine's connections share. If they are few, their shares exceed `MOST_BYTES` and are not set."""
 LEAST_BYTES = 64 << 10
 MOST_BYTES = 200 << 10
-"""Linux grants no more than this by default, though it goes further by itself."""
+"""The largest send buffer that Linux grants on request by default. Its own autotuning goes further."""
 _LEAST_ROUND_TRIP_US = struct.Struct("=148xI")
-"""tcpi_min_rtt, in `struct tcp_info`."""
+"""The field `tcpi_min_rtt`, within `struct tcp_info`."""
 
 
 def limit_bytes_in_flight(connections: Sequence[socket.socket], target: Target) -> None:
-    """For all of one lane's connections to other machines. The kernel doubles what it is asked for."""
+    """Sets the send buffers of one queue's connections to other machines. The kernel doubles what it is asked for."""
     for connection in connections:
         share_bytes = MACHINE_BYTES / (target.devices_per_machine * len(connections))
         # One connection alone must be able to carry all of its worker's share of the link.
@@ -30,6 +30,6 @@ def limit_bytes_in_flight(connections: Sequence[socket.socket], target: Target) 
 
 
 def _round_trip_s(connection: socket.socket) -> float:
-    """The shortest of the handshake. It keeps a link that is longer than the plan thinks from being throttled."""
+    """Returns the shortest round trip so far, so that a link that is longer than the plan assumed is not throttled."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP_US.size)
     return _LEAST_ROUND_TRIP_US.unpack(info.ljust(_LEAST_ROUND_TRIP_US.size, b"\0"))[0] / 1e6

@@ -1,9 +1,9 @@
-"""A worker's end of the network. One Transport lasts as long as its process, through any number of generations.
+"""A worker's end of the network, which lasts as long as its process and through any number of generations.
 
-transport = Transport(secret, machine)       # listens; tell the others transport.address
+transport = Transport(secret, machine)          # Starts listening. The peers must be told transport.address.
 transport.load(bundle, rank)
-transport.connect(run, generation, addresses)     # again, with a higher generation, after every fault
-device.call("step", ...)                     # its collectives run here, and raise Aborted after a fault
+transport.connect(run, generation, addresses)   # This is repeated, with a higher generation, after every fault.
+device.call("step", ...)                        # Its collectives run here, and raise Aborted after a fault.
 """
 
 import asyncio
@@ -19,9 +19,9 @@ import numpy as np
 import xxhash
 
 from meshcut import _transport
-from meshcut.backends.cpu.checksum import install_xxhash
-from meshcut.backends.cpu.transport.connect import Address, Connection, Dialer, Identity, Line, Listener
-from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, schedule, scratch_bytes
+from meshcut.backends.cpu.transport.checksum import install_xxhash
+from meshcut.backends.cpu.transport.connect import ChannelId, Connection, Dialer, Identity, Listener, WorkerAddress
+from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
 from meshcut.backends.cpu.transport.tcp_tuning import limit_bytes_in_flight
 from meshcut.backends.executable import Bucket, Bundle
 from meshcut.errors import MeshcutError
@@ -29,42 +29,48 @@ from meshcut.sharding import Mesh, SubAxes
 from meshcut.sharding.collective_plan import without
 from meshcut.target import Target
 
-__all__ = ["Aborted", "Address", "Fault", "Progress", "Span", "Transport", "Tuning"]
+__all__ = ["Aborted", "CollectiveSpan", "Progress", "Transport", "TransportFault", "Tuning", "WorkerAddress"]
 
 _tokens = itertools.count(1)
 
 
-class Fault(NamedTuple):
-    """Why a generation ended."""
+class TransportFault(NamedTuple):
+    """The reason why a generation ended. docs/transport.md explains each kind."""
 
     kind: Literal["aborted", "lease", "closed", "cut", "corrupt", "diverged", "connect"]
     reason: str
     suspect: int | None
+    """The rank that is most likely to have caused the fault, if there is one."""
 
 
 class Aborted(MeshcutError):
-    def __init__(self, fault: Fault):
+    """Raised by a collective or by `Transport.connect` once the generation has ended."""
+
+    def __init__(self, fault: TransportFault):
         super().__init__(fault.reason)
         self.fault = fault
 
 
 class Progress(NamedTuple):
+    """A snapshot of how far a worker's collectives have got, for its heartbeats."""
+
     sequence: int
-    """Collectives begun in this generation."""
+    """The number of collectives begun in this generation."""
     collective: int
-    """The latest, as an index into its function's Executable.collectives."""
+    """The current collective, as an index into its function's `Executable.collectives`."""
     waiting_for: int | None
+    """The rank that the collective has been waiting for during the last `waited_s`, if it is waiting."""
     waited_s: float
     sent_bytes: int
-    """Payload, over all generations."""
-    beats: int
-    """Grows several times a second while a collective waits, unless the process is frozen."""
+    """The payload sent in all generations, without headers and checksums."""
+    wakeups: int
+    """A count that grows several times a second while a collective waits, unless the thread is frozen."""
     stalled_s: float
-    """How long arithmetic has stood still waiting for peers, over all generations. The slowest worker has the least."""
+    """The time spent waiting for peers in all generations. The slowest worker has the least."""
 
 
-class Span(NamedTuple):
-    """One collective, on the clock of time.monotonic()."""
+class CollectiveSpan(NamedTuple):
+    """The timing of one collective, on the clock of `time.monotonic`."""
 
     collective: int
     background: bool
@@ -72,31 +78,37 @@ class Span(NamedTuple):
     end_s: float
     waited_s: float
     waited_for: int | None
+    """The rank that the longest wait was for."""
 
 
 class Tuning(NamedTuple):
-    """For tests and benchmarks. None of these changes the value of an element."""
+    """Settings that tests and benchmarks vary. None of them changes the value of an element."""
 
     spin_s: float = 2e-3
-    """How long to retry shared memory before sleeping. It yields the core, so it pays even on a crowded one."""
-    lend: bool = True
-    """Whether a peer on this machine may read long runs straight from our memory."""
+    """How long to poll shared memory before sleeping. Polling yields the core, so it pays even on a crowded one."""
+    zero_copy: bool = True
+    """Whether workers on one machine may read long runs straight from each other's memory."""
     padding: int = 0
-    """The byte that fills what lies beyond the array in a target."""
+    """The byte that fills the part of a destination that lies beyond the array."""
 
 
 @dataclass(frozen=True)
-class _Plan:
+class _LoadedPlan:
+    """One rank's message plans, and the bytes of buffer that each of its channels may use."""
+
     hash: str
     mesh: Mesh
     target: Target
     rank: int
-    program: _transport.Program
-    budget_bytes: dict[Line, int]
+    table: _transport.PlanTable
+    budget_bytes: dict[ChannelId, int]
 
 
 class Transport:
-    """`load` and `connect` belong to the thread that calls the device. Any thread may use the rest."""
+    """Connects a worker to its peers, and runs the collectives of its executables.
+
+    Only the thread that calls the device may use `load` and `connect`. Any thread may use the other methods.
+    """
 
     def __init__(
         self,
@@ -108,12 +120,12 @@ class Transport:
         silence_s: float = 4.0,
         tuning: Tuning = Tuning(),
     ):
-        """Listens on the first free one of `ports`, or on any. A link counts as cut after `silence_s`."""
+        """Listens on the first of `ports` that is free, or on any. A link counts as cut after `silence_s`."""
         install_xxhash()
         self._secret, self._silence_s, self._tuning = secret, silence_s, tuning
         self._listener = Listener(machine, host, advertise, ports)
         self._status = _transport.Status()
-        self._plan: _Plan | None = None
+        self._plan: _LoadedPlan | None = None
         self.address = self._listener.address
         self.token = np.array([next(_tokens)], np.int32)
         """The argument by which an executable finds this transport."""
@@ -123,31 +135,34 @@ class Transport:
         self._generation: _transport.Generation | None = None
         self._stop_dialing: Callable[[], object] | None = None
         self._aborted_through = -1
-        self._abort = Fault("aborted", "the transport is not connected", None)
+        self._abort = TransportFault("aborted", "the transport is not connected", None)
 
     def offer_cores(self, cores: object) -> None:
-        """Takes what `_kernels.share_cores` returns. The calling thread's core is then on offer while it waits."""
+        """Lets other workers use this one's core while it waits. `cores` comes from `_kernels.share_cores`."""
         self._status.offer_cores(cores)
 
     def load(self, bundle: Bundle, rank: int) -> None:
-        """Works out this rank's schedules for all functions. They apply from the next `connect`."""
+        """Works out this rank's message plans for all of a bundle's functions. They apply from the next `connect`."""
         buckets = [bucket for function in bundle.functions.values() for bucket in function.collectives]
         self.load_buckets(buckets, bundle.mesh, bundle.target, rank, bundle.plan_hash)
 
     def load_buckets(self, buckets: Iterable[Bucket], mesh: Mesh, target: Target, rank: int, plan_hash: str) -> None:
-        program, largest_bytes, distinct = _transport.Program(), dict[Line, int](), set(buckets)
+        """Does the same as `load`, for collectives that are not in a bundle."""
+        table, largest_bytes, distinct = _transport.PlanTable(), dict[ChannelId, int](), set(buckets)
         for bucket in distinct:
-            mine = schedule(bucket, mesh, target, rank)
-            program.add(bucket_key(bucket), mine, self._tuning.padding)
+            mine = message_plan(bucket, mesh, target, rank)
+            table.add(bucket_key(bucket), mine, self._tuning.padding)
             for peer, size in mine.messages():
-                line = Line(peer, bucket.background)
-                largest_bytes[line] = max(largest_bytes.get(line, 1), size)
-        claims = [_claim(line, size, target.inside_sub_axes(mesh), rank) for line, size in largest_bytes.items()]
-        budget_bytes = dict(zip(largest_bytes, channel_bytes(distinct, claims), strict=True))
-        self._plan = _Plan(plan_hash, mesh, target, rank, program, budget_bytes)
+                channel = ChannelId(peer, bucket.background)
+                largest_bytes[channel] = max(largest_bytes.get(channel, 1), size)
+        weights = [
+            _buffer_weight(channel, size, target.inside_sub_axes(mesh), rank) for channel, size in largest_bytes.items()
+        ]
+        budget_bytes = dict(zip(largest_bytes, channel_bytes(distinct, weights), strict=True))
+        self._plan = _LoadedPlan(plan_hash, mesh, target, rank, table, budget_bytes)
 
-    def connect(self, run: str, generation: int, peers: Sequence[Address], timeout_s: float = 30.0) -> None:
-        """Drops the last generation and connects to the ranks that the plan needs. Blocks, and may raise Aborted."""
+    def connect(self, run: str, generation: int, peers: Sequence[WorkerAddress], timeout_s: float = 30.0) -> None:
+        """Closes the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`."""
         plan = self._loaded()
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), generation)
@@ -162,7 +177,7 @@ class Transport:
         self.raise_if_failed()
 
     def next_invocation(self) -> None:
-        """Before each call of a function, so that no collective of one can be taken for that of another."""
+        """Marks the start of a call, so that no collective of one call can be taken for that of another."""
         if generation := self._generation:
             generation.next_invocation()
 
@@ -172,60 +187,64 @@ class Transport:
         Once this returns, nothing more is sent. Connections stay open until the next `connect`, so that a closed
         one always means that its worker is gone.
         """
-        self._fail(Fault("aborted", reason, suspect), generation)
+        self._fail(TransportFault("aborted", reason, suspect), generation)
 
     def lease_until(self, deadline_s: float) -> None:
-        """After this time.monotonic(), a collective aborts rather than send. At first there is no deadline."""
+        """Makes collectives abort instead of sending after this `time.monotonic()`. At first there is no deadline."""
         self._status.set_lease_end_ns(int(min(deadline_s * 1e9, 2.0**62)))
 
-    def fault(self) -> Fault | None:
-        """Why the current generation ended. A cut link shows here even while no collective is running."""
+    def fault(self) -> TransportFault | None:
+        """Returns why the current generation ended, if it has. A cut link shows even while no collective runs."""
         with self._lock:
             if self._generation is not None:
-                return Fault(*found) if (found := self._generation.fault()) else None
+                return TransportFault(*found) if (found := self._generation.fault()) else None
             return self._abort if 0 <= self._generation_number <= self._aborted_through else None
 
     def raise_if_failed(self) -> None:
+        """Raises `Aborted` if the current generation has ended."""
         if fault := self.fault():
             raise Aborted(fault)
 
     def progress(self) -> Progress:
+        """Returns a snapshot of the current collective and of the counters."""
         generation = self._generation
         sequence, collective, peer, since_ns = generation.progress() if generation else (0, 0, None, 0)
         waited_s = 0.0 if peer is None else max(time.monotonic() - since_ns / 1e9, 0.0)
         status = self._status
-        totals = status.sent_bytes(), status.beats(), status.stalled_ns() / 1e9
+        totals = status.sent_bytes(), status.wakeups(), status.stalled_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
 
     def link_silence_s(self) -> float:
-        """For how long the quietest link of the latest generation that connected has shown no sign of life."""
+        """Returns for how long no packet has come on the quietest link of the latest generation that connected."""
         return self._status.silence_ns() / 1e9
 
     def record_spans(self, capacity: int) -> None:
-        """Keeps the latest `capacity` spans from now on."""
+        """Starts keeping the timings of the latest `capacity` collectives."""
         self._status.reserve_spans(capacity)
 
-    def take_spans(self) -> list[Span]:
+    def take_spans(self) -> list[CollectiveSpan]:
+        """Returns the timings that were kept, oldest first, and forgets them."""
         return [
-            Span(collective, background, start_ns / 1e9, end_ns / 1e9, waited_ns / 1e9, peer)
+            CollectiveSpan(collective, background, start_ns / 1e9, end_ns / 1e9, waited_ns / 1e9, peer)
             for collective, background, start_ns, end_ns, waited_ns, peer in self._status.take_spans()
         ]
 
     def transfer(self, bucket: Bucket, blocks: Sequence[np.ndarray], collective: int = 0) -> list[np.ndarray]:
         """Runs one loaded foreground bucket on NumPy blocks, without XLA."""
         plan, generation = self._loaded(), self._generation
-        targets = [np.empty(move.transfer.destination_shape, move.dtype) for move in bucket.moves]
+        destinations = [np.empty(move.transfer.destination_shape, move.dtype) for move in bucket.moves]
         scratch = np.empty(scratch_bytes(bucket, plan.mesh, plan.target), np.uint8)
-        buffers = [array.reshape(-1).view(np.uint8) for array in (*blocks, *targets, scratch)]
+        buffers = [array.reshape(-1).view(np.uint8) for array in (*blocks, *destinations, scratch)]
         if generation is None or not generation.transfer(bucket_key(bucket), collective, buffers):
             raise Aborted(self.fault() or self._abort)
-        return targets
+        return destinations
 
     def close(self) -> None:
+        """Aborts the current generation, closes its connections and stops listening."""
         self._disconnect()
         self._listener.close()
 
-    def _loaded(self) -> _Plan:
+    def _loaded(self) -> _LoadedPlan:
         if self._plan is None:
             raise RuntimeError("Load a bundle into the transport first")
         return self._plan
@@ -236,7 +255,8 @@ class Transport:
             self._generation = None
             _transport.unbind(int(self.token[0]))
 
-    def _fail(self, fault: Fault, generation: int | None) -> None:
+    def _fail(self, fault: TransportFault, generation: int | None) -> None:
+        """Ends every generation up to this one with `fault`, whether it is running or still connecting."""
         with self._lock:
             through = self._generation_number if generation is None else generation
             if through > self._aborted_through:
@@ -249,8 +269,9 @@ class Transport:
                 self._generation.abort(*fault)
 
     async def _dial(
-        self, dialer: Dialer, generation: int, peers: Sequence[Address], timeout_s: float
+        self, dialer: Dialer, generation: int, peers: Sequence[WorkerAddress], timeout_s: float
     ) -> list[Connection]:
+        """Runs the dialer until it is done, `abort` cancels it, or the timeout ends the generation."""
         dialing = asyncio.create_task(dialer.connect(peers))
         loop = asyncio.get_running_loop()
         with self._lock:
@@ -266,36 +287,41 @@ class Transport:
         if not dialing.done() and dialer.missing:
             peer = dialer.missing[0]
             why = dialer.last_errors.get(peer, "it has not called" if peer > self._loaded().rank else "it is silent")
-            self._fail(Fault("connect", f"no connection to rank {peer} after {timeout_s:g} s: {why}", peer), generation)
+            self._fail(
+                TransportFault("connect", f"no connection to rank {peer} after {timeout_s:g} s: {why}", peer),
+                generation,
+            )
         self.raise_if_failed()
         return await dialing
 
     def _start_generation(
-        self, plan: _Plan, identity: Identity, connections: list[Connection]
+        self, plan: _LoadedPlan, identity: Identity, connections: list[Connection]
     ) -> _transport.Generation:
         for background in (False, True):
             remote = [each.socket for each in connections if each.memory is None and each.background == background]
             limit_bytes_in_flight(remote, plan.target)
         generation = _transport.Generation(
-            plan.program,
+            plan.table,
             self._status,
             connections,
             **identity._asdict(),
             rank=plan.rank,
             spin_ns=int(self._tuning.spin_s * 1e9),
             silence_ns=int(self._silence_s * 1e9),
-            lend=self._tuning.lend,
+            zero_copy=self._tuning.zero_copy,
         )
         generation.bind(int(self.token[0]))
         return generation
 
 
-def _claim(line: Line, message_bytes: int, inside: SubAxes, rank: int) -> float:
-    """Shares that go with the square root of the message make the fewest refills in all.
+def _buffer_weight(channel: ChannelId, message_bytes: int, inside: SubAxes, rank: int) -> float:
+    """Returns a channel's weight when the budget for buffers is shared out.
 
-    Those of a ring cost most, since arithmetic waits and both ends must be running. TCP has the kernel's buffers too.
+    Shares in proportion to the square root of the largest message give the fewest refills in all. A shared-memory ring
+    in the foreground counts three times, because arithmetic waits for its refills, whereas TCP also has the kernel's
+    buffers.
     """
-    is_ring = not line.background and without(inside, line.peer) == without(inside, rank)
+    is_ring = not channel.background and without(inside, channel.peer) == without(inside, rank)
     return math.sqrt(message_bytes) * (3 if is_ring else 1)
 
 

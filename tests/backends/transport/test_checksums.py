@@ -11,7 +11,7 @@ import pytest
 
 from meshcut.backends.executable import Bucket, Move
 from meshcut.sharding import Sharding, Transfer
-from tests.backends.test_native_faults import PAIR, add_ones, fault_of, summing
+from tests.backends.transport.test_faults import PAIR, add_ones, fault_of, summing
 from tests.support.ranks import Ranks
 
 HEADER_BYTES = 64

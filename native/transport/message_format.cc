@@ -1,4 +1,4 @@
-#include "frame.h"
+#include "message_format.h"
 
 #include "checksum.h"
 
@@ -22,8 +22,8 @@ std::string describe_difference(const Header& expected, const Header& found, int
   if (found.identity.run != expected.identity.run) return sender + " belongs to another run than " + self;
   if (found.identity.plan != expected.identity.plan) return sender + " runs another plan than " + self;
   if (found.identity.generation != expected.identity.generation) {
-    return sender + " is in generation " + to_string(found.identity.generation) + ", but " + self + " is in generation " +
-           to_string(expected.identity.generation);
+    return sender + " is in generation " + to_string(found.identity.generation) + ", but " + self +
+           " is in generation " + to_string(expected.identity.generation);
   }
   if (found.invocation != expected.invocation) {
     return sender + " is in call " + to_string(found.invocation) + " of this generation, but " + self + " is in call " +

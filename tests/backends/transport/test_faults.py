@@ -17,7 +17,7 @@ import pytest
 
 from meshcut.backends.cpu.transport.connect import CHALLENGE_BYTES, GREETING, SIGNATURE_BYTES
 from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
-from meshcut.backends.cpu.transport.transport import Aborted, Fault, Transport
+from meshcut.backends.cpu.transport.transport import Aborted, Transport, TransportFault
 from meshcut.backends.executable import Bucket, Move
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
@@ -54,7 +54,7 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.005)
 
 
-def fault_of(future) -> Fault:
+def fault_of(future) -> TransportFault:
     error = future.exception(timeout=PROMISE_S)
     assert isinstance(error, Aborted), error
     return error.fault
@@ -88,9 +88,9 @@ def test_an_abort_interrupts_a_wait_and_the_next_generation_works(per_machine):
         wait_until(lambda: transport.progress().waited_s > 0.3)
         before = transport.progress()
         assert (before.sequence, before.collective, before.waiting_for) == (1, 7, 1)
-        wait_until(lambda: transport.progress().beats > before.beats)
+        wait_until(lambda: transport.progress().wakeups > before.wakeups)
         transport.abort("rank 1 is hung", suspect=1)
-        assert fault_of(waiting) == Fault("aborted", "rank 1 is hung", 1)
+        assert fault_of(waiting) == TransportFault("aborted", "rank 1 is hung", 1)
         ranks.connect()
         assert all((total == 2).all() for total in ranks.each(add_ones(bucket)))
 
@@ -160,7 +160,7 @@ def test_a_dead_peer_is_named_but_only_once_it_is_needed(per_machine):
         ranks.transports[1].close()
         time.sleep(0.5)
         assert ranks.transports[0].fault() is None
-        assert fault_of(ranks.start(0, add_ones(bucket))) == Fault("closed", "rank 1 closed its connection", 1)
+        assert fault_of(ranks.start(0, add_ones(bucket))) == TransportFault("closed", "rank 1 closed its connection", 1)
 
 
 @both_channels
@@ -172,7 +172,7 @@ def test_a_peer_in_another_collective_is_named(per_machine):
             "rank 1 issued collective 4 of the program (sequence number 1), "
             "but rank 0 is in collective 3 of the program (sequence number 1)"
         )
-        assert fault_of(first) == Fault("diverged", reason, 1)
+        assert fault_of(first) == TransportFault("diverged", reason, 1)
 
 
 @both_channels

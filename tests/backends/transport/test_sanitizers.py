@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-TRANSPORT = Path(__file__).parents[2] / "native" / "transport"
+TRANSPORT = Path(__file__).parents[3] / "native" / "transport"
 BINDINGS = {"ffi.cc", "module.cc"}
 
 

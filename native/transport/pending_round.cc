@@ -1,15 +1,17 @@
-#include "exchange.h"
+#include "pending_round.h"
 
 #include <algorithm>
 
 namespace meshcut {
 namespace {
 
-constexpr size_t kLocalSliceBytes = 256 * 1024;  // Copied between looks at the channels.
-constexpr size_t kShortRunBytes = 256;           // Runs shorter than this are combined by way of a tile.
+// A local copy proceeds in slices of this size, and the channels are polled in between.
+constexpr size_t kLocalSliceBytes = 256 * 1024;
+// Runs shorter than this are gathered into a tile before they are reduced.
+constexpr size_t kShortRunBytes = 256;
 constexpr size_t kTileBytes = 8 * 1024;
 
-// The unfinished message of a peer, if there is one.
+// Returns the unfinished message of a peer, or null if there is none.
 template <typename Messages>
 auto* unfinished(Messages& messages, int peer) {
   auto found = std::ranges::lower_bound(messages, peer, {}, [](auto& message) { return message.channel->peer(); });
@@ -18,12 +20,12 @@ auto* unfinished(Messages& messages, int peer) {
 
 }  // namespace
 
-void Exchange::start(const Round& round, Buffers buffers, const Header& stamp, const Channels& channels) {
+void PendingRound::start(const Round& round, Buffers buffers, const Header& header, const Channels& channels) {
   round_ = &round;
-  stamp_ = stamp;
+  header_ = header;
   outgoing_.resize(round.outgoing.size());
   incoming_.resize(round.incoming.size());
-  fillings_.clear();
+  receive_cursors_.clear();
   local_copies_.clear();
 
   auto outgoing = outgoing_.begin();
@@ -38,20 +40,20 @@ void Exchange::start(const Round& round, Buffers buffers, const Header& stamp, c
     (incoming++)->receives = message.receives;
   }
   for (const Receive& receive : round.receives) {
-    Filling& filling = fillings_.emplace_back(Cursor(receive.target, buffers), Cursor());
+    ReceiveCursors& cursors = receive_cursors_.emplace_back(Cursor(receive.destination, buffers), Cursor());
     for (const Term& term : receive.terms) {
-      if (const Regions* local = std::get_if<Regions>(&term)) filling.local = Cursor(*local, buffers);
+      if (const Regions* local = std::get_if<Regions>(&term)) cursors.local = Cursor(*local, buffers);
     }
-    if (receive.terms.size() == 1 && filling.local.left() > 0) local_copies_.push_back(fillings_.size() - 1);
+    if (receive.terms.size() == 1 && cursors.local.left() > 0) local_copies_.push_back(receive_cursors_.size() - 1);
   }
   unfinished_ = outgoing_.size() + incoming_.size() + local_copies_.size();
 }
 
-void Exchange::open(Message& message, const Channels& channels, int peer, size_t payload_bytes) {
+void PendingRound::open(Message& message, const Channels& channels, int peer, size_t payload_bytes) {
   auto channel = channels.find(peer);
   if (channel == channels.end()) throw Fault{"diverged", "there is no channel to rank " + std::to_string(peer), {}};
   message.channel = channel->second.get();
-  message.header = stamp_;
+  message.header = header_;
   message.header.payload_bytes = payload_bytes;
   message.header = message.header.sealed();
   message.trailer = {};
@@ -60,7 +62,7 @@ void Exchange::open(Message& message, const Channels& channels, int peer, size_t
   message.has_turn = message.finished = false;
 }
 
-bool Exchange::advance(const IsFree& is_free) {
+bool PendingRound::advance(const IsFree& is_free) {
   auto may_move = [&](Message& message, Need need) {
     message.has_turn = message.has_turn || is_free(message.channel->peer(), need);
     return message.has_turn && !message.finished;
@@ -73,16 +75,16 @@ bool Exchange::advance(const IsFree& is_free) {
   return moved || copy_local();
 }
 
-bool Exchange::needs(int peer, Need need) const {
+bool PendingRound::needs(int peer, Need need) const {
   return need == Need::kData ? unfinished(incoming_, peer) != nullptr : unfinished(outgoing_, peer) != nullptr;
 }
 
-bool Exchange::is_reading(int peer) const {
+bool PendingRound::is_reading(int peer) const {
   const Incoming* message = unfinished(incoming_, peer);
   return message && message->has_turn;
 }
 
-bool Exchange::push(Outgoing& message) {
+bool PendingRound::push(Outgoing& message) {
   size_t bytes = 0;
   for (Cursor* part : {&message.head, &message.payload, &message.tail}) {
     if (part == &message.tail && part->left() == part->size()) message.trailer = {message.channel->sent_checksum()};
@@ -94,47 +96,48 @@ bool Exchange::push(Outgoing& message) {
   return true;
 }
 
-bool Exchange::pull(Incoming& message) {
+bool PendingRound::pull(Incoming& message) {
   Channel* channel = message.channel;
   if (!message.header_checked) {
     if (channel->read(message.head) == 0) return blocked(channel, Need::kData);
     if (message.head.left() > 0) return true;
-    Header expected = stamp_;
+    Header expected = header_;
     expected.sender = channel->peer();
     expected.payload_bytes = round_->incoming.at(channel->peer()).bytes;
-    if (message.header != expected.sealed()) throw unexpected_header(expected, message.header, stamp_.sender);
+    if (message.header != expected.sealed()) throw unexpected_header(expected, message.header, header_.sender);
     return message.header_checked = true;
   }
   if (!message.receives.empty()) return feed(message.receives.front(), message);
   return check_trailer(message);
 }
 
-bool Exchange::check_trailer(Incoming& message) {
+bool PendingRound::check_trailer(Incoming& message) {
   Channel* channel = message.channel;
   if (message.tail.left() == message.tail.size()) message.expected_checksum = channel->received_checksum();
   if (channel->read(message.tail) == 0) return blocked(channel, Need::kData);
   if (message.tail.left() > 0) return true;
-  if (message.trailer != Trailer{message.expected_checksum}) throw corrupt_message(channel->peer(), stamp_.sender);
+  if (message.trailer != Trailer{message.expected_checksum}) throw corrupt_message(channel->peer(), header_.sender);
   finish(message);
   return true;
 }
 
-bool Exchange::feed(size_t index, Incoming& message) {
+bool PendingRound::feed(size_t index, Incoming& message) {
   const Receive& receive = round_->receives[index];
-  Cursor& target = fillings_[index].target;
-  bool moved = receive.terms.size() > 1 ? combine(index)
-                                        : message.channel->read(target) > 0 || blocked(message.channel, Need::kData);
-  if (target.left() > 0) return moved;
+  Cursor& destination = receive_cursors_[index].destination;
+  bool moved = receive.terms.size() > 1
+                   ? reduce(index)
+                   : message.channel->read(destination) > 0 || blocked(message.channel, Need::kData);
+  if (destination.left() > 0) return moved;
   for (const Term& term : receive.terms) {
     if (const int* peer = std::get_if<int>(&term)) from(*peer).receives = from(*peer).receives.subspan(1);
   }
   return true;
 }
 
-bool Exchange::combine(size_t index) {
+bool PendingRound::reduce(size_t index) {
   const Receive& receive = round_->receives[index];
-  auto& [target, local] = fillings_[index];
-  size_t available = target.left();
+  auto& [destination, local] = receive_cursors_[index];
+  size_t available = destination.left();
   const std::byte** local_term = nullptr;
   terms_.resize(receive.terms.size());
   for (size_t i = 0; i < terms_.size(); ++i) {
@@ -144,25 +147,26 @@ bool Exchange::combine(size_t index) {
       continue;
     }
     Incoming& message = from(*peer);
-    if (!message.header_checked || message.receives.front() != index) return false;  // Its own turn says why.
+    // If this peer's message has not reached the receive yet, pull() reports why it is blocked.
+    if (!message.header_checked || message.receives.front() != index) return false;
     ConstBytes arrived = message.channel->peek(receive.itemsize);
     if (arrived.empty()) return blocked(message.channel, Need::kData);
     terms_[i] = arrived.data();
     available = std::min(available, arrived.size() / receive.itemsize * receive.itemsize);
   }
 
-  alignas(64) std::array<std::byte, kTileBytes> local_tile, target_tile;
+  alignas(64) std::array<std::byte, kTileBytes> local_tile, destination_tile;
   for (size_t left = available; left > 0;) {
-    bool tile_target = target.run().size() < kShortRunBytes;
+    bool tile_destination = destination.run().size() < kShortRunBytes;
     bool tile_local = local_term && local.run().size() < kShortRunBytes;
-    size_t bytes = std::min(left, tile_target ? kTileBytes : target.run().size());
+    size_t bytes = std::min(left, tile_destination ? kTileBytes : destination.run().size());
     if (local_term) {
       bytes = std::min(bytes, tile_local ? kTileBytes : local.run().size());
       *local_term = tile_local ? local_tile.data() : local.run().data();
       tile_local ? void(local.gather({local_tile.data(), bytes})) : local.advance(bytes);
     }
-    receive.combine(tile_target ? target_tile.data() : target.run().data(), terms_, bytes);
-    tile_target ? void(target.scatter({target_tile.data(), bytes})) : target.advance(bytes);
+    receive.reduce(tile_destination ? destination_tile.data() : destination.run().data(), terms_, bytes);
+    tile_destination ? void(destination.scatter({destination_tile.data(), bytes})) : destination.advance(bytes);
     for (const std::byte*& term : terms_) term += bytes;
     left -= bytes;
   }
@@ -173,11 +177,11 @@ bool Exchange::combine(size_t index) {
   return true;
 }
 
-bool Exchange::copy_local() {
+bool PendingRound::copy_local() {
   if (local_copies_.empty()) return false;
-  auto& [target, local] = fillings_[local_copies_.back()];
+  auto& [destination, local] = receive_cursors_[local_copies_.back()];
   for (size_t copied = 0; local.left() > 0 && copied < kLocalSliceBytes;) {
-    size_t bytes = target.scatter(local.run().first(std::min(local.run().size(), kLocalSliceBytes)));
+    size_t bytes = destination.scatter(local.run().first(std::min(local.run().size(), kLocalSliceBytes)));
     local.advance(bytes);
     copied += bytes;
   }
@@ -188,14 +192,14 @@ bool Exchange::copy_local() {
   return true;
 }
 
-Exchange::Incoming& Exchange::from(int peer) { return *unfinished(incoming_, peer); }
+PendingRound::Incoming& PendingRound::from(int peer) { return *unfinished(incoming_, peer); }
 
-bool Exchange::blocked(Channel* channel, Need need) {
+bool PendingRound::blocked(Channel* channel, Need need) {
   blockers_.push_back({channel, need});
   return false;
 }
 
-void Exchange::finish(Message& message) {
+void PendingRound::finish(Message& message) {
   message.finished = true;
   --unfinished_;
 }

@@ -14,7 +14,7 @@
 
 namespace meshcut {
 
-// What all workers of a generation agree on. The run and the plan are hashes.
+// The values that all workers of a generation must agree on. The run and the plan are hashes.
 struct Identity {
   uint64_t run;
   uint64_t plan;
@@ -23,18 +23,23 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-// Which collective: `key` is a hash of what it moves, and `site` numbers the calls in the program's text.
+// Identifies a collective: `key` is a hash of what it moves, and `site` is the number of its call in the program's
+// text.
 struct Call {
   uint64_t key;
   uint32_t site;
 };
 
+// The start of every message. It says where the sender is in its program, which reveals a worker that has diverged.
 struct Header {
-  uint32_t checksum;  // Of the other fields. It tells a header that was damaged from one that a diverged peer sent.
+  // The checksum of the other fields tells a damaged header from one that a diverged peer sent.
+  uint32_t checksum;
   int32_t sender;
   Identity identity;
-  uint32_t sequence;    // How many collectives the lane has begun in this invocation, this one included.
-  uint32_t invocation;  // How many times a function, such as the step, has been called in this generation.
+  // The number of collectives that the queue has begun in this invocation, including this one.
+  uint32_t sequence;
+  // The number of times that a function, such as the step, has been called in this generation.
+  uint32_t invocation;
   uint64_t key;
   uint32_t site;
   uint32_t round;
@@ -50,16 +55,16 @@ static_assert(sizeof(Header) == 64);
 // Messages start at multiples of the widest element, so that no element straddles the end of a ring.
 constexpr size_t kAlignmentBytes = 16;
 
-// Room for the longest trailer. A message uses the first trailer_bytes() of it.
+// This has room for the longest trailer. A message uses the first trailer_bytes() of it.
 using Trailer = std::array<uint64_t, 3>;
 
 constexpr size_t trailer_bytes(size_t payload_bytes) {
   return sizeof(uint64_t) + -(payload_bytes + sizeof(uint64_t)) % kAlignmentBytes;
 }
 
-// The fault that `receiver` raises when a message from `sender` fails a checksum.
+// Returns the fault that `receiver` raises when a message from `sender` fails a checksum.
 Fault corrupt_message(int sender, int receiver);
-// The fault that `receiver` raises when it finds another header than it expected.
+// Returns the fault that `receiver` raises when it finds another header than it expected.
 Fault unexpected_header(const Header& expected, const Header& found, int receiver);
 
 }  // namespace meshcut

@@ -99,8 +99,8 @@ def test_random_transfers(sizes, planned, placed, large, monkeypatch):
         check(ranks, in_buckets(moves, 5))
 
 
-@pytest.mark.parametrize(("per_machine", "lend"), [(1, False), (2, True), (4, True), (4, False)])
-def test_messages_larger_than_the_buffers(per_machine, lend):
+@pytest.mark.parametrize(("per_machine", "zero_copy"), [(1, False), (2, True), (4, True), (4, False)])
+def test_messages_larger_than_the_buffers(per_machine, zero_copy):
     mesh = Mesh.of({"x": 2, "y": 2})
     x, y = mesh.sub_axes
     shardings = [Sharding(dims) for dims in [((), ()), ((x, y), ()), ((), (y, x)), ((y,), (x,))]]
@@ -112,7 +112,7 @@ def test_messages_larger_than_the_buffers(per_machine, lend):
         for new in shardings
         for dtype, shape in shapes.items()
     ]
-    with Ranks(mesh, per_machine, Target(devices_per_machine=per_machine), Tuning(lend=lend)) as ranks:
+    with Ranks(mesh, per_machine, Target(devices_per_machine=per_machine), Tuning(zero_copy=zero_copy)) as ranks:
         check(ranks, in_buckets(moves, 3))
 
 
@@ -190,7 +190,7 @@ def test_a_large_mesh_needs_few_connections_and_little_memory():
     buckets = [Bucket((Move(transfer, "float32"),)) for transfer in (gather, scatter, all_reduce(mesh, 1000))]
     for rank in (0, 77, 511):
         sizes = dict(
-            each for bucket in buckets for each in message_plan.schedule(bucket, mesh, target, rank).messages()
+            each for bucket in buckets for each in message_plan.message_plan(bucket, mesh, target, rank).messages()
         )
         assert len(sizes) == 3 * 7
         assert sum(message_plan.channel_bytes(buckets, list(sizes.values()))) <= message_plan.buffer_bytes(

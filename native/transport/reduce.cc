@@ -1,4 +1,4 @@
-#include "combine.h"
+#include "reduce.h"
 
 #include <algorithm>
 #include <bit>
@@ -11,14 +11,15 @@
 namespace meshcut {
 namespace {
 
-// Which NaN an operation returns depends on the instruction, and so on where a message happened to be cut.
+// Replaces every NaN by the same one. Which NaN an operation returns depends on the instruction, and so on where a
+// message happened to be cut.
 template <typename T>
 T canonical(T value) {
   if constexpr (std::is_floating_point_v<T>) return value == value ? value : std::numeric_limits<T>::quiet_NaN();
   return value;
 }
 
-// A format says how elements are stored, and in which type they are combined.
+// A format says how elements are stored, and in which type they are reduced.
 template <typename T>
 struct Plain {
   using Stored = T;
@@ -49,13 +50,13 @@ struct Float16 {
 
   static uint16_t narrow(float value) {
     if (value != value) return 0x7e00;
-    uint32_t sign = std::signbit(value) ? 0x8000 : 0;
+    uint32_t packets = std::signbit(value) ? 0x8000 : 0;
     float magnitude = std::fabs(value);
-    if (magnitude >= 65520.0f) return sign | 0x7c00;
+    if (magnitude >= 65520.0f) return packets | 0x7c00;
     // Floats next to one half are 2^-24 apart, as subnormal halves are, so the addition does the rounding.
-    if (magnitude < 0x1p-14f) return sign | (std::bit_cast<uint32_t>(magnitude + 0.5f) & 0x7ff);
+    if (magnitude < 0x1p-14f) return packets | (std::bit_cast<uint32_t>(magnitude + 0.5f) & 0x7ff);
     uint32_t bits = std::bit_cast<uint32_t>(magnitude) - kRebias;
-    return sign | (bits + 0xfff + (bits >> 13 & 1)) >> 13;
+    return packets | (bits + 0xfff + (bits >> 13 & 1)) >> 13;
   }
 };
 
@@ -100,9 +101,9 @@ constexpr auto kAnd = [](uint8_t a, uint8_t b) { return uint8_t(a & b); };
 constexpr auto kOr = [](uint8_t a, uint8_t b) { return uint8_t(a | b); };
 constexpr auto kXor = [](uint8_t a, uint8_t b) { return uint8_t(a ^ b); };
 
-// Works on tiles that stay in the first-level cache, so that memory sees each term and the result once.
+// Reduces the terms in tiles that stay in the first-level cache, so that memory sees each term and the result once.
 template <typename Format, auto op>
-void combine(std::byte* out, std::span<const std::byte* const> terms, size_t bytes) {
+void reduce(std::byte* out, std::span<const std::byte* const> terms, size_t bytes) {
   using Stored = typename Format::Stored;
   constexpr size_t kTile = 1024 / sizeof(Stored);
   decltype(Format::widen({})) totals[kTile];
@@ -126,35 +127,35 @@ void combine(std::byte* out, std::span<const std::byte* const> terms, size_t byt
 }
 
 template <typename Format>
-Combine arithmetic(std::string_view combiner) {
-  if (combiner == "sum") return combine<Format, kSum>;
-  if (combiner == "prod") return combine<Format, kProd>;
-  if (combiner == "max") return combine<Format, kMax>;
-  if (combiner == "min") return combine<Format, kMin>;
+ReduceFunction arithmetic(std::string_view reduce_op) {
+  if (reduce_op == "sum") return reduce<Format, kSum>;
+  if (reduce_op == "prod") return reduce<Format, kProd>;
+  if (reduce_op == "max") return reduce<Format, kMax>;
+  if (reduce_op == "min") return reduce<Format, kMin>;
   return nullptr;
 }
 
 }  // namespace
 
-Combine find_combine(std::string_view dtype, std::string_view combiner) {
-  if (combiner == "and") return combine<Plain<uint8_t>, kAnd>;
-  if (combiner == "or") return combine<Plain<uint8_t>, kOr>;
-  if (combiner == "xor") return combine<Plain<uint8_t>, kXor>;
-  if (dtype == "bool") return arithmetic<Plain<uint8_t>>(combiner == "sum" ? "max" : combiner);
-  if (dtype == "int8") return arithmetic<Plain<int8_t>>(combiner);
-  if (dtype == "int16") return arithmetic<Plain<int16_t>>(combiner);
-  if (dtype == "int32") return arithmetic<Plain<int32_t>>(combiner);
-  if (dtype == "int64") return arithmetic<Plain<int64_t>>(combiner);
-  if (dtype == "uint8") return arithmetic<Plain<uint8_t>>(combiner);
-  if (dtype == "uint16") return arithmetic<Plain<uint16_t>>(combiner);
-  if (dtype == "uint32") return arithmetic<Plain<uint32_t>>(combiner);
-  if (dtype == "uint64") return arithmetic<Plain<uint64_t>>(combiner);
-  if (dtype == "float16") return arithmetic<Float16>(combiner);
-  if (dtype == "bfloat16") return arithmetic<BFloat16>(combiner);
-  if (dtype == "float32") return arithmetic<Plain<float>>(combiner);
-  if (dtype == "float64") return arithmetic<Plain<double>>(combiner);
-  if (dtype == "complex64") return arithmetic<Complex<float>>(combiner);
-  if (dtype == "complex128") return arithmetic<Complex<double>>(combiner);
+ReduceFunction find_reduce_function(std::string_view dtype, std::string_view reduce_op) {
+  if (reduce_op == "and") return reduce<Plain<uint8_t>, kAnd>;
+  if (reduce_op == "or") return reduce<Plain<uint8_t>, kOr>;
+  if (reduce_op == "xor") return reduce<Plain<uint8_t>, kXor>;
+  if (dtype == "bool") return arithmetic<Plain<uint8_t>>(reduce_op == "sum" ? "max" : reduce_op);
+  if (dtype == "int8") return arithmetic<Plain<int8_t>>(reduce_op);
+  if (dtype == "int16") return arithmetic<Plain<int16_t>>(reduce_op);
+  if (dtype == "int32") return arithmetic<Plain<int32_t>>(reduce_op);
+  if (dtype == "int64") return arithmetic<Plain<int64_t>>(reduce_op);
+  if (dtype == "uint8") return arithmetic<Plain<uint8_t>>(reduce_op);
+  if (dtype == "uint16") return arithmetic<Plain<uint16_t>>(reduce_op);
+  if (dtype == "uint32") return arithmetic<Plain<uint32_t>>(reduce_op);
+  if (dtype == "uint64") return arithmetic<Plain<uint64_t>>(reduce_op);
+  if (dtype == "float16") return arithmetic<Float16>(reduce_op);
+  if (dtype == "bfloat16") return arithmetic<BFloat16>(reduce_op);
+  if (dtype == "float32") return arithmetic<Plain<float>>(reduce_op);
+  if (dtype == "float64") return arithmetic<Plain<double>>(reduce_op);
+  if (dtype == "complex64") return arithmetic<Complex<float>>(reduce_op);
+  if (dtype == "complex128") return arithmetic<Complex<double>>(reduce_op);
   return nullptr;
 }
 
