@@ -11,7 +11,7 @@ import pytest
 
 from meshcut.backends.executable import Bucket, Move
 from meshcut.sharding import Sharding, Transfer
-from tests.backends.transport.test_faults import PAIR, add_ones, fault_of, summing
+from tests.backends.transport.test_faults import PAIR, PROMISE_S, add_ones, fault_of, summing
 from tests.support.ranks import Ranks
 
 HEADER_BYTES = 64
@@ -59,8 +59,10 @@ def assert_found(ranks: Ranks, link: DamagingLink, work, masks: dict[int, int]) 
     link.flip({})
     ranks.connect()
     link.flip(masks)
-    receiver, _ = ranks.start(0, work), ranks.start(1, work)
+    receiver, sender = ranks.start(0, work), ranks.start(1, work)
     fault = fault_of(receiver)
+    ranks.transports[1].abort("as its agent would")
+    sender.exception(timeout=PROMISE_S)
     assert (fault.kind, fault.suspect) == ("corrupt", 1), masks
 
 
