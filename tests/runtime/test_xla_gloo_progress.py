@@ -115,7 +115,11 @@ def join_gloo(rank: int, service: Address):
     def total(block):
         return jax.lax.psum(block, "x")
 
-    return lambda: total(np.ones(MESSAGE_BYTES // 4, np.float32)).block_until_ready()
+    sharding, ones = jax.sharding.NamedSharding(mesh, spec), np.ones(MESSAGE_BYTES // 4, np.float32)
+    block = jax.make_array_from_callback(ones.shape, sharding, lambda _: ones)
+    executable = total.lower(block).compile().runtime_executable()
+    # Workers call executables like this. Through `jax.jit`, the same failure is sometimes a ValueError with no code.
+    return lambda: jax.block_until_ready(executable.execute_sharded([block]).disassemble_into_single_device_arrays())
 
 
 def peer(service: Address, pipe) -> None:
@@ -140,7 +144,8 @@ def check_assumptions(service: Address, pipe) -> None:
     eventually(lambda: progress.sent_bytes() - sent_before >= MESSAGE_BYTES, patience_s=60)
 
     pipe.send(False)
-    assert is_communication_failure(caller.submit(call).exception())
+    lost_peer = caller.submit(call).exception()
+    assert is_communication_failure(lost_peer), repr(lost_peer)
     assert not is_communication_failure(caller.submit(jnp.ones, 1 << 45).exception()), "that is a lack of memory"
 
     spin = jax.jit(lambda x: jax.lax.fori_loop(0, 2**30, lambda _, x: jnp.sin(x), x)).lower(np.ones(1 << 18)).compile()
