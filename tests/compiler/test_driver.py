@@ -15,6 +15,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.backends.cpu import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job, search
+from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
@@ -176,3 +177,13 @@ def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
 def test_a_job_with_no_batch_may_keep_its_rule_for_one():
     job = meshcut.Job(MESH, lambda _: jnp.ones(8), lambda _: None, lambda x, _: (x + 1, {}), {}, {"": P("data")})
     assert len(trace_job(job)["step"].inputs) == 1
+
+
+def test_a_dump_has_the_graph_after_each_pass_and_the_program(tmp_path):
+    dump_stages(compile_job(layers_job(), Options(memory=10**9)), tmp_path / "dump")
+    stages = {path.name: path.read_text() for path in sorted((tmp_path / "dump").glob("step.*"))}
+    names = ["0-Simplify", "1-KeepActivations", "2-AddReshardPoints", "3-program"]
+    assert list(stages) == [f"step.{name}.txt" for name in names]
+    recomputing, keeping, with_points, program = stages.values()
+    assert keeping.count("dot_general") == recomputing.count("dot_general") - 1
+    assert "reshard_point" in with_points and "reshard_point" not in keeping and "/data" in program

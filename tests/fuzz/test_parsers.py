@@ -24,7 +24,7 @@ from meshcut.checkpoint.shards import shard_file
 from meshcut.cli.options import read_links
 from meshcut.compiler import Options, cache, compile_function
 from meshcut.compiler.plan_file import PlanFile
-from meshcut.compiler.search import best_candidate
+from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput

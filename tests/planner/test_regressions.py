@@ -41,10 +41,10 @@ def block(a) -> int:
     return whole(a) // DEVICES
 
 
-def plan(function, *arguments, out, memory=None, mesh=MESH):
+def plan(function, *arguments, out, mesh=MESH, **options):
     """Each argument is (array, sharding)."""
     arrays, shardings = zip(*arguments, strict=True)
-    return meshcut.jit(function, mesh=mesh, in_shardings=shardings, out_shardings=out, memory=memory).plan(*arrays)
+    return meshcut.jit(function, mesh=mesh, in_shardings=shardings, out_shardings=out, **options).plan(*arrays)
 
 
 def assert_within(result, *, sent: float, peak: float):
@@ -201,12 +201,12 @@ def test_gathered_weights_are_dropped_and_gathered_again_when_there_is_not():
     assert_within(plan_unrolled_gradient(cap), sent=3 * DEPTH * whole(LAYER), peak=cap)
 
 
-def plan_stacked_gradient(layer, memory):
+def plan_stacked_gradient(layer, **options):
     def loss(weights, x):
         return lax.scan(lambda x, w: (layer(x, w), None), x, weights)[0].sum()
 
     weights, x = array(48, 8192, 8192), array(1 << 21, 8192)
-    return plan(jax.grad(loss), (weights, P(None, "x", "y")), (x, ROWS), out=None, memory=memory), weights, x
+    return plan(jax.grad(loss), (weights, P(None, "x", "y")), (x, ROWS), out=None, **options), weights, x
 
 
 def busy_layer(x, w):
@@ -219,10 +219,12 @@ def test_stacked_gradients_that_no_annotation_reaches_are_split():
     assert_within(result, sent=3 * whole(weights), peak=56 * block(x) + 5 * whole(LAYER))
 
 
-def test_the_same_layers_without_a_checkpoint_are_refused_and_it_is_suggested():
+def test_the_same_layers_without_a_checkpoint_are_recomputed_or_else_refused():
     # Four arrays saved for each layer are 26 GB a device, however they are split.
-    with pytest.raises(meshcut.DoesNotFit, match="checkpoint"):
-        plan_stacked_gradient(busy_layer, memory=10 * GB)
+    result, weights, x = plan_stacked_gradient(busy_layer, memory=10 * GB)
+    assert_within(result, sent=3 * whole(weights), peak=56 * block(x) + 5 * whole(LAYER))
+    with pytest.raises(meshcut.DoesNotFit, match="saved for the backward pass"):
+        plan_stacked_gradient(busy_layer, memory=10 * GB, as_written=True)
 
 
 def test_arrays_made_from_nothing_are_split_though_nothing_is_annotated():
@@ -248,9 +250,9 @@ def test_a_result_that_must_be_whole_and_is_too_large_is_refused():
 def test_the_cap_is_held_to_the_byte():
     a = array(65536, 65536)
     needed = plan(jnp.tanh, (a, ROWS), out=ROWS).peak_bytes
-    assert plan(jnp.tanh, (a, ROWS), out=ROWS, memory=needed).peak_bytes <= needed
+    assert plan(jnp.tanh, (a, ROWS), out=ROWS, memory=needed).peak_bytes == needed
     with pytest.raises(meshcut.DoesNotFit):
-        plan(jnp.tanh, (a, ROWS), out=ROWS, memory=block(a) - 1)
+        plan(jnp.tanh, (a, ROWS), out=ROWS, memory=needed - 1)
 
 
 # Partial sums (xla#13307)

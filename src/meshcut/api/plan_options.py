@@ -23,6 +23,8 @@ class PlanOptions(TypedDict, total=False):
     """How many workers share a machine. The planner then keeps the heaviest traffic inside machines."""
     target: Target | None
     """The hardware that the plan is priced for. By default it has typical figures for CPU machines."""
+    as_written: bool
+    """Whether to forbid recomputation and every other rewrite. A step that does not fit without them is refused."""
     engine: str
     """Which backend runs the program: "native", which is the default, or "jax"."""
     ignore_constraints: bool
@@ -53,6 +55,7 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
     return {
         "memory": parse_cap(given.get("memory", "job")),
         "target": _target(given),
+        "as_written": given.get("as_written", False),
         "ignore_constraints": given.get("ignore_constraints", False),
         "replay": given.get("replay"),
     }

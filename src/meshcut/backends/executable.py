@@ -124,12 +124,15 @@ class Bundle(msgspec.Struct, frozen=True):
     predicted_step_s: float = 0.0
     loaded_process_bytes: int = 0
     """The most resident memory that a worker may have before its first step, if `process_bytes` is to hold."""
+    rewrites: tuple[str, ...] = ()
+    """What the compiler changed in the step, such as recomputing activations, in words for the user."""
 
     @property
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        return {"fits": True, "mesh": self.mesh.sizes} | {name: getattr(self, name) for name in names}
+        figures = {name: getattr(self, name) for name in names}
+        return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 
     @property
     def extensions(self) -> set[str]:

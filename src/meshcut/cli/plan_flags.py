@@ -36,6 +36,7 @@ class PlanFlags:
         int | None, _flag("--workers-per-machine", "Tells the planner how many workers share a machine.")
     ] = None
     links: Annotated[Path | None, _flag("--links", "A JSON file that describes the machines' links.")] = None
+    as_written: Annotated[bool, _flag("--as-written", "Never recompute, loop over pieces or pipeline.")] = False
     engine: Annotated[str, _flag("--engine", "native or jax.")] = "native"
     ignore_constraints: Annotated[
         bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
@@ -76,6 +77,7 @@ class PlanFlags:
             memory=self.memory,
             workers_per_machine=self.workers_per_machine,
             target=read_links(self.links) if self.links else None,
+            as_written=self.as_written,
             engine=self.engine,
             ignore_constraints=self.ignore_constraints,
             replay=read_file(self.replay, "--plan"),

@@ -6,7 +6,10 @@ shardings, and `evaluate` must take it in them.
 
 from dataclasses import replace
 
+from meshcut.compiler.options import Options
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
+from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
 from meshcut.planner import Constraint
@@ -29,5 +32,6 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 
 
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
-    """Chooses strategies for an auxiliary function, with a quick search."""
-    return auxiliary_variant(name, function, step).candidate(cap_bytes and BUDGET_FRACTION * cap_bytes)
+    """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
+    root = starting_point(auxiliary_variant(name, function, step), Options(as_written=not step.may_rewrite))
+    return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

@@ -49,6 +49,7 @@ class Builder:
         deciding = [each for name, each in functions.items() if name != "evaluate"]
         # Which devices share a machine decides the order of reductions, and so the bits.
         plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
+        rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
         bundle = Bundle(
@@ -65,6 +66,7 @@ class Builder:
             sent_bytes=sent.sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
+            rewrites=rewrites,
         )
         return Built(functions, bundle)
 

@@ -21,6 +21,7 @@ from meshcut.compiler.mesh_search import with_inner_axis
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.planned_function import main_name
+from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
@@ -79,7 +80,8 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
     if options.replay is not None:
         built = builder.build_planned(PlanFile.decode(options.replay).replay(functions, mesh))
     else:
-        root = with_inner_axis(Variant.as_written(functions[main_name(functions)], mesh, options.target))
+        as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target)
+        root = with_inner_axis(starting_point(as_written, options))
         built = search(root, builder, cap_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
         raise refusal(built, cap_bytes)

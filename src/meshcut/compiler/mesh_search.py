@@ -6,6 +6,8 @@ from dataclasses import replace
 from itertools import pairwise
 
 from meshcut.compiler.options import Options
+from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend import JobSpec, load_job
@@ -45,7 +47,7 @@ def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> di
     scores: dict[Mesh, tuple[float, float]] = {}
     while len(axes) > 1 and (untried := [mesh for mesh in _neighbours(best) if mesh not in scores]):
         with ThreadPoolExecutor(4) as pool:
-            found = pool.map(lambda mesh: _score(step, mesh, options.target, cap_bytes), untried)
+            found = pool.map(lambda mesh: _score(step, mesh, options, cap_bytes), untried)
             scores.update(zip(untried, found, strict=True))
         best = min(scores, key=scores.__getitem__)
     return best.sizes
@@ -76,7 +78,8 @@ def _neighbours(mesh: Mesh) -> Iterator[Mesh]:
                 yield Mesh.of(mesh.sizes | {shrinking: size // amount, growing: mesh.sizes[growing] * amount})
 
 
-def _score(step: TracedFunction, mesh: Mesh, target: Target, cap_bytes: int | None) -> tuple[float, float]:
+def _score(step: TracedFunction, mesh: Mesh, options: Options, cap_bytes: int | None) -> tuple[float, float]:
     """Returns a key that puts meshes which fit first, and then the faster ones."""
-    candidate = Variant.as_written(step, mesh, target, QUICK).candidate(cap_bytes)
+    root = starting_point(Variant.as_written(step, mesh, options.target, QUICK), options)
+    candidate = best_candidate(root, cap_bytes)
     return max(candidate.estimated_bytes, cap_bytes) if cap_bytes else 0, candidate.predicted_s

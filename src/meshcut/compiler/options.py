@@ -21,6 +21,8 @@ class Options:
     ignore_constraints: bool = False
     """Whether to drop the sharding constraints in the code, so that only the annotations of arguments bind the plan."""
     cache: bool = True
+    as_written: bool = False
+    """Whether to forbid every rewrite, such as recomputation. A step that does not fit without them is then refused."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own."""

@@ -46,6 +46,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     """For each node of the planning problem, a position in `strategies`."""
     overlaps: bool
     predicted_s: float
+    may_rewrite: bool = True
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -58,6 +59,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             [numbers[strategy] for strategy in candidate.strategies],
             candidate.overlaps,
             candidate.predicted_s,
+            candidate.may_rewrite,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -66,15 +68,15 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             variant = reduce(Variant.then, self.rewrites, as_written)
         except PassDoesNotApply as error:
             raise PlanDoesNotApply(str(error)) from None
-        strategies = self._strategies_for(variant.problem)
         return Candidate(
             variant.function,
             self.rewrites,
             variant.problem,
-            strategies,
+            self._strategies_for(variant.problem),
             variant.target,
             self.overlaps,
             self.predicted_s,
+            may_rewrite=self.may_rewrite,
         )
 
     def _strategies_for(self, problem: Problem) -> list[Strategy]:

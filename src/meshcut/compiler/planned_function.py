@@ -35,6 +35,8 @@ class Candidate:
     """The planner's prediction for one call, which does not allow for overlap."""
     estimated_bytes: float = 0.0
     """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
+    may_rewrite: bool = True
+    """Whether the user allows rewrites. The auxiliary functions follow the main one in this."""
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""

@@ -7,7 +7,7 @@ from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import DoesNotFit
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
-from meshcut.planner.explain.explanation import BufferKind, Explanation, LiveBuffer
+from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_at_least, describe_bytes
 
@@ -31,23 +31,21 @@ def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
     ]
     if live and (copies := explanation.replicated_over(live[0].sharding)):
         lines.append(f'The first is copied {num_shards(copies)} times over "{describe_sub_axes(copies)}".')
+    if not functions[name].may_rewrite:
+        lines.append("Without --as-written, Meshcut would try to make it fit, by recomputing activations for example.")
+    elif rewrites := functions[name].describe_rewrites():
+        lines += ["That is after Meshcut chose to:", *(f"  {each}" for each in rewrites)]
     lines += captured_warnings(functions)
-    lines += _suggestions(explanation, live, bundle, cap_bytes)
+    lines += _suggestions(explanation, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
 
-def _suggestions(explanation: Explanation, live: list[LiveBuffer], bundle: Bundle, cap_bytes: int) -> Iterator[str]:
+def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built.
     scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
     for other in alternatives(explanation, suspect_annotations(explanation), cap_bytes / scale):
         if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
-    saved = [each for each in live if each.kind is BufferKind.SAVED]
-    if (saved_bytes := sum(each.bytes for each in saved)) > explanation.estimated_peak_bytes / 3:
-        yield (
-            f"{describe_bytes(saved_bytes)} is saved for the backward pass. jax.checkpoint around the code at "
-            f"{saved[0].source} would recompute it instead."
-        )
     raise_the_cap = f"raise the cap to {describe_at_least(int(CAP_MARGIN * bundle.peak_bytes))} with --memory."
     buffer_bytes = bundle.peak_bytes - explanation.estimated_peak_bytes
     if buffer_bytes > max(cap_bytes, explanation.estimated_peak_bytes):

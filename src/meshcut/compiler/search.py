@@ -2,7 +2,7 @@
 
 The planner only estimates memory, and only a built executable proves that a plan fits. So each round
 
-1. finds the best candidate within a *budget* for the estimate, by hill climbing over rewrites,
+1. finds the best candidate within a *budget* for the estimate, with or without rewrites (rewrite_search.py),
 2. builds it, which gives its true peak, and
 3. scales the budget by how far out the estimate was.
 
@@ -10,12 +10,13 @@ Most jobs need one round. This is the only place where the compiler tries anythi
 """
 
 import logging
+from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
 from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.planned_function import Candidate
-from meshcut.compiler.proposals import proposals
+from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.units import describe_bytes
 
@@ -24,7 +25,11 @@ logger = logging.getLogger(__name__)
 FIRST_BUDGET = 0.85
 """The first budget, as a fraction of the cap. The rest is for what the estimate cannot see, such as scratch space."""
 WELL_USED = 0.9
-"""A first plan that needs less than this fraction of the cap gets one more round, if the budget slowed it down."""
+"""A first plan that needs less than this fraction of the cap gets one more round, with a larger budget."""
+LEAST_GAIN = 0.01
+"""The fraction of the step's time that other rewrites must promise to save, to be worth that second build."""
+HOPELESS = 2
+"""No error of the estimate could hide a fit for a variant whose `least_bytes` is this many times the cap."""
 MARGINS = (0.03, 0.04, 0.16, 0.36, 1.0)
 """How far to stay below the corrected budget, after none, one, two or more builds have exceeded the cap."""
 
@@ -56,35 +61,17 @@ def search(root: Variant, builder: Builder, cap_bytes: int | None) -> Built:
         if rounds and not _is_worth_building(candidate, rounds[-1], cap_bytes):
             break
         rounds.append(build(candidate))
-        budget_bytes = _next_budget(rounds, root, cap_bytes)
+        budget_bytes = _next_budget(rounds, cap_bytes)
     if all(each.peak_bytes > cap_bytes for each in rounds):
-        rounds += map(build, _last_resorts(rounds[-1].candidate, root))
+        rounds += map(build, _last_resorts(rounds[-1].candidate, root, cap_bytes))
     return min(rounds, key=lambda each: (max(each.peak_bytes, cap_bytes), each.built.bundle.predicted_step_s)).built
 
 
-def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
-    """Applies proposed rewrites for as long as one brings the estimate nearer the budget, or saves time within it."""
-
-    def cost(candidate: Candidate) -> tuple[float, float]:
-        return 0 if budget_bytes is None else max(candidate.estimated_bytes, budget_bytes), candidate.predicted_s
-
-    variant, best = root, root.candidate(budget_bytes)
-    untried = proposals(variant, budget_bytes)
-    while (rewrite := next(untried, None)) is not None:
-        candidate = variant.then(rewrite).candidate(budget_bytes)
-        logger.debug("%s: %s, %.4g s", rewrite, describe_bytes(candidate.estimated_bytes), candidate.predicted_s)
-        if cost(candidate) < cost(best):
-            variant, best = variant.then(rewrite), candidate
-            untried = proposals(variant, budget_bytes)
-    return replace(best, overlaps=root.target.has_slow_links(root.mesh))
-
-
-def _next_budget(rounds: list[_Round], root: Variant, cap_bytes: int) -> float | None:
+def _next_budget(rounds: list[_Round], cap_bytes: int) -> float | None:
     """Returns the budget for another round, or None if the search is over."""
     latest, misses = rounds[-1], sum(each.peak_bytes > cap_bytes for each in rounds)
     if latest.peak_bytes <= cap_bytes:
-        is_slowed_down = root.solutions.fastest.peak_bytes > FIRST_BUDGET * cap_bytes
-        if len(rounds) > 1 or latest.peak_bytes > WELL_USED * cap_bytes or not is_slowed_down:
+        if len(rounds) > 1 or latest.peak_bytes > WELL_USED * cap_bytes:
             return None
     elif misses < len(rounds) or misses == len(MARGINS):
         return None
@@ -94,13 +81,17 @@ def _next_budget(rounds: list[_Round], root: Variant, cap_bytes: int) -> float |
 def _is_worth_building(candidate: Candidate, latest: _Round, cap_bytes: int) -> bool:
     """After a plan that fits, only a faster one is of interest. After one that does not, only a smaller one."""
     if latest.peak_bytes <= cap_bytes:
-        return candidate.predicted_s < latest.candidate.predicted_s
+        least_gain = LEAST_GAIN if candidate.rewrites != latest.candidate.rewrites else 0
+        return candidate.predicted_s < (1 - least_gain) * latest.candidate.predicted_s
     return candidate.estimated_bytes < latest.candidate.estimated_bytes
 
 
-def _last_resorts(smallest: Candidate, root: Variant) -> list[Candidate]:
-    """Returns the plans to try before refusing, because the estimate is blind to what may make them fit.
+def _last_resorts(smallest: Candidate, root: Variant, cap_bytes: int) -> Iterator[Candidate]:
+    """Yields the plans to try before refusing, because the estimate is blind to what may make them fit.
 
     Overlap holds extra copies. And if the estimate is misleading, the plan that ignores memory may be the smallest.
     """
-    return [*([replace(smallest, overlaps=False)] if smallest.overlaps else []), best_candidate(root, None)]
+    if smallest.overlaps:
+        yield replace(smallest, overlaps=False)
+    if root.least_bytes < HOPELESS * cap_bytes:
+        yield best_candidate(root, None)

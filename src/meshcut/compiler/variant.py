@@ -8,6 +8,7 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region
 from meshcut.passes import AddReshardPoints, Rewrite, run_passes
 from meshcut.planner import Boundary, Problem
+from meshcut.planner.buffers import liveness_of
 from meshcut.planner.memory_budget import Effort, MemoryBudgetSearch
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
@@ -26,6 +27,8 @@ class Variant:
     graph: Region
     """The function's graph after `rewrites`."""
     rewrites: tuple[Rewrite, ...] = ()
+    may_rewrite: bool = True
+    """Whether the search may try further rewrites."""
     _children: dict[Rewrite, "Variant"] = field(default_factory=dict)
 
     @staticmethod
@@ -39,6 +42,10 @@ class Variant:
         """Returns the variant with no rewrites. `boundary` replaces the function's own annotations."""
         return Variant(function, boundary or function.boundary(mesh), mesh, target, effort, function.graph)
 
+    def frozen(self) -> "Variant":
+        """Returns the same variant, with no further rewrites allowed."""
+        return replace(self, may_rewrite=False, _children={})
+
     def then(self, rewrite: Rewrite) -> "Variant":
         """Returns the variant that results from one more rewrite."""
         if rewrite not in self._children:
@@ -51,8 +58,25 @@ class Variant:
         return Problem(run_passes(self.graph, [AddReshardPoints()]), self.boundary, self.mesh)
 
     @cached_property
+    def least_bytes(self) -> float:
+        """The estimated peak memory if every array were split evenly over the whole mesh. No plan needs less."""
+        graph = self.problem.graph
+        snapshot_bytes = sum(leaf.type.bytes for leaf in graph.params[: self.boundary.carried])
+        peak_bytes = liveness_of(self.problem).profile(lambda value: value.type.bytes).max()
+        return float(peak_bytes + snapshot_bytes) / self.mesh.size
+
+    @cached_property
+    def work_s(self) -> float:
+        """The time that the arithmetic would take if it were split evenly over the whole mesh."""
+        return sum(node.trips * self.target.seconds(node.rule.work) for node in self.problem.nodes) / self.mesh.size
+
+    @cached_property
     def solutions(self) -> MemoryBudgetSearch:
         return MemoryBudgetSearch(Solver(self.problem, self.target), self.effort)
+
+    def fits(self, budget_bytes: float) -> bool:
+        """Returns whether some choice of shardings stays within the budget. It solves the problem only if it must."""
+        return self.least_bytes <= budget_bytes and self.solutions.within(budget_bytes).peak_bytes <= budget_bytes
 
     def candidate(self, budget_bytes: float | None) -> Candidate:
         """Returns the fastest way to run this variant within a memory budget, or the smallest if none fits."""
@@ -63,6 +87,7 @@ class Variant:
             self.problem,
             self.solutions.solver.strategies(solution.choice),
             self.target,
+            may_rewrite=self.may_rewrite,
             predicted_s=solution.seconds,
             estimated_bytes=solution.peak_bytes,
         )

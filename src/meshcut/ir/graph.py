@@ -195,6 +195,13 @@ class Region:
             for region in op.regions:
                 yield from region.walk()
 
+    def walk_regions(self) -> Iterator["Region"]:
+        """Yields this region and then every region nested inside it, in program order."""
+        yield self
+        for op in self.ops:
+            for region in op.regions:
+                yield from region.walk_regions()
+
     def copy(self) -> "Region":
         """Returns a copy that shares only constants with the original, so either may be changed freely."""
         renaming: Renaming = {}

@@ -3,17 +3,19 @@
     traced graph --Simplify--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
 
 `Simplify` and `AddReshardPoints` always run. A *rewrite* is a pass that trades one cost for another, such as memory
-for arithmetic. The compiler chooses among them (compiler/search.py), and stores its choices with the plan.
+for arithmetic. The compiler chooses among them (compiler/rewrite_search.py), and stores its choices with the plan.
 
 CONTRIBUTING.md shows how to add a pass.
 """
 
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_passes
 from meshcut.passes.keep_activations import KeepActivations
+from meshcut.passes.remat_scans import RematerializeScans
+from meshcut.passes.remat_segments import RematerializeSegments
 from meshcut.passes.reshard_points import AddReshardPoints
 from meshcut.passes.simplify import Simplify
 
-Rewrite = KeepActivations
+Rewrite = KeepActivations | RematerializeScans | RematerializeSegments
 """The passes that a plan file may name."""
 
 __all__ = [
@@ -21,6 +23,8 @@ __all__ = [
     "KeepActivations",
     "Pass",
     "PassDoesNotApply",
+    "RematerializeScans",
+    "RematerializeSegments",
     "Rewrite",
     "Simplify",
     "graph_after_each",

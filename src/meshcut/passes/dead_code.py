@@ -1,6 +1,6 @@
 """Removes operations whose results are never used, and the unused operands and results of control flow."""
 
-from meshcut.ir import Barrier, Loop, Op, Region, Value
+from meshcut.ir import Barrier, Loop, Op, Region, Scan, Value
 
 
 def remove_dead_code(region: Region) -> None:
@@ -21,6 +21,15 @@ def remove_dead_code(region: Region) -> None:
         live.update(op.operands)
         kept.append(op)
     region.ops = kept[::-1]
+
+
+def bypass_unchanged_stacks(graph: Region) -> None:
+    """Uses a scan's input in place of any output that only stacks that input's rows again, which leaves it dead."""
+    for region in graph.walk_regions():
+        for scan in (op for op in region.ops if isinstance(op, Scan)):
+            inputs = {row: stack for stack, row in scan.inputs}
+            if unchanged := {stack: inputs[row] for row, stack in scan.outputs if row in inputs}:
+                region.substitute(unchanged)
 
 
 def _remove_unused_results(op: Op, live: set[Value]) -> None:

@@ -4,7 +4,7 @@ from meshcut.ir import Region
 from meshcut.passes.base import Pass
 from meshcut.passes.broadcasts import sink_broadcasts
 from meshcut.passes.casts import hoist_narrowing_casts, merge_narrowing_casts
-from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
 
 
 class Simplify(Pass, frozen=True):
@@ -13,6 +13,7 @@ class Simplify(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         remove_dead_code(graph)
         hoist_narrowing_casts(graph)
+        bypass_unchanged_stacks(graph)
         merge_narrowing_casts(graph)
         sink_broadcasts(graph)
         remove_dead_code(graph)

@@ -47,6 +47,7 @@ class MemoryBudgetSearch:
         self.fastest = solver.solve(starts or solver.seeds(), None, effort.fresh_starts, effort.sweeps)
         """The best solution found with no limit on memory."""
         self._found = [self.fastest]
+        self._answers: dict[float, Solution] = {}
         self._least_bytes = 0.0
         """The peak below which nothing was found even at the highest price, if that has been tried."""
 
@@ -54,6 +55,11 @@ class MemoryBudgetSearch:
         """Returns the fastest solution found that fits the budget, or the smallest one if none does."""
         if budget_bytes is None or self.fastest.peak_bytes <= budget_bytes:
             return self.fastest
+        if budget_bytes not in self._answers:
+            self._answers[budget_bytes] = self._search(budget_bytes)
+        return self._answers[budget_bytes]
+
+    def _search(self, budget_bytes: float) -> Solution:
         if budget_bytes < self._least_bytes:
             return self._best(budget_bytes)
         too_low, enough = self._raise_price(budget_bytes)

@@ -26,6 +26,7 @@ def summary(plan: "Plan") -> str:
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [headline(plan)],
+        "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
         "Costliest lines": _bars(plan_summary.sent_by(plan.transfers, "source")[:ROWS]),

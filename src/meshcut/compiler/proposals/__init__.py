@@ -1,21 +1,52 @@
 """Proposes rewrites for the search to try. A pass knows how to rewrite a graph, and its proposer knows when that pays.
 
-A proposer takes the best variant so far and the memory budget. It yields the rewrites that might improve on that
-variant, the most promising first. Each one costs a run of the solver, so a proposer should yield very few.
+A proposer takes the best variant so far and the memory budget, and yields variants that might be better. Judging one
+may take a run of the solver, so a proposer yields very few. It can compare them cheaply by `least_bytes` and `work_s`.
 """
 
 from collections.abc import Callable, Iterable, Iterator
 
+from meshcut.compiler.options import Options
 from meshcut.compiler.proposals.keep_activations import propose_keeping_activations
+from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import Variant
-from meshcut.passes import Rewrite
 
-Proposer = Callable[[Variant, float | None], Iterable[Rewrite]]
+Proposer = Callable[[Variant, float], Iterable[Variant]]
 
-PROPOSERS: tuple[Proposer, ...] = (propose_keeping_activations,)
+MEMORY_SAVERS: tuple[Proposer, ...] = (propose_remat,)
+"""The proposers of rewrites that save memory at some cost in time."""
+
+NOTABLE_SLOWDOWN = 1.05
+"""A variant that fits, but only by being this much slower than it could be, may do better with a memory saver."""
 
 
-def proposals(variant: Variant, budget_bytes: float | None) -> Iterator[Rewrite]:
-    """Yields the rewrites to try on a variant, in the order of `PROPOSERS`."""
-    for proposer in PROPOSERS:
-        yield from proposer(variant, budget_bytes)
+def starting_point(as_written: Variant, options: Options) -> Variant:
+    """Returns the variant from which the search starts: the function after the rewrites that the user forces."""
+    return as_written.frozen() if options.as_written else as_written
+
+
+def proposals(variant: Variant, budget_bytes: float | None) -> Iterator[Variant]:
+    """Yields the variants to try in place of this one, the most promising first.
+
+    Without a budget nothing says how much memory matters, so the step and its checkpoints stand as written.
+    """
+    if budget_bytes is None or not variant.may_rewrite:
+        return
+    if not variant.fits(budget_bytes):
+        yield from _memory_savers(variant, budget_bytes)
+        return
+    yield from propose_keeping_activations(variant, budget_bytes)
+    solutions = variant.solutions
+    allowed_s = solutions.within(budget_bytes).seconds - solutions.fastest.seconds
+    if solutions.within(budget_bytes).seconds > NOTABLE_SLOWDOWN * solutions.fastest.seconds:
+        yield from (each for each in _memory_savers(variant, budget_bytes) if each.work_s - variant.work_s < allowed_s)
+
+
+def _memory_savers(variant: Variant, budget_bytes: float) -> list[Variant]:
+    """Returns the proposals that save memory, ordered by the arithmetic that they add for each useful byte saved."""
+
+    def seconds_per_byte(other: Variant) -> float:
+        floor_bytes = budget_bytes if variant.least_bytes > budget_bytes else 0
+        return (other.work_s - variant.work_s) / max(variant.least_bytes - max(other.least_bytes, floor_bytes), 1)
+
+    return sorted((each for propose in MEMORY_SAVERS for each in propose(variant, budget_bytes)), key=seconds_per_byte)

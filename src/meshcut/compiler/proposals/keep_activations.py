@@ -15,13 +15,12 @@ LEAST_COST_IN_READS = 8
 """A result is worth keeping only if computing it takes this many times as long as reading it from memory."""
 
 
-def propose_keeping_activations(variant: Variant, budget_bytes: float | None) -> Iterator[KeepActivations]:
+def propose_keeping_activations(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     """Fills the free memory greedily with the results that save the most time for each byte.
 
-    Avoiding traffic has the first claim on memory, so only what the fastest plan leaves counts as free. Without a
-    budget nothing says how much memory matters, and the user's checkpoints stand as written.
+    Avoiding traffic has the first claim on memory, so only what the fastest plan leaves counts as free.
     """
-    if budget_bytes is None or any(isinstance(each, KeepActivations) for each in variant.rewrites):
+    if any(isinstance(each, KeepActivations) for each in variant.rewrites):
         return
     fastest, target, devices = variant.solutions.fastest, variant.target, variant.mesh.size
     room_bytes = USABLE_FRACTION * (budget_bytes - fastest.peak_bytes) * devices
@@ -34,7 +33,7 @@ def propose_keeping_activations(variant: Variant, budget_bytes: float | None) ->
             saved_s += target.seconds(each.work) * each.copies * each.trips / devices
             chosen.append(position)
     if saved_s > LEAST_SAVING * fastest.seconds:
-        yield KeepActivations(tuple(chosen))
+        yield variant.then(KeepActivations(tuple(chosen)))
 
 
 def _cost_in_reads(recomputation: Recomputation, target: Target) -> float:

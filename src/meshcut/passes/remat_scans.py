@@ -1,0 +1,120 @@
+"""Rematerializes the activations that a forward scan saves for a backward one.
+
+Differentiating a scan over layers gives two scans. The first stacks every activation that the second will need, for
+all layers at once. This pass makes it stack only its carries, and lets the second start each trip by repeating the
+first one's body:
+
+    x, acts = scan(x, w) { y, a = layer(x, w) }             x, xs = scan(x, w) { y, _ = layer(x, w) }
+    dx, dw = scan(dx, w, acts) { grad(dx, w, a) }     ->    dx, dw = scan(dx, w, xs) { _, a = layer(barrier(x, w))
+                                                                                       grad(dx, w, a) }
+
+That is the graph which `jax.checkpoint` around the layer would have given, so `KeepActivations` can afterwards undo as
+much of it as memory allows. It is correct for any two scans, because a row depends only on what its own trip was given.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from meshcut.ir import Barrier, Region, Scan, Value
+from meshcut.ir.control_flow import Const, Input, Output
+from meshcut.ir.graph import Renaming, renamed
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.recompute import describe_lines, recomputed, slice_for
+from meshcut.passes.simplify import Simplify
+
+SMALL_FRACTION = 1 / 64
+"""An activation stays saved if it is at most this fraction of the carries, as norms and routing decisions are."""
+
+
+class RematerializeScans(Pass, frozen=True):
+    """Recomputes, in the second scan of each chosen pair, the activations that the first one stacks for it."""
+
+    chosen: tuple[int, ...]
+    """Positions in the list that `find_scan_pairs` returns."""
+
+    def apply(self, graph: Region) -> None:
+        for pair in self._chosen_in(graph):
+            _rematerialize(pair)
+        Simplify().apply(graph)  # This drops the old stacks, and lets both scans share one narrow copy of the weights.
+
+    def describe(self, graph: Region) -> str:
+        loops = (
+            f"{describe_lines(pair.forward.body.ops)} (the loop at {pair.forward.source})"
+            for pair in self._chosen_in(graph)
+        )
+        return f"recompute in the backward pass the activations of {', and of '.join(dict.fromkeys(loops))}"
+
+    def _chosen_in(self, graph: Region) -> list["ScanPair"]:
+        pairs = list(find_scan_pairs(graph))
+        if len(set(self.chosen) & set(range(len(pairs)))) < len(self.chosen):
+            raise PassDoesNotApply("The program does not have the loops whose activations the plan recomputes.")
+        return [pairs[position] for position in self.chosen]
+
+
+@dataclass(frozen=True)
+class ScanPair:
+    """Two scans in one region, of which the first stacks values that the second reads row by row."""
+
+    forward: Scan
+    backward: Scan
+    dropped: dict[Value, Value]
+    """Maps each row that the backward body would recompute, instead of reading, to the forward value that it holds."""
+    kept: dict[Value, Value]
+    """Maps each forward value that stays saved to the backward body's row of it."""
+
+    @property
+    def saved_bytes(self) -> int:
+        """The size of the stacks that would no longer be needed, less that of the carries which replace them."""
+        ops = slice_for(self.forward.body.ops, self.dropped.values(), self.kept)
+        read = {operand for op in ops for operand in op.operands} - self.kept.keys()
+        carries = [carry.param for carry in self.forward.carries if carry.param in read]
+        return self.forward.length * (_bytes(set(self.dropped.values())) - _bytes(carries))
+
+
+def find_scan_pairs(graph: Region) -> Iterator[ScanPair]:
+    """Yields the pairs of scans that have something to recompute, in every region and outermost first."""
+    for region in graph.walk_regions():
+        scans = [op for op in region.ops if isinstance(op, Scan)]
+        stacked_by = {stack: (scan, row) for scan in scans for row, stack in scan.outputs}
+        for backward in scans:
+            saved: dict[Scan, Renaming] = {}
+            for stack, row in backward.inputs:
+                if stack in stacked_by:
+                    forward, value = stacked_by[stack]
+                    saved.setdefault(forward, {})[row] = value
+            pairs = (_pair(forward, backward, rows) for forward, rows in saved.items())
+            yield from (pair for pair in pairs if pair.dropped)
+
+
+def _pair(forward: Scan, backward: Scan, rows: Renaming) -> ScanPair:
+    small_bytes = SMALL_FRACTION * _bytes([carry.param for carry in forward.carries])
+    computed, activations = forward.body.producers(), {carry.param for carry in forward.carries}
+    for op in forward.body.ops:
+        activations.update(() if activations.isdisjoint(op.operands) else op.results)
+    small = {value for value in activations if value.type.bytes <= small_bytes}
+    dropped = {row: value for row, value in rows.items() if value in computed and value not in small}
+    kept = {value: row for row, value in rows.items() if row not in dropped and value.constant is None}
+    return ScanPair(forward, backward, dropped, kept)
+
+
+def _rematerialize(pair: ScanPair) -> None:
+    forward, backward = pair.forward, pair.backward
+    # Whatever the forward body was given, the backward body must be given too. Dead code removal trims the excess.
+    given = {param: Value(param.type) for param in forward.body.params} | pair.kept
+    unsaved = [carry.param for carry in forward.carries if carry.param not in pair.kept]
+    carry_stacks = [Output(param, Value(param.type.stacked(forward.length))) for param in unsaved]
+    consts = [Const(operand, given[param]) for operand, param in forward.consts if param not in pair.kept]
+    inputs = [Input(stack, given[row]) for stack, row in forward.inputs if row not in pair.kept]
+    inputs += [Input(stack, given[param]) for param, stack in carry_stacks]
+    forward.rewire(outputs=[*forward.outputs, *carry_stacks])
+    backward.rewire(consts=[*backward.consts, *consts], inputs=[*backward.inputs, *inputs])
+
+    barrier = Barrier.over(list(given.values()), backward.source)
+    renaming = dict(zip(given, barrier.results, strict=True))
+    repeated = recomputed(slice_for(forward.body.ops, pair.dropped.values(), pair.kept), renaming)
+    backward.body.substitute(dict(zip(pair.dropped, renamed(pair.dropped.values(), renaming), strict=True)))
+    backward.body.ops[:0] = [barrier, *repeated]
+
+
+def _bytes(values: list[Value] | set[Value]) -> int:
+    return sum(value.type.bytes for value in values)
