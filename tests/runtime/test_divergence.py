@@ -3,9 +3,11 @@
 import time
 from pathlib import Path
 
+import jax
 import pytest
 
 from tests.runtime.commands import RANKS, train
+from tests.runtime.diverging_job import spin
 from tests.runtime.test_cluster import Lab
 from tests.support.needs import needs_namespaces
 
@@ -36,8 +38,28 @@ def test_a_machine_that_leaves_out_a_collective(tmp_path, digest, engine, step):
 
 
 @pytest.mark.parametrize("step", [1, 3])
-def test_waiting_long_in_a_collective_for_a_late_batch_aborts_nothing(tmp_path, digest, engine, step):
+def test_waiting_long_for_a_late_batch_aborts_nothing(tmp_path, digest, engine, step):
     flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"late_at={step}", "--set", "late_s=40"
+    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+        began_at = time.monotonic()
+        run, _ = lab.start(0), lab.start(1)
+        assert run.result()["state_digest"] == digest
+        assert time.monotonic() - began_at > 40 and not run.events("abort")
+
+
+def spins_that_take(seconds: float) -> int:
+    """Returns a count for `spin` that needs at least this much processor time, even at its fastest."""
+    compiled, times_s = jax.jit(spin), []
+    for _ in range(8):
+        began_s = time.process_time()
+        compiled(100).block_until_ready()
+        times_s.append(time.process_time() - began_s)
+    return int(100 * 1.3 * seconds / min(times_s))
+
+
+def test_waiting_long_in_a_collective_for_a_machine_that_still_computes_aborts_nothing(tmp_path, digest, engine):
+    late = "--set", "late_at=3", "--set", f"late_spins={spins_that_take(40)}"
+    flags = "--set", f"marker={tmp_path / 'marker'}", *late
     with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
         began_at = time.monotonic()
         run, _ = lab.start(0), lab.start(1)

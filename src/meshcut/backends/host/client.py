@@ -44,5 +44,7 @@ class CpuClient:
     @staticmethod
     def view(array: jax.Array) -> np.ndarray:
         """Returns a view of an array's memory. `np.asarray` would cache it, and the array could never be donated."""
+        if array.dtype == np.float32:  # The buffer protocol takes half the time, and NaN counting views every leaf.
+            return np.frombuffer(memoryview(array), np.float32).reshape(array.shape)  # type: ignore[arg-type]
         with jax.enable_x64(True):
             return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
