@@ -1,3 +1,5 @@
+"""Fixtures for the tests that train tests/runtime/job.py."""
+
 import pytest
 
 from tests.runtime.commands import train

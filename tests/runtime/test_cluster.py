@@ -22,12 +22,14 @@ PORTS = "9000-9019"
 class Lab(contextlib.ExitStack):
     """Hosts with two workers each. Their run directories are one and the same, unless there is etcd."""
 
-    def __init__(self, root, hosts: int, seats: int, job_flags: tuple, engine: str = "native", **training) -> None:
+    def __init__(
+        self, root, hosts: int, coordinators: int, job_flags: tuple, engine: str = "native", **training
+    ) -> None:
         super().__init__()
         self.root, self.job_flags, self.engine = root, job_flags, engine
         self.training = training
         self.hosts = self.enter_context(Hosts(hosts))
-        self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(seats)]
+        self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(coordinators)]
         self.etcd_flags: tuple = ()
         rpc.Secret.generate().write(root / "secret")
 
@@ -61,8 +63,10 @@ def ranks_on(run: Command, index: int) -> set[int]:
     return {rank for rank, host in working(run).items() if host == f"host{index}"}
 
 
-def test_cut_links_a_paused_machine_and_a_lost_one_on_a_shared_file_system(tmp_path, slowly, hurry, undisturbed):
-    with Lab(tmp_path, hosts=3, seats=1, job_flags=slowly) as lab:
+def test_a_run_on_a_shared_file_system_survives_cut_links_a_paused_machine_and_a_lost_one(
+    tmp_path, slowly, hurry, undisturbed
+):
+    with Lab(tmp_path, hosts=3, coordinators=1, job_flags=slowly) as lab:
         run = lab.start(0)
         assert "2 of 4 workers" in run.await_event("waiting")["reason"]
         second = lab.start(1)
@@ -96,8 +100,8 @@ def test_cut_links_a_paused_machine_and_a_lost_one_on_a_shared_file_system(tmp_p
         assert second.wait() == 0
 
 
-def test_a_link_that_is_cut_before_workers_connect_aborts_in_time_and_a_spare_steps_in(tmp_path, undisturbed):
-    with Lab(tmp_path, hosts=3, seats=1, job_flags=()) as lab:
+def test_a_link_that_is_cut_before_workers_connect_aborts_in_time_and_a_spare_takes_over(tmp_path, undisturbed):
+    with Lab(tmp_path, hosts=3, coordinators=1, job_flags=()) as lab:
         lab.hosts[1].drop("tcp sport != 7000")
         run, _ = lab.start(0), lab.start(1)
         eventually(lambda: working(run).keys() == RANKS)
@@ -108,7 +112,7 @@ def test_a_link_that_is_cut_before_workers_connect_aborts_in_time_and_a_spare_st
 
 
 def test_a_standby_that_is_stopped_leaves_and_one_that_missed_the_end_finds_it(tmp_path, slowly, hurry, undisturbed):
-    with Lab(tmp_path, hosts=3, seats=2, job_flags=slowly) as lab:
+    with Lab(tmp_path, hosts=3, coordinators=2, job_flags=slowly) as lab:
         commands = [lab.start(0), lab.start(1)]
         commands[0].await_event("commit")
         lab.start(2)
@@ -121,7 +125,7 @@ def test_a_standby_that_is_stopped_leaves_and_one_that_missed_the_end_finds_it(t
 
 
 def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path, slowly):
-    with Lab(tmp_path, hosts=2, seats=2, job_flags=slowly) as lab:
+    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
         commands = [lab.start(0), lab.start(1)]
         commands[0].await_event("commit")
         eventually(lambda: len(commands[0].events("coordinator_started")) == 2)
@@ -131,7 +135,7 @@ def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path,
 
 
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
         run, agent = lab.start(0), lab.start(1)
         run.await_event("step")
         agent.process.send_signal(signal.SIGTERM)
@@ -144,7 +148,7 @@ def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
 def test_local_disks_survive_losing_the_coordinator_and_a_return_with_an_empty_disk(
     tmp_path, slowly, hurry, undisturbed
 ):
-    with Lab(tmp_path, hosts=3, seats=2, job_flags=slowly) as lab:
+    with Lab(tmp_path, hosts=3, coordinators=2, job_flags=slowly) as lab:
         lab.start_etcd()
         commands = [lab.start(index) for index in (0, 1)]
         commands[0].await_event("commit")

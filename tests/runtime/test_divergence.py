@@ -24,10 +24,10 @@ def digest(tmp_path_factory) -> str:
 
 
 @pytest.mark.parametrize("step", [3, STEPS])
-def test_a_machine_that_leaves_out_a_collective(tmp_path, digest, engine, step):
+def test_a_machine_that_leaves_out_a_collective_aborts_the_step(tmp_path, digest, engine, step):
     """In the last step it then has nothing more to do. In another, its next collective could pass for that one."""
     flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"diverges_at={step}", "--commit-every", 1
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=flags, engine=engine, **TRAINING) as lab:
         run, _ = lab.start(0), lab.start(1)
         run.await_event("step")
         began_at = run.events("step")[0]["time"]
@@ -40,7 +40,7 @@ def test_a_machine_that_leaves_out_a_collective(tmp_path, digest, engine, step):
 @pytest.mark.parametrize("step", [1, 3])
 def test_waiting_long_for_a_late_batch_aborts_nothing(tmp_path, digest, engine, step):
     flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"late_at={step}", "--set", "late_s=40"
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=flags, engine=engine, **TRAINING) as lab:
         began_at = time.monotonic()
         run, _ = lab.start(0), lab.start(1)
         assert run.result()["state_digest"] == digest
@@ -60,7 +60,7 @@ def spins_that_take(seconds: float) -> int:
 def test_waiting_long_in_a_collective_for_a_machine_that_still_computes_aborts_nothing(tmp_path, digest, engine):
     late = "--set", "late_at=3", "--set", f"late_spins={spins_that_take(40)}"
     flags = "--set", f"marker={tmp_path / 'marker'}", *late
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=flags, engine=engine, **TRAINING) as lab:
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=flags, engine=engine, **TRAINING) as lab:
         began_at = time.monotonic()
         run, _ = lab.start(0), lab.start(1)
         assert run.result()["state_digest"] == digest

@@ -96,12 +96,12 @@ def test_a_long_pause_of_the_whole_run_costs_one_abort(run):
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_losing_the_workers_parent_restarts_the_machine(run, number):
+def test_losing_the_fork_server_restarts_the_machine(run, number):
     server = psutil.Process(run.pid("worker_started", rank=0)).parent()
     run.await_recovery(strike(server.pid, number))
 
 
-def test_a_worker_that_hangs_while_its_heartbeats_go_on(run):
+def test_a_worker_that_hangs_while_its_heartbeats_go_on_is_replaced(run):
     victim, struck_at = run.pid("worker_started", rank=1), time.time()
     libc = ctypes.CDLL(None)
     if libc.ptrace(PTRACE_SEIZE, victim, 0, 0) != 0:
@@ -116,11 +116,11 @@ def test_a_worker_that_hangs_while_its_heartbeats_go_on(run):
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_losing_the_feeder_aborts_nothing(run, number):
+def test_losing_the_batch_loader_aborts_nothing(run, number):
     server = psutil.Process(run.pid("worker_started", rank=0)).parent()
-    feeder = min(server.children(), key=lambda child: (child.create_time(), child.pid))
-    strike(feeder.pid, number)
-    eventually(lambda: is_gone(feeder))
+    loader = min(server.children(), key=lambda child: (child.create_time(), child.pid))
+    strike(loader.pid, number)
+    eventually(lambda: is_gone(loader))
     run.await_event("commit", time.time() + 1)
     assert not run.events("abort")
 

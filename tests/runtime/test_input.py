@@ -76,32 +76,32 @@ def build(mesh):
 
 @pytest.fixture
 def editable_run(tmp_path):
-    """A run that has finished five steps. Calling the second value replaces its feeder."""
+    """A run that has finished five steps. Calling the second value replaces its batch loader."""
     (tmp_path / "job.py").write_text(EDITABLE_JOB)
     (tmp_path / "beside_the_job.py").write_text("FACTOR = 1")
     (tmp_path / "config").write_text("0")
 
-    def replace_feeder() -> None:
+    def replace_loader() -> None:
         (tmp_path / "edited").touch()
         os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
 
     with train(tmp_path / "run", job=tmp_path / "job.py", mesh="data=1", steps=8) as run:
         eventually(lambda: len(run.events("step")) == 5 and (tmp_path / "pid").exists())
-        yield run, replace_feeder
+        yield run, replace_loader
 
 
 def test_editing_the_jobs_source_does_not_change_a_run_in_progress(tmp_path, editable_run):
-    run, replace_feeder = editable_run
+    run, replace_loader = editable_run
     (tmp_path / "job.py").write_text(EDITABLE_JOB.replace("* 1 *", "* 700 *"))
     (tmp_path / "beside_the_job.py").unlink()
-    replace_feeder()
+    replace_loader()
     run.result()
     assert [event["metrics"]["batch"] for event in run.events("step")] == list(range(8))
 
 
 def test_a_run_ends_rather_than_switch_to_other_data(tmp_path, editable_run):
-    run, replace_feeder = editable_run
+    run, replace_loader = editable_run
     (tmp_path / "config").write_text("1000")
-    replace_feeder()
+    replace_loader()
     assert "batch(0) has other values" in run.refusal(exit_code=1)
     assert run.events("step")[-1]["step"] == run.events("commit")[-1]["step"] == 5

@@ -138,7 +138,7 @@ def test_it_listens_only_on_loopback(tmp_path, slowly):
 
 @needs_namespaces
 def test_cut_links_and_an_unplugged_machine(tmp_path, slowly, hurry, on_jax):
-    with Lab(tmp_path, hosts=2, seats=1, job_flags=slowly, engine="jax") as lab:
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=slowly, engine="jax") as lab:
         run, _ = lab.start(0), lab.start(1)
         run.await_event("commit")
         assert len(ranks_on(run, 1)) == 2
@@ -161,7 +161,7 @@ def test_cut_links_and_an_unplugged_machine(tmp_path, slowly, hurry, on_jax):
 @needs_namespaces
 def test_timeouts_do_not_add_up_when_machines_are_unplugged_just_before_a_cut_link_is_found(tmp_path, slowly):
     """The cut is between the other two hosts, so the first must have heard of the silence as it grew."""
-    with Lab(tmp_path, hosts=3, seats=1, job_flags=slowly, engine="jax", mesh="data=3,model=2") as lab:
+    with Lab(tmp_path, hosts=3, coordinators=1, job_flags=slowly, engine="jax", mesh="data=3,model=2") as lab:
         run, *_ = map(lab.start, range(3))
         run.await_event("commit")
         lab.hosts[1].drop(f"ip saddr {lab.hosts[2].address}")

@@ -137,7 +137,7 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
         assert sum(each["dur"] for each in parts) == pytest.approx(sum(each["dur"] for each in steps), rel=0.001)
 
 
-def test_the_results_step_times():
+def test_the_result_has_the_first_median_and_worst_step_times():
     times = StepTimes(started_at=100.0)
     for ended_at in (103.0, 104.0, 113.0, 114.0, 116.0):
         times.add(ended_at)

@@ -1,3 +1,5 @@
+"""A stop signal interrupts the command wherever it lands."""
+
 import signal
 import time
 

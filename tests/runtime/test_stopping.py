@@ -18,10 +18,10 @@ build = runpy.run_path({job!r})["build"]
 def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hurry):
     job, first = tmp_path / "stuck.py", free_ports(2)
     job.write_text(STUCK_COMPILING.format(job=str(JOB)))
-    addresses = [f"127.0.0.1:{first + seat}" for seat in (0, 1)]
+    addresses = [f"127.0.0.1:{first + index}" for index in (0, 1)]
 
-    def coordinator(seat, *prefix):
-        place = ("--listen", addresses[seat], "--coordinators", ",".join(addresses), "--machine", f"m{seat}")
+    def coordinator(index, *prefix):
+        place = ("--listen", addresses[index], "--coordinators", ",".join(addresses), "--machine", f"m{index}")
         common = ("--secret-file", tmp_path / "secret", "--workers", 2, "--set", f"hurry={hurry}")
         return train(tmp_path / "run", *place, *common, "--commit-every", 10**6, job=job, prefix=prefix)
 

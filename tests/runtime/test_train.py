@@ -86,7 +86,7 @@ def test_a_resume_that_does_not_match_is_refused_unless_asked_for(tmp_path):
     np.testing.assert_array_equal(saved(tmp_path, "weights/up"), weights)
 
 
-def test_starting_from_weights(tmp_path):
+def test_a_run_can_start_from_a_file_of_weights(tmp_path):
     weights = np.arange(500, dtype=np.float32).reshape(10, 50)
     safetensors.numpy.save_file({"up": weights}, tmp_path / "up.safetensors")
     with train(tmp_path / "run", "--init-from", f"weights={tmp_path / 'up.safetensors'}", steps=0) as run:

@@ -22,7 +22,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.input.ring import block_of
 from meshcut.runtime.os import processes
-from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
+from meshcut.runtime.os.fork_client import Exited, ForkServer, Notice
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.worker.call_loop import Call, Listening, LoadBundle, Raised, Reply, Request, Returned
 
@@ -107,7 +107,6 @@ class _Pool:
         self._generations = itertools.count(1)
         self._children: list[tuple[int, rpc.Channel]] = []
         self._listening: list[Listening] = []
-        self._pids: dict[int, int] = {}
         self._exits: dict[int, str] = {}
         self._loaded: Bundle | None = None
 
@@ -174,7 +173,7 @@ class _Pool:
         while True:
             await asyncio.sleep(1.0)
             now = time.monotonic()
-            pids = {rank: self._pids.get(self._children[rank][0]) for rank in ranks}
+            pids = {rank: self._forks.pids.get(self._children[rank][0]) for rank in ranks}
             paused = [rank for rank, pid in pids.items() if pid and processes.is_paused(pid)]
             paused_since = {rank: paused_since.get(rank, now) for rank in paused}
             for rank, since in paused_since.items():
@@ -188,11 +187,8 @@ class _Pool:
         self._children, self._listening, self._loaded = [], [], None
 
     def _on_notice(self, notice: Notice | None) -> None:
-        match notice:
-            case Forked(child, pid):
-                self._pids[child] = pid
-            case Exited(child, how):
-                self._exits[child] = how
+        if isinstance(notice, Exited):
+            self._exits[notice.child] = notice.how
 
 
 def _checked(leaf: Leaf, value: Any) -> np.ndarray:

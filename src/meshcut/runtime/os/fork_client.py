@@ -59,6 +59,8 @@ class ForkServer:
             environment = worker_environment()
             self._process = processes.start_module("meshcut.runtime.os.fork_server", [theirs.fileno()], environment)
         self._socket.setblocking(False)
+        self.pids: dict[int, int] = {}
+        """The process id of each child that has been forked and has not exited."""
         self._notify = notify
         self._is_serving = False
         self._paused_s = 0.0
@@ -126,4 +128,10 @@ class ForkServer:
         self._is_serving = bool(packet)
         if not packet:
             self._loop.remove_reader(self._socket)
-        self._notify(msgspec.msgpack.decode(packet, type=Notice) if packet else None)
+        notice = msgspec.msgpack.decode(packet, type=Notice) if packet else None
+        match notice:
+            case Forked(child, pid):
+                self.pids[child] = pid
+            case Exited(child):
+                del self.pids[child]
+        self._notify(notice)

@@ -51,7 +51,6 @@ class AgentService(EventLoop):
         self._has_own_disk = asyncio.Event()
         self._coordinators: dict[int, rpc.Channel] = {}
         self._children: dict[int, rpc.Channel] = {}
-        self._pids: dict[int, int] = {}
         self._fetching: dict[int, asyncio.Task] = {}
         self._serving: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
@@ -69,8 +68,8 @@ class AgentService(EventLoop):
                 self._children[child].send(message)
             case s.ToCoordinator(index, message) if index in self._coordinators:
                 self._coordinators[index].send(message)
-            case s.Probe(child) if child in self._pids:
-                pid = self._pids[child]
+            case s.Probe(child) if child in self._forks.pids:
+                pid = self._forks.pids[child]
                 self.feed(s.Probed(child, *processes.activity(pid), paused=processes.is_paused(pid)))
             case s.Spawn(child, role):
                 self._sockets[child] = self.spawn(rpc.adopt(self._forks.fork(child, role.value), FromChild | Traced))
@@ -123,10 +122,8 @@ class AgentService(EventLoop):
     def _on_notice(self, notice: Notice | None) -> None:
         match notice:
             case Forked(child, pid):
-                self._pids[child] = pid
                 self.spawn(self._listen_to(child, pid))
             case Exited(child, how):
-                del self._pids[child]
                 self.feed(s.ChildExited(child, how))
             case None:
                 os._exit(1)  # The workers went with their parent. The supervisor starts this machine afresh.

@@ -1,4 +1,4 @@
-"""The sockets of the coordinator and of the agent, each against a scripted other."""
+"""The coordinator's and the agent's network handling, each against a scripted peer."""
 
 import asyncio
 import functools
@@ -29,8 +29,8 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
         setup = CoordinatorSetup(
             CoordinatorConfig("program", (0,), 10), b"", secret, "here", str(tmp_path), 2, None, ()
         )
-        shell = CoordinatorService(setup, listener)
-        running = asyncio.create_task(shell.run(stop))
+        service = CoordinatorService(setup, listener)
+        running = asyncio.create_task(service.run(stop))
         old, new, late = [
             await rpc.connect(rpc.Address(*listener.getsockname()), secret, FromCoordinator) for _ in "123"
         ]
@@ -53,27 +53,29 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
     async def scenario() -> None:
         secret, asked = rpc.Secret.generate(), [asyncio.Event(), asyncio.Event()]
 
-        async def lead(seat: int, channel: rpc.Channel) -> None:
+        async def lead(index: int, channel: rpc.Channel) -> None:
             """Neither ever sends the program. The second takes over once the first has been asked for it."""
             async for message in channel:
                 if isinstance(message, FetchProgram):
-                    asked[seat].set()
-                elif seat == asked[0].is_set():
+                    asked[index].set()
+                elif index == asked[0].is_set():
                     lease = {"lease_until": message.sent_at + 5, "sent_at": 0.0}
                     channel.send(
-                        Assignment(generation=seat + 1, serial=message.serial, program="program", ranks=(), **lease)
+                        Assignment(generation=index + 1, serial=message.serial, program="program", ranks=(), **lease)
                     )
 
         servers = [
-            await rpc.listen(rpc.Address(), secret, Status | FetchProgram, functools.partial(lead, seat))
-            for seat in (0, 1)
+            await rpc.listen(rpc.Address(), secret, Status | FetchProgram, functools.partial(lead, index))
+            for index in (0, 1)
         ]
-        shell = AgentService(AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path)))
-        running = asyncio.create_task(shell.run(asyncio.Event()))
+        service = AgentService(
+            AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path))
+        )
+        running = asyncio.create_task(service.run(asyncio.Event()))
         try:
             await asyncio.wait_for(asked[1].wait(), 30)
         finally:
             running.cancel()
-            await shell.close()
+            await service.close()
 
     asyncio.run(scenario())

@@ -1,4 +1,4 @@
-"""Plain functions on real workers."""
+"""`LocalPool` runs compiled functions on real worker processes."""
 
 import jax.numpy as jnp
 import numpy as np
