@@ -1,4 +1,4 @@
-"""What the shells hand to each other: the program that the coordinator ships, and how each process is set up."""
+"""The data that a run's processes are started with, and the compiled program that the coordinator ships to agents."""
 
 import msgspec
 
@@ -10,22 +10,24 @@ from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.messages import Message, Timing
 
 ADMISSION = "meshcut train"
-"""The log's leader while a command records a run, before any coordinator starts."""
+"""The name under which a command writes to the commit log, when it records a run before any coordinator starts."""
 
 
 class JobSource(msgspec.Struct, frozen=True):
-    """Enough for a feeder to build the job. Any data that it reads must be on every machine."""
+    """Tells a batch loader how to build the job. Any data that the job reads must be on every machine."""
 
     path: str
     settings: dict[str, str]
     mesh: dict[str, int]
     served_at: Address | None = None
-    """In place of a file: the process that has the job, and makes its batches."""
+    """For a job that has no file, the address of the process that makes its batches."""
 
 
 class Program(Message, frozen=True):
+    """Everything that agents, workers and batch loaders need in order to run a job."""
+
     id: str
-    """Equal for coordinators of one run, even if each compiled for itself."""
+    """A hash that is equal for all coordinators of one run, even if each compiled for itself."""
     bundle: Bundle
     job: JobSource
     last_step: int
@@ -36,42 +38,50 @@ class Program(Message, frozen=True):
     init_from: str | None = None
     traced_steps: tuple[int, int] | None = None
     etcd: Etcd | None = None
-    """Set when machines share no file system."""
+    """Where the commit log is, if the machines share no file system."""
     code: JobCode | None = None
     """The job's source as it was when the command started. A job that has no file has none."""
     data_sample: dict[str, bytes] = msgspec.field(default_factory=dict)
-    """Values of `batch(0)` that every feeder must reproduce."""
+    """Values of `batch(0)` that every batch loader must reproduce."""
 
     def evaluates_after(self, step: int) -> bool:
+        """Returns whether the job's `evaluate` runs after this step."""
         return self.eval_every is not None and (step % self.eval_every == 0 or step == self.last_step)
 
 
 class FetchProgram(Message, frozen=True):
-    """Sent on a connection of its own, so that heartbeats never queue behind the answer."""
+    """An agent's request for the program. It uses its own connection, so heartbeats never queue behind the answer."""
 
 
 class PackedProgram(Message, frozen=True):
+    """The answer to FetchProgram: an encoded Program, which is compressed if it crosses the network."""
+
     data: bytes
     compressed: bool
 
 
 class EventLines(Message, frozen=True):
+    """Lines of events.jsonl, which one machine copies to another when they share no file system."""
+
     lines: list[bytes]
 
 
 class Network(msgspec.Struct, frozen=True):
+    """The address on which a machine's processes listen, and the one that they give to other machines."""
+
     bind: str = LOOPBACK
     advertise: str = LOOPBACK
     ports: tuple[int, int] | None = None
-    """The first and the last that may be listened on. None takes any."""
+    """The first and last port that may be listened on. With None, any free port will do."""
 
     @property
     def port_range(self) -> range | None:
+        """The ports as a range."""
         return range(self.ports[0], self.ports[1] + 1) if self.ports else None
 
 
 class ChildSetup(Message, frozen=True):
-    """For the workers and the feeder of one agent."""
+    """What the workers and the batch loader of one agent start with. The paths name in-memory files that they share."""
 
     agent: str
     secret: Secret
@@ -83,13 +93,15 @@ class ChildSetup(Message, frozen=True):
     program_path: str = ""
     batches_path: str = ""
     cores_path: str = ""
-    """Where workers note which cores they are using."""
+    """The file in which workers note which cores they are using."""
     workers_per_core: float = 1.0
     likely_job: JobSource | None = None
-    """The feeder builds it while the compiler is still at work."""
+    """The job that the program will probably name. The batch loader builds it while the compiler is still at work."""
 
 
 class AgentSetup(msgspec.Struct, frozen=True):
+    """What an agent's process starts with. `slots` is the number of workers that its machine offers."""
+
     coordinators: tuple[Address, ...]
     secret: Secret
     machine: str
@@ -100,11 +112,13 @@ class AgentSetup(msgspec.Struct, frozen=True):
     ports: tuple[int, int] | None = None
     timing: Timing = Timing()
     patience_s: float | None = None
-    """Give up when no coordinator has answered for this long."""
+    """The agent gives up when no coordinator has answered for this long."""
     likely_job: JobSource | None = None
 
 
 class CoordinatorSetup(msgspec.Struct, frozen=True):
+    """What a coordinator's process starts with."""
+
     config: CoordinatorConfig
     program: bytes
     """An encoded Program. The coordinator only passes it on."""
@@ -114,5 +128,5 @@ class CoordinatorSetup(msgspec.Struct, frozen=True):
     keep: int | None
     etcd: Etcd | None
     others: tuple[Address, ...]
-    """The other coordinators."""
+    """The addresses of the other coordinators."""
     timeline_path: str | None = None
