@@ -98,22 +98,37 @@ def _pair(forward: Scan, backward: Scan, rows: Renaming) -> ScanPair:
 
 
 def _rematerialize(pair: ScanPair) -> None:
+    body, given = pair.backward.body, _pass_arguments_on(pair) | pair.kept
+    # All the parameters go through the barrier, so that recomputation and gradients can share each gathered weight.
+    barrier = Barrier.over(body.params, pair.backward.source)
+    behind = dict(zip(barrier.operands, barrier.results, strict=True))
+    renaming = {value: behind[param] for value, param in given.items()}
+    repeated = recomputed(slice_for(pair.forward.body.ops, pair.dropped.values(), pair.kept), renaming)
+    body.substitute(behind | dict(zip(pair.dropped, renamed(pair.dropped.values(), renaming), strict=True)))
+    body.ops[:0] = [barrier, *repeated]
+
+
+def _pass_arguments_on(pair: ScanPair) -> Renaming:
+    """Gives the backward body all that the forward one was given, and maps the one's parameters to the other's.
+
+    Dead code removal later trims what the recomputation does not read.
+    """
     forward, backward = pair.forward, pair.backward
-    # Whatever the forward body was given, the backward body must be given too. Dead code removal trims the excess.
-    given = {param: Value(param.type) for param in forward.body.params} | pair.kept
     unsaved = [carry.param for carry in forward.carries if carry.param not in pair.kept]
     carry_stacks = [Output(param, Value(param.type.stacked(forward.length))) for param in unsaved]
-    consts = [Const(operand, given[param]) for operand, param in forward.consts if param not in pair.kept]
-    inputs = [Input(stack, given[row]) for stack, row in forward.inputs if row not in pair.kept]
-    inputs += [Input(stack, given[param]) for param, stack in carry_stacks]
     forward.rewire(outputs=[*forward.outputs, *carry_stacks])
-    backward.rewire(consts=[*backward.consts, *consts], inputs=[*backward.inputs, *inputs])
-
-    barrier = Barrier.over(list(given.values()), backward.source)
-    renaming = dict(zip(given, barrier.results, strict=True))
-    repeated = recomputed(slice_for(forward.body.ops, pair.dropped.values(), pair.kept), renaming)
-    backward.body.substitute(dict(zip(pair.dropped, renamed(pair.dropped.values(), renaming), strict=True)))
-    backward.body.ops[:0] = [barrier, *repeated]
+    consts, inputs = backward.consts, backward.inputs
+    const_params, rows, given = dict(consts), dict(inputs), Renaming()
+    for operand, param in forward.consts:
+        if operand not in const_params:
+            consts.append(Const(operand, const_params.setdefault(operand, Value(param.type))))
+        given[param] = const_params[operand]
+    for stack, param in [*forward.inputs, *((stack, param) for param, stack in carry_stacks)]:
+        if stack not in rows:
+            inputs.append(Input(stack, rows.setdefault(stack, Value(param.type))))
+        given[param] = rows[stack]
+    backward.rewire(consts=consts, inputs=inputs)
+    return given
 
 
 def _bytes(values: list[Value] | set[Value]) -> int:

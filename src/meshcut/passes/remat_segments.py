@@ -83,7 +83,7 @@ def _insert_recomputations(region: Region, due: dict[int, list[tuple[list[Op], l
             renaming = dict(zip(inputs, barrier.results, strict=False))
             tied = dict(zip(incoming, barrier.results[len(inputs) :], strict=True))
             ops += [barrier, *recomputed(needed, renaming)]
-            replaced.update((value, renaming[value]) for value in dropped)
+            replaced.update((value, renaming[value]) for value in (*inputs, *dropped))
         if op.source.is_backward:
             op.operands = renamed(renamed(op.operands, tied), replaced)
             gradients.update(op.results)
