@@ -1,24 +1,36 @@
-"""The one place that imports JAX's private modules, so that a JAX upgrade has one file to check."""
+"""Hides the differences between the supported releases of JAX, and is the only module that imports JAX's private ones.
+
+So supporting a new release means checking one file. docs/jax-versions.md has the steps.
+"""
 
 import inspect
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import cache, partial
 from typing import Any
 
 import jax
-from jax._src import config, lib
-from jax._src.core import internal_mutable_array_effect
-from jax._src.interpreters import mlir
-from jax._src.interpreters.partial_eval import lower_jaxpr2
-from jax._src.lax import lax as lax_core
-from jax._src.lax.scaled_dot import _scaled_dot_impl
-from jax._src.random import core as random_core
-from jax._src.random import philox4x32, prng
-from jax._src.random import threefry2x32 as threefry
-from jax._src.state.discharge import discharge_state
 from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn
 from jax.sharding import AbstractMesh, AxisType
+
+from meshcut.errors import MeshcutError
+
+try:
+    from jax._src import config, lib
+    from jax._src.core import internal_mutable_array_effect
+    from jax._src.interpreters import mlir
+    from jax._src.interpreters.partial_eval import lower_jaxpr2
+    from jax._src.lax import lax as lax_core
+    from jax._src.lax.scaled_dot import _scaled_dot_impl
+    from jax._src.random import core as random_core
+    from jax._src.random import philox4x32, prng
+    from jax._src.random import threefry2x32 as threefry
+    from jax._src.state.discharge import discharge_state
+except ImportError as error:
+    raise MeshcutError(
+        f"Meshcut does not work with JAX {jax.__version__}: {error}.\n"
+        "Install a release that it supports (docs/jax-versions.md), or upgrade Meshcut."
+    ) from None
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +49,7 @@ def warn_if_untested(version: tuple[int, ...] = jax.__version_info__) -> None:
         )
 
 
+# JAX's own implementations of primitives, which rules apply to blocks so that they compute the same bits.
 dense_ragged_dot = lax_core._ragged_dot_general_impl
 scaled_dot = _scaled_dot_impl
 sorts_before = lax_core._sort_lt_comparator
@@ -44,7 +57,6 @@ gamma_one = random_core._gamma_one
 iota_2x32_shape = prng.iota_2x32_shape
 philox4x32_p = philox4x32.philox4x32_p
 unrolled_threefry = partial(threefry._threefry2x32_lowering, use_rolled_loops=False)
-
 
 jaxlib_core, xla_client, lapack = lib._jax, lib.xla_client, lib.lapack
 """jaxlib's bindings, with which workers load and run executables below `jax.jit`."""
@@ -95,20 +107,20 @@ def draw_poisson(keys: jax.Array, rates: jax.Array, dtype: Any) -> jax.Array:
     return random_core._poisson_impl_local(keys, rates, dtype=dtype)  # type: ignore[attr-defined]
 
 
-def key_implementation(dtype):
-    """The functions behind a typed key's dtype, which work on its raw words."""
+def key_implementation(dtype: Any) -> Any:
+    """Returns the functions behind a typed key's dtype, which work on its raw words."""
     return dtype._impl
 
 
-def lowered_as(primitive):
-    """The JAX function that `mlir.lower_fun` made the primitive's lowering from, if it did."""
+def lowered_as(primitive: Any) -> Callable[..., Any] | None:
+    """Returns the JAX function from which `mlir.lower_fun` made the primitive's lowering, if it did."""
     rule: Any = getattr(mlir._lowerings.get(primitive), "rule", None)
     if getattr(rule, "__code__", None) is not mlir.lower_fun(print).__code__:
         return None
     return inspect.getclosurevars(rule).nonlocals["fun"]
 
 
-def to_plain_jaxpr(closed):
+def to_plain_jaxpr(closed: ClosedJaxpr) -> ClosedJaxpr:
     """Lowers what JAX itself leaves until it compiles: high-level primitives such as searchsorted, and Refs."""
     if closed.jaxpr.is_high:
         closed = lower_jaxpr2(closed)

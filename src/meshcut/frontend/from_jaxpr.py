@@ -170,7 +170,7 @@ class _Importer:
         """Inlines a JAX function in place of an operation. The new operations keep the old one's source line."""
         arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in op.operands]
         first = len(self.ops)
-        results = self.inline(jax.make_jaxpr(function)(*arguments), op.operands, op.source)
+        results = self.inline(to_plain_jaxpr(jax.make_jaxpr(function)(*arguments)), op.operands, op.source)
         for added in self.ops[first:]:
             added.source = op.source
         return results
