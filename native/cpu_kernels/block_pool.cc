@@ -51,12 +51,13 @@ void* BlockPool::allocate(size_t bytes) {
   bytes = round_up(bytes, kPageBytes);
   const std::lock_guard lock(mutex_);
   void* start;
-  if (auto spare = std::ranges::find(spare_, bytes, &Block::bytes); spare != spare_.end()) {
-    start = spare->start;
-    spare_.erase(spare);
-    usage_.spare_bytes -= bytes;
+  if (auto cached = std::ranges::find(cached_, bytes, &Block::bytes); cached != cached_.end()) {
+    start = cached->start;
+    cached_.erase(cached);
+    usage_.cached_bytes -= bytes;
   } else {
-    while (!spare_.empty() && usage_.used_bytes + usage_.spare_bytes + bytes > usage_.peak_bytes) unmap_oldest_spare();
+    while (!cached_.empty() && usage_.used_bytes + usage_.cached_bytes + bytes > usage_.peak_bytes)
+      unmap_oldest_cached();
     start = map_pages(bytes);
     if (!start) return nullptr;
     ++usage_.mappings_made;
@@ -71,16 +72,16 @@ bool BlockPool::release(void* block) {
   const std::lock_guard lock(mutex_);
   const auto found = used_.find(block);
   if (found == used_.end()) return false;
-  spare_.push_back({block, found->second});
+  cached_.push_back({block, found->second});
   usage_.used_bytes -= found->second;
-  usage_.spare_bytes += found->second;
+  usage_.cached_bytes += found->second;
   used_.erase(found);
   return true;
 }
 
 void BlockPool::trim() {
   const std::lock_guard lock(mutex_);
-  while (!spare_.empty()) unmap_oldest_spare();
+  while (!cached_.empty()) unmap_oldest_cached();
   usage_.peak_bytes = usage_.used_bytes;
 }
 
@@ -89,10 +90,10 @@ BlockPool::Usage BlockPool::usage() {
   return usage_;
 }
 
-void BlockPool::unmap_oldest_spare() {
-  munmap(spare_.front().start, spare_.front().bytes);
-  usage_.spare_bytes -= spare_.front().bytes;
-  spare_.erase(spare_.begin());
+void BlockPool::unmap_oldest_cached() {
+  munmap(cached_.front().start, cached_.front().bytes);
+  usage_.cached_bytes -= cached_.front().bytes;
+  cached_.erase(cached_.begin());
 }
 
 BlockPool& xla_pool() {
@@ -101,7 +102,7 @@ BlockPool& xla_pool() {
 }
 
 void route_to_pool(const char* library) {
-  // In this order, so that no thread can get a block that it would hand to the wrong free.
+  // free is redirected first, so that no thread can get a block that it would hand to the wrong free.
   redirect_import(library, "free", reinterpret_cast<void*>(pooled_free));
   redirect_import(library, "posix_memalign", reinterpret_cast<void*>(pooled_memalign));
   // What stays with malloc, such as NumPy arrays and a sort's scratch, must go back to the system when it is freed.

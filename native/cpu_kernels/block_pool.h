@@ -1,4 +1,4 @@
-// Where XLA's arrays live in a worker.
+// The allocator for XLA's large arrays in a worker.
 //
 // XLA allocates its arena of temporaries afresh for every call. With malloc, either the pages are returned and faulted
 // in again every step, or they are kept and the heap fragments. This pool maps each large block by itself and keeps
@@ -12,19 +12,20 @@
 
 namespace meshcut {
 
-// Whole pages, on huge pages where they fit. Null if the system refuses.
+// Maps whole pages, using huge pages where they fit. Returns null if the system refuses.
 void* map_pages(size_t bytes);
 
+// A thread-safe cache of mapped blocks, which reuses a freed block for a request of the same size.
 class BlockPool {
  public:
   struct Usage {
-    size_t used_bytes, spare_bytes, peak_bytes, mappings_made;
+    size_t used_bytes, cached_bytes, peak_bytes, mappings_made;
   };
 
   void* allocate(size_t bytes);
-  // False if the block is not from this pool.
+  // Takes a block back for reuse. Returns false if the block is not from this pool.
   bool release(void* block);
-  // Returns the spare blocks to the system, and starts a new peak.
+  // Returns the cached blocks to the system, and starts a new peak.
   void trim();
   Usage usage();
 
@@ -34,20 +35,21 @@ class BlockPool {
     size_t bytes;
   };
 
-  void unmap_oldest_spare();
+  void unmap_oldest_cached();
 
   std::mutex mutex_;
   std::unordered_map<void*, size_t> used_;
-  std::vector<Block> spare_;
+  std::vector<Block> cached_;
   Usage usage_{};
 };
 
+// Returns the pool that XLA allocates from.
 BlockPool& xla_pool();
 
-// From now on, the large aligned allocations of the library with this file name come from xla_pool().
+// Makes the library with this file name take its large aligned allocations from xla_pool(). Throws if it cannot.
 void route_to_pool(const char* library);
 
-// Both the pool's and malloc's.
+// Returns to the system the free memory of both the pool and malloc.
 void return_free_memory();
 
 }  // namespace meshcut

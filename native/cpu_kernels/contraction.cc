@@ -18,7 +18,7 @@ namespace {
 
 namespace ffi = xla::ffi;
 
-using Gemm = void (*)(const Product&, const Workspace&);
+using Gemm = void (*)(const Contraction&, const Workspace&);
 using Result = ffi::Result<ffi::AnyBuffer>;
 using Start = ffi::BufferR0<ffi::S64>;
 using Axes = ffi::Span<const int64_t>;
@@ -37,8 +37,8 @@ std::vector<std::pair<std::string, Gemm>> supported_gemms() {
 
 std::atomic<Gemm> chosen_gemm = supported_gemms().back().second;
 
-// A worker runs one product at a time, so one workspace is all the scratch that products ever need.
-void run(const Product& product) {
+// A worker runs one contraction at a time, so one workspace is all the scratch that contractions ever need.
+void run(const Contraction& contraction) {
   static std::mutex mutex;
   static const Workspace workspace{
       .memory = static_cast<char*>(map_pages(kWorkspaceBytes)),
@@ -46,13 +46,13 @@ void run(const Product& product) {
   };
   if (!workspace.memory) throw std::bad_alloc();
   const std::lock_guard lock(mutex);
-  chosen_gemm.load()(product, workspace);
+  chosen_gemm.load()(contraction, workspace);
 }
 
 std::optional<Element> element_of(ffi::DataType type) {
   switch (type) {
     case ffi::F16: return Element::kF16;
-    case ffi::U16:  // How bf16 is hidden from XLA, which would widen it.
+    case ffi::U16:  // bf16 arrives as uint16, because XLA would widen it otherwise.
       return Element::kBF16;
     case ffi::F32: return Element::kF32;
     case ffi::F64: return Element::kF64;
@@ -69,8 +69,8 @@ Nest nest_of(Axes numbers) {
   return nest;
 }
 
-Product product_of(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::AnyBuffer out, Axes batch, Axes rows, Axes columns,
-                   Axes depth) {
+Contraction contraction_of(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::AnyBuffer out, Axes batch, Axes rows,
+                           Axes columns, Axes depth) {
   return {
       .operand_type = element_of(lhs.element_type()).value(),
       .out_type = element_of(out.element_type()).value(),
@@ -91,22 +91,22 @@ void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
   pointer = static_cast<Byte*>(pointer) + elements * static_cast<int64_t>(ffi::ByteWidth(buffer.element_type()));
 }
 
-// To accumulate, a further operand shares its memory with the result. The stamps only put calls in order.
+// Runs one contraction. To accumulate, an extra operand shares its memory with the result. Tokens only order calls.
 ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, Start lhs_start, Start rhs_start, Start out_start,
                     ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth,
                     bool accumulate) {
-  Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
-  advance(product.lhs, *lhs_start.typed_data(), lhs);
-  advance(product.rhs, *rhs_start.typed_data(), rhs);
-  advance(product.out, *out_start.typed_data(), *out);
-  product.accumulate = accumulate;
-  run(product);
+  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth);
+  advance(contraction.lhs, *lhs_start.typed_data(), lhs);
+  advance(contraction.rhs, *rhs_start.typed_data(), rhs);
+  advance(contraction.out, *out_start.typed_data(), *out);
+  contraction.accumulate = accumulate;
+  run(contraction);
   return ffi::Error::Success();
 }
 
 ffi::Error transpose(ffi::AnyBuffer source, ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows,
                      Axes columns) {
-  Product copy{};
+  Contraction copy{};
   copy.operand_type = copy.out_type = ffi::ByteWidth(source.element_type()) == 4 ? Element::kInt32 : Element::kInt64;
   copy.lhs = source.untyped_data();
   copy.out = out->untyped_data();
@@ -117,27 +117,27 @@ ffi::Error transpose(ffi::AnyBuffer source, ffi::RemainingArgs, Result /*stamp*/
   return ffi::Error::Success();
 }
 
-// Consecutive groups of the rows, or of the depth, each have their own slice of the arrays that have a group axis.
+// Runs a contraction for each group of consecutive rows, or of the depth, with its own slice of the other array.
 // What no group covers is zero.
 ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<ffi::S32> sizes, ffi::RemainingArgs,
                            Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth, Axes groups,
                            bool ragged_depth) {
   std::memset(out->untyped_data(), 0, out->size_bytes());
-  Product product = product_of(lhs, rhs, *out, batch, rows, columns, depth);
+  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth);
   const Axis group = *nest_of(groups).axes;
-  Nest& ragged = ragged_depth ? product.depth : product.rows;
+  Nest& ragged = ragged_depth ? contraction.depth : contraction.rows;
   const int64_t limit = ragged.end;
   for (int64_t index = 0; index < group.size; ++index) {
     ragged.end = std::clamp<int64_t>(ragged.begin + sizes.typed_data()[index], ragged.begin, limit);
-    if (ragged.end > ragged.begin) run(product);
+    if (ragged.end > ragged.begin) run(contraction);
     ragged.begin = ragged.end;
-    advance(product.rhs, group.rhs, rhs);
-    advance(product.out, group.out, *out);
+    advance(contraction.rhs, group.rhs, rhs);
+    advance(contraction.out, group.out, *out);
   }
   return ffi::Error::Success();
 }
 
-// Its results are its operands, in the same memory, but XLA cannot know that.
+// Does nothing. Its results are its operands, in the same memory, but XLA cannot know that.
 ffi::Error fence(ffi::RemainingArgs, ffi::RemainingRets) { return ffi::Error::Success(); }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The products of gemm.h as calls that XLA can make.
+// The FFI handlers through which XLA calls the kernel of gemm.h.
 #pragma once
 
 #include <string>
@@ -13,7 +13,7 @@ XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutRaggedContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutTranspose);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
 
-// Those that this machine can run, slowest first. The last is used unless another is chosen.
+// Returns the instruction sets that this machine can run, slowest first. The last is used unless another is chosen.
 std::vector<std::string> instruction_sets();
 void use_instruction_set(const std::string& name);
 

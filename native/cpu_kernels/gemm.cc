@@ -1,4 +1,4 @@
-// The blocked product of gemm.h, after Goto and van de Geijn: a block of the right operand is packed to stay in the
+// The blocked contraction of gemm.h, after Goto and van de Geijn: a block of the right operand is packed to stay in the
 // second-level cache, and a few rows of the left operand at a time are multiplied with all of it.
 #include "gemm.h"
 
@@ -21,7 +21,7 @@ static_assert(kRightBytes + kLeftBytes + kStateBytes == kThreadBytes);
 constexpr int64_t blocks_in(int64_t length, int64_t block) { return (length + block - 1) / block; }
 constexpr int64_t length_of(const Nest& nest) { return nest.end - nest.begin; }
 
-// One run of the depth, for a box of the result. Its tasks are blocks of that box: by item, then column, then row.
+// One block of the depth, for part of the result. Its tasks are tiles of that part, by batch, column and row.
 struct Pass {
   int64_t first_item, items, first_column, column_blocks, first_row, rows;
   int64_t k;
@@ -30,15 +30,15 @@ struct Pass {
   int64_t tasks() const { return items * column_blocks * row_blocks(); }
 };
 
-// What one thread needs to do tasks. It keeps its block of the right operand packed from one to the next.
+// One thread's state for running tasks. It keeps its block of the right operand packed from one task to the next.
 template <class Stored, class Out>
 class Gemm {
   using T = Wide<Stored>;
   static constexpr bool kNarrowOut = !std::is_same_v<Out, T>;
 
  public:
-  Gemm(const Product& product, const Pass& pass, int64_t column_block, char* packing, char* sums)
-      : product_(product),
+  Gemm(const Contraction& contraction, const Pass& pass, int64_t column_block, char* packing, char* sums)
+      : contraction_(contraction),
         pass_(pass),
         right_(reinterpret_cast<T*>(packing)),
         left_(reinterpret_cast<T*>(packing + kRightBytes)),
@@ -57,17 +57,17 @@ class Gemm {
     const bool is_followed = likely_next >= 0 && likely_next / row_blocks == right_block;
     const auto [row, rows] = rows_of(task);
     const auto [next_row, next_rows] = rows_of(is_followed ? likely_next : task);
-    lhs_rows_.fill(product_.rows, &Axis::lhs, row, rows);
-    next_lhs_rows_.fill(product_.rows, &Axis::lhs, next_row, is_followed ? next_rows : 0);
+    lhs_rows_.fill(contraction_.rows, &Axis::lhs, row, rows);
+    next_lhs_rows_.fill(contraction_.rows, &Axis::lhs, next_row, is_followed ? next_rows : 0);
     aim_at_rows(row, rows);
-    multiply_block(product_.accumulate || pass_.k > product_.depth.begin, packs_right);
+    multiply_block(contraction_.accumulate || pass_.k > contraction_.depth.begin, packs_right);
     if constexpr (kNarrowOut) {
-      if (pass_.k + kDepthBlock >= product_.depth.end) round_rows(rows);
+      if (pass_.k + kDepthBlock >= contraction_.depth.end) round_rows(rows);
     }
   }
 
  private:
-  // Where a block of the right operand begins.
+  // The position at which a block of the right operand begins.
   struct Corner {
     int64_t item = -1, column = -1, k = -1;
     bool operator==(const Corner&) const = default;
@@ -79,13 +79,13 @@ class Gemm {
   }
 
   void aim_at(Corner corner) {
-    const Nest &batch = product_.batch, &depth = product_.depth;
-    lhs_ = static_cast<const Stored*>(product_.lhs) + Offsets::offset_of(batch, &Axis::lhs, corner.item);
-    rhs_ = static_cast<const Stored*>(product_.rhs) + Offsets::offset_of(batch, &Axis::rhs, corner.item);
-    out_ = static_cast<Out*>(product_.out) + Offsets::offset_of(batch, &Axis::out, corner.item);
+    const Nest &batch = contraction_.batch, &depth = contraction_.depth;
+    lhs_ = static_cast<const Stored*>(contraction_.lhs) + Offsets::offset_of(batch, &Axis::lhs, corner.item);
+    rhs_ = static_cast<const Stored*>(contraction_.rhs) + Offsets::offset_of(batch, &Axis::rhs, corner.item);
+    out_ = static_cast<Out*>(contraction_.out) + Offsets::offset_of(batch, &Axis::out, corner.item);
     if (corner.column != corner_.column) {
-      const int64_t columns = smaller(column_block_, product_.columns.end - corner.column);
-      rhs_columns_.fill(product_.columns, &Axis::rhs, corner.column, columns);
+      const int64_t columns = smaller(column_block_, contraction_.columns.end - corner.column);
+      rhs_columns_.fill(contraction_.columns, &Axis::rhs, corner.column, columns);
       aim_at_columns(corner.column, columns);
     }
     if (corner.k != corner_.k) {
@@ -103,15 +103,15 @@ class Gemm {
     if constexpr (kNarrowOut) {
       const Axis padded{.size = column_block_, .lhs = 0, .rhs = 0, .out = 1};
       out_columns_.fill(Nest{&padded, 1, 0, padded.size}, &Axis::out, 0, padded.size);
-      narrow_columns_.fill(product_.columns, &Axis::out, first, count);
+      narrow_columns_.fill(contraction_.columns, &Axis::out, first, count);
     } else {
-      out_columns_.fill(product_.columns, &Axis::out, first, count);
+      out_columns_.fill(contraction_.columns, &Axis::out, first, count);
     }
     dense_columns_ = out_columns_.stretch<T>(0, out_columns_.count).dense;
   }
 
   void aim_at_rows(int64_t first, int64_t count) {
-    out_rows_.fill(product_.rows, &Axis::out, first, count);
+    out_rows_.fill(contraction_.rows, &Axis::out, first, count);
     for (int64_t i = 0; i < count; ++i) {
       if constexpr (kNarrowOut) {
         targets_[i] = sums_ + (first - pass_.first_row + i) * column_block_;
@@ -121,8 +121,8 @@ class Gemm {
     }
   }
 
-  // Rows that are dense and wide already are read where they lie.
-  void prepare_left(Stretch rows) {
+  // Packs rows of the left operand, unless they are already dense and wide and can be read in place.
+  void prepare_left(OffsetSpan rows) {
     if constexpr (std::is_same_v<Stored, T>) {
       if (lhs_depth_is_dense_) {
         for (int64_t i = 0; i < rows.count; ++i) starts_[i] = lhs_ + rows.at[i] + lhs_steps_.at[0];
@@ -137,15 +137,15 @@ class Gemm {
   // The first block of rows packs each panel of the right operand just before it uses it.
   void multiply_block(bool add, bool packs_right) {
     constexpr int64_t width = kTileColumns<T>;
-    const Stretch rows = lhs_rows_.stretch<T>(0, kRowBlock);
+    const OffsetSpan rows = lhs_rows_.stretch<T>(0, kRowBlock);
     prepare_left(rows);
     const int64_t tiles_in_panel = (rows.count + kTileRows - 1) / kTileRows;
     for (int64_t column = 0; column < rhs_columns_.count; column += width) {
       const int64_t panels_left = (rhs_columns_.count - column + width - 1) / width;
       if (packs_right && panels_left > 1) {
-        upcoming_.spread(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column + width, width), tiles_in_panel);
+        prefetcher_.spread(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column + width, width), tiles_in_panel);
       } else if (packs_right || column == 0) {
-        upcoming_.spread(lhs_, next_lhs_rows_.stretch<T>(0, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
+        prefetcher_.spread(lhs_, next_lhs_rows_.stretch<T>(0, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
       }
       // A panel that no later rows will read is overwritten by the next, which keeps it in the cache.
       T* panel = keeps_right_ ? right_ + column * rhs_steps_.count : right_;
@@ -165,7 +165,7 @@ class Gemm {
       const int64_t tile_rows = smaller(kTileRows, rows - row);
       tile.left = starts_ + row;
       tile.out = targets_ + row;
-      tile.upcoming = upcoming_.take(tile.steps / 2);
+      tile.prefetcher = prefetcher_.take(tile.steps / 2);
       if (column + columns <= dense_columns_) {
         multiply_tile_of(tile_rows, (columns + kLanes<T> - 1) / kLanes<T>, tile);
       } else {
@@ -184,7 +184,7 @@ class Gemm {
     }
   }
 
-  const Product& product_;
+  const Contraction& contraction_;
   const Pass& pass_;
   T *const right_, *const left_, *const sums_;
   const int64_t column_block_;
@@ -194,33 +194,34 @@ class Gemm {
   const Stored *lhs_, *rhs_;
   Out* out_;
   Offsets lhs_rows_, next_lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_, narrow_columns_;
-  Stretch lhs_steps_, rhs_steps_;
-  Upcoming upcoming_;
+  OffsetSpan lhs_steps_, rhs_steps_;
+  Prefetcher prefetcher_;
   const T* starts_[kRowBlock];
   T* targets_[kRowBlock];
   int64_t dense_columns_;
   bool lhs_depth_is_dense_;
 };
 
-// As wide as half of the cache allows, and then evened out.
+// Returns the width of a block of columns: what fits in half of the cache, evened out over the blocks.
 template <class T>
-int64_t choose_column_block(const Product& product, int64_t cache_bytes) {
+int64_t choose_column_block(const Contraction& contraction, int64_t cache_bytes) {
   const int64_t fit =
-      smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / smaller(kDepthBlock, length_of(product.depth));
+      smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / smaller(kDepthBlock, length_of(contraction.depth));
   const int64_t most = smaller(fit, Offsets::kCapacity) / kTileColumns<T>;
-  const int64_t panels = blocks_in(length_of(product.columns), kTileColumns<T>);
+  const int64_t panels = blocks_in(length_of(contraction.columns), kTileColumns<T>);
   return blocks_in(panels, blocks_in(panels, most)) * kTileColumns<T>;
 }
 
 template <class Stored, class Out>
-void multiply_in_passes(const Product& product, const Workspace& workspace) {
+void multiply_in_passes(const Contraction& contraction, const Workspace& workspace) {
   using Thread = Gemm<Stored, Out>;
-  const Nest &batch = product.batch, &rows = product.rows, &columns = product.columns, &depth = product.depth;
-  const int64_t column_block = choose_column_block<Wide<Stored>>(product, workspace.cache_bytes);
+  const Nest &batch = contraction.batch, &rows = contraction.rows, &columns = contraction.columns,
+             &depth = contraction.depth;
+  const int64_t column_block = choose_column_block<Wide<Stored>>(contraction, workspace.cache_bytes);
   static_assert(sizeof(Thread) <= kStateBytes && std::is_trivially_destructible_v<Thread>);
   Pass pass;
   const auto set_up = [&](char* own) {
-    return new (own + kRightBytes + kLeftBytes) Thread(product, pass, column_block, own, workspace.memory);
+    return new (own + kRightBytes + kLeftBytes) Thread(contraction, pass, column_block, own, workspace.memory);
   };
   Thread* caller = set_up(workspace.memory + kSumsBytes);
   Thread* spare = set_up(workspace.memory + kSumsBytes + kThreadBytes);
@@ -248,32 +249,32 @@ void multiply_in_passes(const Product& product, const Workspace& workspace) {
 }
 
 template <class Stored, class Out>
-void multiply_into(const Product& product, const Workspace& workspace) {
-  const bool left_has_columns = product.columns.axes[0].lhs != 0;
-  if (left_has_columns) return Lanewise<Stored, Out>(product).run();
-  multiply_in_passes<Stored, Out>(product, workspace);
+void multiply_into(const Contraction& contraction, const Workspace& workspace) {
+  const bool left_has_columns = contraction.columns.axes[0].lhs != 0;
+  if (left_has_columns) return Lanewise<Stored, Out>(contraction).run();
+  multiply_in_passes<Stored, Out>(contraction, workspace);
 }
 
 template <class Stored>
-void multiply(const Product& product, const Workspace& workspace) {
-  if (product.out_type == product.operand_type) return multiply_into<Stored, Stored>(product, workspace);
-  multiply_into<Stored, Wide<Stored>>(product, workspace);
+void multiply(const Contraction& contraction, const Workspace& workspace) {
+  if (contraction.out_type == contraction.operand_type) return multiply_into<Stored, Stored>(contraction, workspace);
+  multiply_into<Stored, Wide<Stored>>(contraction, workspace);
 }
 
 }  // namespace
 
-void MESHCUT_GEMM(const Product& product, const Workspace& workspace) {
-  if (!product.depth.rank) {
-    if (product.operand_type == Element::kInt32) return copy_transposed<uint32_t>(product);
-    return copy_transposed<uint64_t>(product);
+void MESHCUT_GEMM(const Contraction& contraction, const Workspace& workspace) {
+  if (!contraction.depth.rank) {
+    if (contraction.operand_type == Element::kInt32) return copy_transposed<uint32_t>(contraction);
+    return copy_transposed<uint64_t>(contraction);
   }
-  switch (product.operand_type) {
-    case Element::kF16: return multiply<Float16>(product, workspace);
-    case Element::kBF16: return multiply<BFloat16>(product, workspace);
-    case Element::kF32: return multiply<float>(product, workspace);
-    case Element::kF64: return multiply<double>(product, workspace);
-    case Element::kInt32: return multiply<uint32_t>(product, workspace);
-    case Element::kInt64: return multiply<uint64_t>(product, workspace);
+  switch (contraction.operand_type) {
+    case Element::kF16: return multiply<Float16>(contraction, workspace);
+    case Element::kBF16: return multiply<BFloat16>(contraction, workspace);
+    case Element::kF32: return multiply<float>(contraction, workspace);
+    case Element::kF64: return multiply<double>(contraction, workspace);
+    case Element::kInt32: return multiply<uint32_t>(contraction, workspace);
+    case Element::kInt64: return multiply<uint64_t>(contraction, workspace);
   }
 }
 

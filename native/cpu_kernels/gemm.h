@@ -1,6 +1,6 @@
-// A matrix product whose rows, columns and depth are each a nest of strided axes.
+// A general matrix multiplication (GEMM) whose rows, columns and depth are each a nest of strided loops.
 //
-// Any dot_general, with its operands and result in any dimension order, is such a product. So is a convolution of a
+// Any dot_general, with its operands and result in any dimension order, is such a contraction. So is a convolution of a
 // padded input: its window and its output position are two axes that stride over the same dimension.
 //
 // Every element is summed in one order, whatever the instruction set or cache size: the depth is cut into runs of
@@ -12,39 +12,42 @@
 namespace meshcut {
 
 inline constexpr int64_t kDepthBlock = 512;
-// The wide sums of a 16-bit result, and what each of the two threads packs.
+// The workspace holds the f32 sums of a 16-bit result, and the packed operands of each of the two threads.
 inline constexpr int64_t kSumsBytes = 1 << 20, kThreadBytes = 1344 << 10;
 inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 2 * kThreadBytes;
 
 enum class Element { kF16, kBF16, kF32, kF64, kInt32, kInt64 };
 
-// Strides are in elements, and are zero for an array that does not have the axis.
+// One loop, with its stride in each array. Strides are in elements, and are zero for an array that lacks the axis.
 struct Axis {
   int64_t size, lhs, rhs, out;
 };
 
-// Axes counted as one index, the last one fastest. Only positions from begin up to end take part.
+// Several axes that are counted as one index, the last one fastest. Only positions from begin up to end take part.
 struct Nest {
   const Axis* axes;
   int64_t rank, begin, end;
 };
 
-struct Product {
-  Element operand_type, out_type;  // The same, or 16-bit operands with an f32 result.
+// The arguments of out[batch, rows, columns] = sum over depth of lhs[batch, rows, depth] * rhs[batch, depth, columns].
+struct Contraction {
+  Element operand_type, out_type;  // These are equal, or 16-bit operands have an f32 result.
   const void* lhs;
   const void* rhs;
   void* out;
-  Nest batch, rows, columns, depth;  // With no depth at all, it is the copy of transpose.h.
-  bool accumulate;                   // Add to what `out` holds. Not for 16-bit results.
+  Nest batch, rows, columns, depth;  // With no depth axis, this is the copy in transpose.h.
+  bool accumulate;                   // Whether to add to what `out` holds. It must be false for 16-bit results.
 };
 
+// The scratch memory that a contraction may use.
 struct Workspace {
   char* memory;         // kWorkspaceBytes, aligned to a cache line.
-  int64_t cache_bytes;  // The second-level cache. It decides speed only.
+  int64_t cache_bytes;  // The size of the second-level cache. It affects only speed.
 };
 
-void gemm_portable(const Product& product, const Workspace& workspace);
-void gemm_avx2(const Product& product, const Workspace& workspace);
-void gemm_avx512(const Product& product, const Workspace& workspace);
+// These compute the same bits, each with a different instruction set.
+void gemm_portable(const Contraction& contraction, const Workspace& workspace);
+void gemm_avx2(const Contraction& contraction, const Workspace& workspace);
+void gemm_avx512(const Contraction& contraction, const Workspace& workspace);
 
 }  // namespace meshcut

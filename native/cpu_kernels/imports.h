@@ -1,5 +1,7 @@
-// PJRT's CPU client takes an allocator, but jaxlib gives no way to pass one. So we change what the dynamic linker
-// bound for that one library, as LD_PRELOAD would for the whole process.
+// Rebinds a function that one loaded library imports, by rewriting its entry in the global offset table.
+//
+// This does for one library what LD_PRELOAD does for a whole process. Meshcut uses it for two settings that jaxlib does
+// not expose: the CPU client's allocator (block_pool.h) and the stack size of its loader (stacks.h). Both are optional.
 #pragma once
 
 namespace meshcut {

@@ -1,4 +1,4 @@
-// Products that packing would only slow: depthwise convolutions, sums of columns, a vector times a matrix, and batches
+// A kernel without packing, for depthwise convolutions, sums of columns, a vector times a matrix, and batches
 // that lie innermost in memory. There is one row, and one axis of columns, along which the left operand and the
 // result are dense, and the right operand is dense or constant.
 #pragma once
@@ -16,16 +16,17 @@ class Lanewise {
   static constexpr int64_t kColumnBlock = 8192 / sizeof(T);
 
  public:
-  explicit Lanewise(const Product& product) : product_(product), rhs_step_(product.columns.axes[0].rhs) {}
+  explicit Lanewise(const Contraction& contraction)
+      : contraction_(contraction), rhs_step_(contraction.columns.axes[0].rhs) {}
 
   void run() {
-    const Nest& batch = product_.batch;
+    const Nest& batch = contraction_.batch;
     for (int64_t item = batch.begin; item < batch.end; ++item) {
-      const auto* lhs = static_cast<const Stored*>(product_.lhs) + Offsets::offset_of(batch, &Axis::lhs, item);
-      const auto* rhs = static_cast<const Stored*>(product_.rhs) + Offsets::offset_of(batch, &Axis::rhs, item);
-      auto* out = static_cast<Out*>(product_.out) + Offsets::offset_of(batch, &Axis::out, item);
-      for (int64_t column = 0; column < product_.columns.end; column += kColumnBlock) {
-        const int64_t columns = smaller(kColumnBlock, product_.columns.end - column);
+      const auto* lhs = static_cast<const Stored*>(contraction_.lhs) + Offsets::offset_of(batch, &Axis::lhs, item);
+      const auto* rhs = static_cast<const Stored*>(contraction_.rhs) + Offsets::offset_of(batch, &Axis::rhs, item);
+      auto* out = static_cast<Out*>(contraction_.out) + Offsets::offset_of(batch, &Axis::out, item);
+      for (int64_t column = 0; column < contraction_.columns.end; column += kColumnBlock) {
+        const int64_t columns = smaller(kColumnBlock, contraction_.columns.end - column);
         sum_columns(lhs + column, rhs + column * rhs_step_, out + column, columns);
       }
     }
@@ -33,8 +34,8 @@ class Lanewise {
 
  private:
   void sum_columns(const Stored* lhs, const Stored* rhs, Out* out, int64_t columns) {
-    const Nest& depth = product_.depth;
-    if (product_.accumulate) {
+    const Nest& depth = contraction_.depth;
+    if (contraction_.accumulate) {
       for (int64_t i = 0; i < columns; ++i) totals_[i] = widen(out[i]);
     }
     for (int64_t k = depth.begin; k < depth.end; k += kDepthBlock) {
@@ -45,7 +46,7 @@ class Lanewise {
       }
       for (int64_t i = 0; i < columns; ++i) sums_[i] = 0;
       for (int64_t i = 0; i < lhs_depth_.count; ++i) add_term(lhs + lhs_depth_.at[i], rhs + rhs_depth_.at[i], columns);
-      const bool add = product_.accumulate || k > depth.begin;
+      const bool add = contraction_.accumulate || k > depth.begin;
       for (int64_t i = 0; i < columns; ++i) totals_[i] = add ? totals_[i] + sums_[i] : sums_[i];
     }
     for (int64_t i = 0; i < columns; ++i) narrow(totals_[i], out[i]);
@@ -64,7 +65,7 @@ class Lanewise {
     }
   }
 
-  const Product& product_;
+  const Contraction& contraction_;
   const int64_t rhs_step_;
   int64_t filled_from_ = -1;
   Offsets lhs_depth_, rhs_depth_;

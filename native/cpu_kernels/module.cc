@@ -18,7 +18,7 @@ using namespace meshcut;
 
 namespace {
 
-// For the rest of the process's life.
+// Maps the table of cores and starts the spare thread. Both last as long as the process.
 nb::capsule share_cores(int table_fd) {
   void* table = mmap(nullptr, Cores::kTableBytes, PROT_READ | PROT_WRITE, MAP_SHARED, table_fd, 0);
   if (table == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
@@ -40,7 +40,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
-    handlers["meshcut_store"] = handlers["meshcut_fence"];  // Which XLA is free to move and to merge.
+    handlers["meshcut_store"] = handlers["meshcut_fence"];  // The same handler, but XLA may move and merge it.
     return handlers;
   });
   module.def("instruction_sets", instruction_sets);
@@ -53,7 +53,7 @@ NB_MODULE(_kernels, module) {
 
   nb::class_<BlockPool::Usage>(module, "PoolUsage")
       .def_ro("used_bytes", &BlockPool::Usage::used_bytes)
-      .def_ro("spare_bytes", &BlockPool::Usage::spare_bytes)
+      .def_ro("cached_bytes", &BlockPool::Usage::cached_bytes)
       .def_ro("peak_bytes", &BlockPool::Usage::peak_bytes)
       .def_ro("mappings_made", &BlockPool::Usage::mappings_made);
   module.def("route_to_pool", route_to_pool);

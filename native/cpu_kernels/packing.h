@@ -10,14 +10,14 @@ namespace {
 
 constexpr int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
-// A part of an Offsets.
-struct Stretch {
+// A range of positions within an Offsets.
+struct OffsetSpan {
   const int64_t* at;
   int64_t count;
   int64_t dense;  // This many leading positions come in whole, dense vectors.
 };
 
-// Where some consecutive positions of a nest lie in one array.
+// The offsets in one array of some consecutive positions of a nest.
 struct Offsets {
   static constexpr int64_t kCapacity = 1024;
 
@@ -43,8 +43,8 @@ struct Offsets {
   }
 
   template <class T>
-  Stretch stretch(int64_t first, int64_t length) const {
-    Stretch stretch{at + first, smaller(length, count - first), 0};
+  OffsetSpan stretch(int64_t first, int64_t length) const {
+    OffsetSpan stretch{at + first, smaller(length, count - first), 0};
     while (stretch.dense + kLanes<T> <= stretch.count && is_dense(first + stretch.dense, kLanes<T>)) {
       stretch.dense += kLanes<T>;
     }
@@ -63,7 +63,7 @@ struct Offsets {
 
 // Writes element (row, column) to to[row * pitch + column], and pads each row with zeros to whole vectors.
 template <class Stored, class T = Wide<Stored>>
-void pack(const Stored* from, Stretch rows, Stretch columns, T* to, int64_t pitch) {
+void pack(const Stored* from, OffsetSpan rows, OffsetSpan columns, T* to, int64_t pitch) {
   constexpr int lanes = kLanes<T>;
   for (int64_t row = 0; columns.dense && row < rows.count; ++row) {
     const Stored* source = from + rows.at[row];
@@ -89,17 +89,17 @@ void pack(const Stored* from, Stretch rows, Stretch columns, T* to, int64_t pitc
   }
 }
 
-// Cache lines that will be packed or multiplied next. Tiles fetch them a few at a time, between their multiplies.
-class Upcoming {
+// Prefetches the cache lines that will be needed next. Tiles fetch a few at a time, between their multiplies.
+class Prefetcher {
  public:
   struct Share {
     const void* const* lines;
     int64_t count;
   };
 
-  // Shares out a block's lines among the next so many tiles.
+  // Spreads a block's cache lines over the next few tiles.
   template <class Stored>
-  void spread(const Stored* from, Stretch one, Stretch other, int64_t tiles) {
+  void spread(const Stored* from, OffsetSpan one, OffsetSpan other, int64_t tiles) {
     const auto [across, along] = other.dense ? std::pair(one, other) : std::pair(other, one);
     constexpr int64_t step = kLineBytes / sizeof(Stored);
     const bool is_worthwhile = along.dense && across.count * (along.count / step + 1) <= kCapacity;

@@ -1,4 +1,4 @@
-// The widest vectors of the instruction set that this file is being compiled for.
+// Vector types and operations, at the full width of the instruction set that this file is being compiled for.
 // Everything has internal linkage, so that the linker cannot mix up the versions for different instruction sets.
 #pragma once
 
@@ -52,7 +52,7 @@ Vector<T> splat(T value) {
   return value - Vector<T>{};  // Unlike adding zero, this keeps -0.0.
 }
 
-// a * b + c, rounded once.
+// Returns a * b + c, rounded once.
 template <class T>
 Vector<T> multiply_add(Vector<T> a, Vector<T> b, Vector<T> c) {
   if constexpr (std::is_integral_v<T>) {
@@ -121,7 +121,7 @@ inline float widen(BFloat16 value) {
   return from_bytes<float>(&bits);
 }
 
-// By hand, because GCC before 12 has no 16-bit float on x86.
+// Converts f16 to f32 by hand, because GCC before 12 has no 16-bit float on x86.
 inline float widen(Float16 value) {
   const uint32_t sign = (value.bits & 0x8000u) << 16, magnitude = value.bits & 0x7fffu;
   const float subnormal = magnitude * 0x1p-24f;

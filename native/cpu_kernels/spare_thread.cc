@@ -14,10 +14,10 @@
 namespace meshcut {
 namespace {
 
-constexpr int64_t kWorthMultiplies = 16 << 20;  // What must be left for a call to pay: about 0.3 ms.
-constexpr int64_t kLingerNs = 300'000;          // The next product is usually this near.
-constexpr int64_t kArrivalNs = 300'000;         // If the thread has not come by then, it is sent elsewhere.
-constexpr int64_t kPatienceNs = 400'000;        // For one task.
+constexpr int64_t kMinMultiplies = 16 << 20;  // The work that makes waking the thread pay: about 0.3 ms.
+constexpr int64_t kLingerNs = 300'000;        // How long the thread polls for the next contraction.
+constexpr int64_t kArrivalNs = 300'000;       // If it has not started by then, it is moved to another core.
+constexpr int64_t kSpinNs = 400'000;          // How long the caller spins while the thread finishes a task.
 
 class SpareThread {
  public:
@@ -25,17 +25,17 @@ class SpareThread {
     pthread_setname_np(thread_.native_handle(), "mc-products");
   }
 
-  void share(const Tasks& tasks) {
+  void run(const Tasks& tasks) {
     tasks_ = &tasks;
     std::fegetenv(&environment_);
     untaken_ = {0, static_cast<uint32_t>(tasks.count)};
     while (const std::optional<Untaken> before = take(End::kFirst)) {
       const int64_t now = now_ns();
       cores_.hold(now);
-      if ((before->end - before->begin - 1) * tasks.multiplies_each >= kWorthMultiplies) call_to_a_free_core(now);
+      if ((before->end - before->begin - 1) * tasks.multiplies_each >= kMinMultiplies) wake_on_a_free_core(now);
       tasks.run(tasks.callers_state, before->begin, before->begin + 1);
     }
-    await_its_task();
+    wait_for_stolen_task();
   }
 
   int64_t tasks_done() const { return tasks_done_; }
@@ -54,7 +54,7 @@ class SpareThread {
     return std::nullopt;
   }
 
-  void call_to_a_free_core(int64_t now) {
+  void wake_on_a_free_core(int64_t now) {
     if (cores_.has({core_, until_ns_}) || now - called_ns_ < kArrivalNs) return;
     const cpu_set_t free = cores_.free(now);
     if (CPU_COUNT(&free) == 0) return;
@@ -63,10 +63,10 @@ class SpareThread {
     if (!called_.exchange(true)) called_.notify_one();
   }
 
-  // If it has been pushed off its core, it gets ours. We then sleep, so that a hang there is a hang here.
-  void await_its_task() {
+  // Waits for the thread's task. If it was preempted, it gets this core, and the caller sleeps so that a hang shows.
+  void wait_for_stolen_task() {
     for (const int64_t start = now_ns(); busy_;) {
-      if (now_ns() - start < kPatienceNs) continue;
+      if (now_ns() - start < kSpinNs) continue;
       move_to(only_core(this_core()));
       busy_.wait(true);
     }
@@ -83,7 +83,7 @@ class SpareThread {
         core_ = claim.core;
         until_ns_ = claim.until_ns;
         if (run_a_task()) worked_ns = now_ns();
-        sched_yield();  // The core's owner looks whether its wait is over, while we hold no task.
+        sched_yield();  // The core's owner can check whether its wait is over while no task is held.
       }
       cores_.give_up(claim);
       called_ = false;
@@ -92,7 +92,7 @@ class SpareThread {
 
   bool run_a_task() {
     if (const Untaken seen = untaken_; seen.begin == seen.end) return false;
-    busy_ = true;  // First, so that a caller who finds no task left also finds this.
+    busy_ = true;  // Set first, so that a caller that finds no task left also sees this.
     const std::optional<Untaken> before = take(End::kLast);
     if (before) {
       std::fesetenv(&environment_);
@@ -126,8 +126,8 @@ SpareThread* spare = nullptr;  // Never destroyed, as it never ends.
 void start_spare_thread(Cores& cores) { spare = new SpareThread(cores); }
 
 void run_tasks(const Tasks& tasks) {
-  // A product too small to call the thread can still use it if it lingers.
-  if (spare && tasks.count * tasks.multiplies_each >= kWorthMultiplies / 4) return spare->share(tasks);
+  // A contraction too small to call the thread can still use it if it lingers.
+  if (spare && tasks.count * tasks.multiplies_each >= kMinMultiplies / 4) return spare->run(tasks);
   for (int64_t task = 0; task < tasks.count; ++task) tasks.run(tasks.callers_state, task, task + 1);
 }
 

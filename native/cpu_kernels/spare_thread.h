@@ -1,7 +1,7 @@
-// A second thread for products, which runs only on a core that no worker of the machine is using.
+// The spare thread steals work from a worker's contractions, on a core that no worker of the machine is using.
 //
 // A step goes at the pace of its slowest worker, and cores are not equally fast: one may share its multipliers with
-// another hardware thread, or be interrupted more. So whoever is done first lends its core to whoever is not.
+// another hardware thread, or be interrupted more. So a worker that waits lets a slower one use its core.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@ namespace meshcut {
 
 class Cores;
 
-// Independent pieces of work, each of about a tenth of a millisecond or less.
+// A set of independent tasks, each of which takes about a tenth of a millisecond or less.
 struct Tasks {
   int64_t count;
   int64_t multiplies_each;
@@ -18,14 +18,14 @@ struct Tasks {
   void *callers_state, *spares_state;
 };
 
-// For the rest of the process's life. Until then, the caller does every task.
+// Starts the thread, which lasts as long as the process. Without it, the caller runs every task.
 void start_spare_thread(Cores& cores);
 
-// The caller takes tasks from the first on, and the spare thread, if it finds a core, from the last back.
-// One call at a time.
+// Runs all the tasks. The caller takes them from the front, and the spare thread, if it finds a core, from the back.
+// Only one call may be in progress at a time.
 void run_tasks(const Tasks& tasks);
 
-// How many the spare thread has done.
+// Returns how many tasks the spare thread has run.
 int64_t spared_tasks();
 
 }  // namespace meshcut

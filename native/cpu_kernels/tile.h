@@ -1,4 +1,4 @@
-// The innermost loop of a product: six rows of the result by a few vectors, summed in registers.
+// The microkernel of a contraction: it sums six rows of the result by a few vectors, in registers.
 #pragma once
 
 #include "packing.h"
@@ -20,7 +20,7 @@ struct Tile {
   T* const* out;  // Element (row, column) is out[row][columns[column]].
   const int64_t* columns;
   bool add;
-  Upcoming::Share upcoming;
+  Prefetcher::Share prefetcher;
 };
 
 template <class T, int Rows, int Vectors>
@@ -45,8 +45,8 @@ void multiply_tile(const Tile<T>& tile) {
     right += kTileColumns<T>;
     ++k;
   };
-  for (int64_t i = 0; i < tile.upcoming.count; ++i) {
-    __builtin_prefetch(tile.upcoming.lines[i], 0, 2);
+  for (int64_t i = 0; i < tile.prefetcher.count; ++i) {
+    __builtin_prefetch(tile.prefetcher.lines[i], 0, 2);
     step();
     step();
   }
@@ -74,7 +74,7 @@ void multiply_tile_of(int64_t rows, int64_t vectors, const Tile<T>& tile) {
   multiply_tile<T, Rows, Vectors>(tile);
 }
 
-// For columns that do not fill whole, dense vectors of the result.
+// Handles columns that do not fill whole, dense vectors of the result.
 template <class T>
 void multiply_ragged_tile(int64_t rows, int64_t columns, const Tile<T>& tile) {
   T sums[kTileRows][kTileColumns<T>];

@@ -59,3 +59,11 @@ def test_an_array_of_equal_elements_takes_no_memory():
     zeros = np.zeros(1 << 22, np.float32)
     executable = one_device.compile_local(lambda x: [(x + zeros).sum()], [np.float32(1)])
     assert one_device.bundle_of(call=executable).peak_bytes < zeros.nbytes / 4
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_worker_that_is_larger_than_estimated_takes_no_step(tmp_path, monkeypatch, engine):
+    monkeypatch.setenv("MESHCUT_IDLE_MIB", "0")
+    with train(tmp_path, "--engine", engine, mesh="data=2,model=1") as command:
+        assert "Raise that variable by at least" in command.refusal(exit_code=1)
+        assert not command.events("step")

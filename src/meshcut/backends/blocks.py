@@ -1,4 +1,4 @@
-"""Between whole arrays and every device's block, on the host. For checks and tests: a real run never holds a whole."""
+"""Converts between whole arrays and every device's block, on the host. Only checks and tests hold whole arrays."""
 
 from collections.abc import Sequence
 
@@ -14,7 +14,7 @@ class ReplicasDiffer(MeshcutError):
 
 
 def split(whole: np.ndarray, sharding: Sharding, mesh: Mesh, poison: bool = False) -> np.ndarray:
-    """The padded blocks, stacked by rank."""
+    """Returns the padded blocks of an array, stacked by rank. With `poison`, padding is `poisonous` and not zero."""
     shape = (mesh.size, *sharding.block_shape(whole.shape))
     stack = poisonous(shape, whole.dtype) if poison else np.zeros(shape, whole.dtype)
     for device in range(mesh.size):
@@ -24,7 +24,7 @@ def split(whole: np.ndarray, sharding: Sharding, mesh: Mesh, poison: bool = Fals
 
 
 def join(blocks: Sequence[np.ndarray] | np.ndarray, shape: Sequence[int], sharding: Sharding) -> np.ndarray:
-    """The whole array, from the blocks of all ranks. Replicas must agree bit for bit."""
+    """Assembles a whole array from the blocks of all ranks, and checks that replicas agree bit for bit."""
     whole = np.zeros(shape, blocks[0].dtype)
     first_holder: dict[Box, int] = {}
     for device, block in enumerate(blocks):
@@ -34,14 +34,14 @@ def join(blocks: Sequence[np.ndarray] | np.ndarray, shape: Sequence[int], shardi
             whole[_in_whole(box)] = piece
         elif whole[_in_whole(box)].tobytes() != piece.tobytes():
             raise ReplicasDiffer(
-                f"Devices {first_holder[box]} and {device} hold different copies of an array laid out as "
+                f"Devices {first_holder[box]} and {device} hold different copies of an array sharded as "
                 f"{sharding.describe(shape)}. This is a fault in Meshcut or in a custom rule; please report it."
             )
     return whole
 
 
 def poisonous(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
-    """Values that spoil any result they reach: NaN, or integers from the dtype's whole range."""
+    """Returns values that would spoil any result that depended on them: NaNs, or random integers."""
     if jnp.issubdtype(dtype, jnp.inexact):
         return np.full(shape, complex(np.nan, np.nan) if dtype.kind == "c" else np.nan, dtype)
     noise = np.random.default_rng(0).integers(0, 1 << 64, shape, np.uint64)

@@ -19,7 +19,7 @@ from meshcut.backends.host import environment
 KERNELS_VERSION = "3"
 """Raise this with any change to the rewrites, the kernels or XLA's options that changes a result's bits.
 
-tests/backends/test_cpu_determinism.py has digests of results, and fails if they change while this does not.
+tests/backends/test_cpu_golden_digests.py fails if results change while this does not.
 """
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}

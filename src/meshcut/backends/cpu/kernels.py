@@ -8,7 +8,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_product
+from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.jax_compat import unrolled_threefry
 
@@ -17,7 +17,7 @@ for _name, _handler in _kernels.handlers().items():
 
 USING_THE_WORKSPACE = {"meshcut_contract", "meshcut_ragged_contract", "meshcut_transpose"}
 """The kernels that pack their operands into a workspace of `_kernels.WORKSPACE_BYTES`."""
-MOST_STORED_COUNTERS = 1 << 18
+MAX_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
 
 
@@ -47,16 +47,16 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
         groups = Axis(sizes.size, rhs=rhs_view.strides[group_dim])
         rhs_view = rhs_view.transposed([dim for dim in range(rhs.ndim) if dim != group_dim])
         contracted, batch = ((left, [dim - (dim > group_dim) for dim in right]) for left, right in (contracted, batch))
-    product = dot_product(lhs_view, rhs_view, out_strides, contracted, batch)
-    if count(product.depth if ragged_depth else product.rows) != lhs.shape[ragged]:
+    contraction = dot_contraction(lhs_view, rhs_view, out_strides, contracted, batch)
+    if count(contraction.depth if ragged_depth else contraction.rows) != lhs.shape[ragged]:
         return dense(lhs, rhs, sizes)
-    stamp = placeholder()
-    _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [stamp, out])(
+    token = placeholder()
+    _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [token, out])(
         lhs,
         rhs,
         sizes.astype(jnp.int32),
-        stamp,
-        **product.attributes(),
+        token,
+        **contraction.attributes(),
         groups=np.array(groups, np.int64),
         ragged_depth=ragged_depth,
     )
@@ -69,7 +69,7 @@ def threefry2x32(key0: jax.Array, key1: jax.Array, firsts: jax.Array, seconds: j
     Written out in HLO, each draw is about 300 instructions to compile and to keep loaded. A kernel must store its
     counters, however, so large draws are still written out, and XLA fuses them.
     """
-    if key0.size != 1 or key1.size != 1 or firsts.size > MOST_STORED_COUNTERS:
+    if key0.size != 1 or key1.size != 1 or firsts.size > MAX_STORED_COUNTERS:
         return unrolled_threefry(*jnp.broadcast_arrays(key0, key1, firsts, seconds))
     call = jax.ffi.ffi_call("meshcut_threefry", [firsts, seconds], input_output_aliases={2: 0, 3: 1})
     return call(key0.reshape(()), key1.reshape(()), firsts, seconds)

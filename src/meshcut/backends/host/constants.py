@@ -13,9 +13,9 @@ from jax.extend.core import ClosedJaxpr
 
 from meshcut.backends.executable import Constant
 
-MOST_EMBEDDED_BYTES = 256 << 10
+MAX_EMBEDDED_BYTES = 256 << 10
 """The smallest arrays stay in the code, where XLA can fold them, until they add up to this."""
-LEAST_HOISTED_BYTES = 1 << 10
+MIN_HOISTED_BYTES = 1 << 10
 """Below this size, the objects that describe an argument take more memory than the copies of an embedded array."""
 ALIGNMENT_BYTES = 64
 """XLA uses a host array in place only if it is aligned to this."""
@@ -39,13 +39,13 @@ def _choose(traced: ClosedJaxpr) -> dict[int, np.ndarray]:
     arrays = {
         position: np.asarray(const, jax.typeof(const).dtype)
         for position, const in enumerate(traced.consts)
-        if isinstance(const.dtype if hasattr(const, "dtype") else None, np.dtype)
+        if isinstance(getattr(const, "dtype", None), np.dtype)  # Typed keys stay in the code.
     }
     chosen, total_bytes = {}, 0
     for position, array in sorted(arrays.items(), key=lambda pair: pair[1].nbytes):
-        if array.nbytes >= LEAST_HOISTED_BYTES and not _is_uniform(array):
+        if array.nbytes >= MIN_HOISTED_BYTES and not _is_uniform(array):
             total_bytes += array.nbytes
-            if total_bytes > MOST_EMBEDDED_BYTES:
+            if total_bytes > MAX_EMBEDDED_BYTES:
                 chosen[position] = array
     return chosen
 

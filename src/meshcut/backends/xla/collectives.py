@@ -1,4 +1,9 @@
-"""The classic collectives. Several dimensions may change at once, so blocks travel as a stack of equal pieces."""
+"""Expresses the standard kinds of transfer as JAX collectives.
+
+A transfer may change several dimensions at once, so a block is cut into equal pieces, which travel as a stack. In an
+all-to-all from [4/x, 6] to [4, 6/x] with x = 2, a device cuts its [2, 6] block into a stack of two [2, 3] pieces. It
+sends piece i to device i, and joins the two pieces that it then has into a [4, 3] block.
+"""
 
 import functools
 import math
@@ -25,21 +30,25 @@ _ON_BOOLEANS = {
 
 
 def all_gather(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    """Gathers the blocks along the sub-axes that the destination no longer splits over."""
     removed = _flat(_beyond(transfer.source, transfer.destination))
     return _join(transfer, primitives.all_gather(block, removed), removed)
 
 
 def all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    """Moves sub-axes from some dimensions to others."""
     added = _flat(_beyond(transfer.destination, transfer.source))
     return _join(transfer, primitives.all_to_all(_cut(transfer, block), added), added)
 
 
 def reduce_scatter(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
+    """Reduces partial values, and leaves each device with its piece of the result."""
     added = _flat(_beyond(transfer.destination, transfer.source))
     return _combine_pieces(primitives, _cut(transfer, block), added, transfer.source.reduce_op)
 
 
 def all_reduce(primitives: Primitives, block: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
+    """Reduces partial values over `sub_axes`, and gives every device the whole result."""
     if reduce_op is ReduceOp.SUM and block.dtype != np.bool_ and not primitives.is_checked:
         return lax.psum(_widened(block), axes.names(sub_axes)).astype(block.dtype)
     padded = jnp.pad(block.ravel(), (0, -block.size % num_shards(sub_axes)))
@@ -49,21 +58,21 @@ def all_reduce(primitives: Primitives, block: jax.Array, sub_axes: SubAxes, redu
 
 
 def permute(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
-    """Pairs the holders of each block with the devices that want it. One that is both keeps its own."""
-    holders, wanters = defaultdict(set), defaultdict(set)
+    """Sends whole blocks from the devices that have them to those that need them. A device that is both sends none."""
+    senders, receivers = defaultdict(set), defaultdict(set)
     for device in range(primitives.mesh.size):
-        holders[block_index(transfer.source.split_sub_axes + transfer.source.partial, device)].add(device)
-        wanters[block_index(transfer.destination.split_sub_axes + transfer.destination.partial, device)].add(device)
+        senders[block_index(transfer.source.split_sub_axes + transfer.source.partial, device)].add(device)
+        receivers[block_index(transfer.destination.split_sub_axes + transfer.destination.partial, device)].add(device)
     pairs: list[tuple[int, int]] = []
-    for index, have in holders.items():
-        want = wanters[index]
+    for index, have in senders.items():
+        want = receivers[index]
         pairs += [(device, device) for device in sorted(have & want)]
         pairs += zip(sorted(have - want), sorted(want - have), strict=True)
     return primitives.permute(block, pairs)
 
 
 def staged_elements(transfer: Transfer) -> int:
-    """The size of the stack of pieces, padding included."""
+    """Returns the number of elements in the stack of pieces, including padding."""
     changed = {
         *_flat(_beyond(transfer.source, transfer.destination)),
         *_flat(_beyond(transfer.destination, transfer.source)),
@@ -72,7 +81,7 @@ def staged_elements(transfer: Transfer) -> int:
 
 
 def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
-    """Device i of the group ends with all the i-th pieces combined. JAX's `pmax` would lose NaNs on CPUs."""
+    """Leaves device i of the group with the reduction of all the i-th pieces. JAX's `pmax` would lose NaNs on CPUs."""
     dtype = pieces.dtype
     if dtype == np.bool_:
         reduce_op = _ON_BOOLEANS.get(reduce_op, reduce_op)
@@ -85,7 +94,7 @@ def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes
 
 
 def _sum_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes) -> jax.Array:
-    """Gloo's reduce-scatter overwrites data that it is still sending (JAX's issue 40830), so CPUs do without it."""
+    """Sums the pieces. CPUs avoid Gloo's reduce-scatter, which overwrites data that it is sending (JAX issue 40830)."""
 
     def add_locally() -> jax.Array:
         return _widened(primitives.all_to_all(pieces, sub_axes)).sum(0, promote_integers=False)
@@ -106,7 +115,7 @@ def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], ja
 
 
 def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
-    """A stack with one piece for each device that the destination splits this block among."""
+    """Returns a stack with one piece for each device that the destination splits this block among."""
     counts = [num_shards(sub_axes) for sub_axes in _beyond(transfer.destination, transfer.source)]
     piece = _piece_shape(transfer)
     padding = [(0, count * size - held) for count, size, held in zip(counts, piece, block.shape, strict=True)]
@@ -115,7 +124,7 @@ def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
 
 
 def _join(transfer: Transfer, pieces: jax.Array, order: SubAxes) -> jax.Array:
-    """Lays out a stack of pieces, which is indexed by its senders' coordinates along `order`."""
+    """Assembles the destination block from a stack of pieces, indexed by their senders' coordinates along `order`."""
     removed, piece = _beyond(transfer.source, transfer.destination), pieces.shape[1:]
     grid = pieces.reshape(*(sub_axis.size for sub_axis in order), *piece)
     permutation = [
@@ -132,7 +141,7 @@ def _piece_shape(transfer: Transfer) -> tuple[int, ...]:
 
 
 def _beyond(sharding: Sharding, other: Sharding) -> list[SubAxes]:
-    """For each dimension, the minor parts that `sharding` has and `other` lacks."""
+    """Returns, for each dimension, the minor sub-axes that `sharding` has and `other` lacks."""
     return [sub_axes[len(fewer) :] for sub_axes, fewer in zip(sharding.dims, other.dims, strict=True)]
 
 

@@ -1,7 +1,12 @@
-"""A direct block exchange, as rounds of `ppermute`.
+"""Expresses any transfer as a direct exchange of pieces, in rounds of `ppermute`.
 
-In a round each device sends at most one piece and receives at most one. All messages of a round have the shape of
-its largest piece, which fits in both the source block and the destination block. Offsets come from a table, by rank.
+In a round, each device sends at most one piece and receives at most one. All messages of a round have the shape of its
+largest piece, which fits in both the source block and the destination block. Every device runs the same code, and looks
+up its own offsets in tables by its rank.
+
+For example, 6 elements go from blocks of 3 on devices 0 and 1 to blocks of 2 on devices 0, 1 and 2. Elements 0-1 and 3
+stay where they are, in a local round. In the next round, device 0 sends element 2 to device 1, and device 1 sends
+elements 4-5 to device 2. Both messages have two elements, and device 1 writes only the one that it needs.
 """
 
 import functools
@@ -18,7 +23,7 @@ from meshcut.sharding import Mesh, Transfer, block_index, collective_plan, num_s
 
 
 def exchange(primitives: Primitives, transfer: Transfer, block: jax.Array, rank: jax.Array) -> jax.Array:
-    """`transfer` must have nothing left to combine."""
+    """Returns this device's destination block. The transfer must have nothing left to reduce."""
     has_replicas = num_shards(transfer.destination.split_sub_axes + transfer.destination.partial) < primitives.mesh.size
     if jnp.issubdtype(block.dtype, jnp.inexact) and (has_replicas or any(transfer.windows)):
         block = primitives.materialize(block)  # Or each round could round it differently, and replicas would differ.
@@ -55,7 +60,7 @@ class _Table(NamedTuple):
     rank: jax.Array
 
     def entry(self, column: collective_plan.Ints, absent: int | None = None) -> jax.Array | np.int32:
-        """A device that is not listed gets `absent`, or by default anything."""
+        """Returns this device's entry in a column. An unlisted device gets `absent`, or by default any value."""
         table = np.full(self.mesh.size, column[0] if absent is None else absent, np.int32)
         table[self.devices] = column
         if (table == table[0]).all():
@@ -63,10 +68,12 @@ class _Table(NamedTuple):
         return lax.dynamic_index_in_dim(table, self.rank, keepdims=False, allow_negative_indices=False)
 
     def row(self, rows: collective_plan.Ints) -> list[jax.Array | np.int32]:
+        """Returns this device's row of a matrix."""
         return [self.entry(column) for column in rows.T]
 
 
 def _rotated(message: jax.Array, shifts: collective_plan.Ints, receiver: _Table) -> jax.Array:
+    """Rotates a message so that the piece inside it lines up with where it will be written."""
     for dim, shift in enumerate(shifts.T):
         if shift.any():
             twice = lax.concatenate([message, message], dim)
@@ -98,7 +105,7 @@ def _written(
 
 
 def _rounds(pieces: collective_plan.Pieces, mesh: Mesh) -> list[collective_plan.Pieces]:
-    """Each piece takes the first round in which both of its ends are free. What stays in place has its own."""
+    """Puts each piece in the first round in which its sender and its receiver are free. Local pieces get their own."""
     sending, receiving = [1] * mesh.size, [1] * mesh.size  # For each device, a bit for each round that is taken.
     rows: dict[int, list[int]] = defaultdict(list)
     for row in np.argsort((pieces.owner - pieces.holder) % mesh.size, kind="stable").tolist():
@@ -112,7 +119,7 @@ def _rounds(pieces: collective_plan.Pieces, mesh: Mesh) -> list[collective_plan.
 
 
 def _starts(transfer: Transfer, mesh: Mesh) -> collective_plan.Ints:
-    """Where each device's destination block starts in the whole array."""
+    """Returns where each device's destination block starts in the whole array."""
     devices = np.arange(mesh.size)
     starts = np.zeros((mesh.size, len(transfer.shape)), np.int64)
     for dim, sub_axes in enumerate(transfer.destination.dims):

@@ -1,7 +1,7 @@
-"""Keeps bf16 arrays at two bytes an element.
+"""Keeps bf16 arrays at two bytes an element, by moving them as uint16.
 
 XLA's CPU backend has no bf16 operations, not even those that only move data. It widens them to f32, and with them the
-arrays that a loop carries, such as every layer's saved activations. Moved as integers, they are left alone.
+arrays that a loop carries, such as every layer's saved activations. It leaves integers alone.
 """
 
 from jax.extend.mlir import ir
@@ -30,7 +30,10 @@ MOVING_OPERATIONS = (*_CONTROL, *_MOVES)
 
 
 def move_as_integers(module: ir.Module) -> None:
-    """Our own calls take the integers too, since XLA would copy an array to change its type."""
+    """Makes operations that only move bf16 data take and return uint16.
+
+    Meshcut's own custom calls take the integers too, because XLA would copy an array in order to change its type.
+    """
     calls = [
         op for op in mlir.operations(module, "stablehlo.custom_call") if mlir.call_target(op).startswith("meshcut_")
     ]
@@ -50,6 +53,7 @@ def move_as_integers(module: ir.Module) -> None:
 
 
 def is_bf16(value: ir.Value) -> bool:
+    """Returns whether a value is a tensor of bf16."""
     return isinstance(value.type, ir.RankedTensorType) and isinstance(mlir.element(value), ir.BF16Type)
 
 
@@ -58,6 +62,7 @@ def _bits_type(value: ir.Value) -> ir.Type:
 
 
 def _produce_bits(value: ir.Value, just_after: ir.InsertionPoint) -> None:
+    """Changes a bf16 value's type to uint16, and gives its users a cast back to bf16."""
     if is_bf16(value):
         with just_after:
             floats = stablehlo.BitcastConvertOp(value.type, value)
@@ -66,6 +71,7 @@ def _produce_bits(value: ir.Value, just_after: ir.InsertionPoint) -> None:
 
 
 def _bits_of(value: ir.Value) -> ir.Value:
+    """Returns a bf16 value as uint16. If it was cast from uint16, this is the original."""
     cast = mlir.producer(value, "stablehlo.bitcast_convert")
     if cast and cast.operands[0].type == _bits_type(value):
         return cast.operands[0]

@@ -1,4 +1,4 @@
-"""Calls the product kernel (native/cpu_kernels/gemm.h), for operands and results of any type."""
+"""Inserts calls of the contraction kernel (native/cpu_kernels/gemm.h), for operands and results of any type."""
 
 from collections.abc import Sequence
 
@@ -6,7 +6,7 @@ from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
-from meshcut.backends.cpu.contraction import Product
+from meshcut.backends.cpu.contraction import Contraction
 from meshcut.backends.cpu.hlo.ordering import ordered_call
 from meshcut.backends.cpu.hlo.views import View
 
@@ -14,25 +14,28 @@ from meshcut.backends.cpu.hlo.views import View
 def multiply(
     lhs: View,
     rhs: View,
-    product: Product,
+    contraction: Contraction,
     dims: Sequence[int],
     kind: ir.Type,
     addend: ir.Value | None = None,
     out_start: int = 0,
 ) -> ir.Value:
-    """With an `addend`, the product is added to those of its elements that it reaches."""
+    """Inserts a contraction, and returns its result, which has the dimensions `dims` and the element type `kind`.
+
+    With an `addend`, the kernel accumulates into that array, beginning `out_start` elements into it.
+    """
     if isinstance(kind, ir.ComplexType):
-        return _multiply_complex(lhs, rhs, product, dims, kind, addend, out_start)
+        return _multiply_complex(lhs, rhs, contraction, dims, kind, addend, out_start)
     operand_kind, out_kind = kernel_types(mlir.element(lhs.array), mlir.element(rhs.array), kind)
-    if product.is_better_swapped():
-        lhs, rhs, product = rhs, lhs, product.swapped()
+    if contraction.is_better_swapped():
+        lhs, rhs, contraction = rhs, lhs, contraction.swapped()
     operands = [mlir.convert(lhs.array, operand_kind), mlir.convert(rhs.array, operand_kind)]
     operands += [lhs.start, rhs.start, mlir.index(out_start)]
     aliases = {}
     if addend is not None:
         aliases[len(operands)] = 0
         operands.append(mlir.convert(addend, out_kind))
-    attributes = {name: mlir.dense(axes) for name, axes in (product.lanewise() or product).attributes().items()}
+    attributes = {name: mlir.dense(axes) for name, axes in (contraction.lanewise() or contraction).attributes().items()}
     attributes["accumulate"] = ir.BoolAttr.get(addend is not None)
     (result,) = ordered_call("meshcut_contract", operands, [mlir.tensor(dims, out_kind)], attributes, aliases)
     return mlir.convert(result, kind)
@@ -41,15 +44,17 @@ def multiply(
 def _multiply_complex(
     lhs: View,
     rhs: View,
-    product: Product,
+    contraction: Contraction,
     dims: Sequence[int],
     kind: ir.ComplexType,
     addend: ir.Value | None,
     out_start: int,
 ) -> ir.Value:
+    """Computes (a + bi)(c + di) as four real contractions."""
+
     def term(left: ir.Value, right: ir.Value, total: ir.Value | None) -> ir.Value:
         operands = lhs._replace(array=left), rhs._replace(array=right)
-        return multiply(*operands, product, dims, kind.element_type, total, out_start)
+        return multiply(*operands, contraction, dims, kind.element_type, total, out_start)
 
     def parts(value: ir.Value) -> tuple[ir.Value, ir.Value]:
         return stablehlo.real(mlir.convert(value, kind)), stablehlo.imag(mlir.convert(value, kind))
@@ -60,7 +65,10 @@ def _multiply_complex(
 
 
 def kernel_types(lhs: ir.Type, rhs: ir.Type, out: ir.Type) -> tuple[ir.Type, ir.Type]:
-    """For the operands and the result. Integer sums wrap, so a wider sum has the right low bits."""
+    """Returns the types in which the kernel takes operands and gives its result.
+
+    Narrow integers are widened, which is exact: integer sums wrap around, so a wider sum has the same low bits.
+    """
     widest = max(mlir.bits(kind) for kind in (lhs, rhs, out))
     wide: ir.Type = ir.F64Type.get() if widest > 32 else ir.F32Type.get()
     if all(isinstance(kind, ir.IntegerType) for kind in (lhs, rhs, out)):

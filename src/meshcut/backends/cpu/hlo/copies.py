@@ -1,35 +1,38 @@
-"""Passes over memory that XLA makes slowly, or need not make at all."""
+"""Rewrites that avoid slow or needless passes over memory. They save time, and do not change any result."""
 
 from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
-from meshcut.backends.cpu.contraction import Axis, Product, dense_strides
+from meshcut.backends.cpu.contraction import Axis, Contraction, dense_strides
 from meshcut.backends.cpu.hlo import views
 from meshcut.backends.cpu.hlo.ordering import ordered_call
 
-LEAST_ELEMENTS = 1 << 16
-"""Smaller arrays stay in the cache, where XLA's own loops are good enough."""
+MIN_ELEMENTS = 1 << 16
+"""Arrays with fewer elements stay in the cache, where XLA's own loops are good enough."""
 
 _KEEPS_VALUES = {f"stablehlo.{name}" for name in ("broadcast_in_dim", "reshape", "convert", "concatenate", "transpose")}
 
 
 def replace_transposes(module: ir.Module) -> None:
-    """XLA fuses a transpose into its users, which then read one element from each cache line."""
+    """Gives large transposes to a blocked kernel. XLA would fuse them into users that then miss the cache."""
     for op in mlir.operations(module, "stablehlo.transpose"):
         shape, kind = mlir.shape(op.result), mlir.element(op.result)
         is_free = any(mlir.producer(op.operands[0], f"stablehlo.{name}") for name in ("broadcast_in_dim", "iota"))
-        if is_free or mlir.size(op.result) < LEAST_ELEMENTS or mlir.bits(kind) not in (32, 64):
+        if is_free or mlir.size(op.result) < MIN_ELEMENTS or mlir.bits(kind) not in (32, 64):
             continue
         with ir.InsertionPoint(op):
-            source = views.look_behind(op.result, slices=False)
+            source = views.view_of(op.result, slices=False)
             axes = list(map(Axis, shape, source.elements.strides, [0] * len(shape), dense_strides(shape)))
-            if copy := Product.transposing(axes):
+            if copy := Contraction.transposing(axes):
                 attributes = {name: mlir.dense(nest) for name, nest in copy.attributes().items() if name != "depth"}
                 mlir.replace(op, ordered_call("meshcut_transpose", [source.array], [op.result.type], attributes, {}))
 
 
 def store_broadcast_sines(module: ir.Module) -> None:
-    """XLA takes sines for cheap, and would compute a table of them again for every element that it is broadcast to."""
+    """Makes XLA store sines and cosines that are broadcast, such as a table for rotary embeddings.
+
+    XLA takes them for cheap, and would compute them again for every element that they are broadcast to.
+    """
     for op in mlir.operations(module, "stablehlo.sine", "stablehlo.cosine"):
         if _is_broadcast(op.result):
             with ir.InsertionPoint.after(op):
@@ -38,23 +41,24 @@ def store_broadcast_sines(module: ir.Module) -> None:
 
 
 def _is_broadcast(value: ir.Value) -> bool:
+    """Returns whether a value's elements are repeated into an array of more than twice its size."""
     uses = [user.result for user in mlir.users(value) if user.name in _KEEPS_VALUES]
     return any(mlir.size(use) > 2 * mlir.size(value) or _is_broadcast(use) for use in uses)
 
 
 def skip_filling_stacks(module: ir.Module) -> None:
-    """A scan's stacked results start as zeros, every one of which is then overwritten."""
+    """Leaves a scan's stacked outputs uninitialized, in place of filling them with zeros that are all overwritten."""
     for loop in mlir.operations(module, "stablehlo.while"):
         counter = _counter(loop)
         for position, initial in enumerate(loop.operands):
-            is_filled = mlir.producer(initial, "stablehlo.broadcast_in_dim") and mlir.size(initial) >= LEAST_ELEMENTS
+            is_filled = mlir.producer(initial, "stablehlo.broadcast_in_dim") and mlir.size(initial) >= MIN_ELEMENTS
             if counter and is_filled and _is_overwritten(loop, position, *counter):
                 with ir.InsertionPoint(loop):
                     (loop.operands[position],) = ordered_call("meshcut_fence", [], [initial.type], {}, {})
 
 
 def _counter(loop: ir.Operation) -> tuple[ir.Value, int] | None:
-    """The body's argument that counts from zero in ones, and how many times the body runs."""
+    """Returns the body's argument that counts up from zero, and the number of iterations, if the loop has one."""
     test, body = (region.blocks[0] for region in loop.regions)
     compare = mlir.producer(mlir.returned(test)[0], "stablehlo.compare")
     if not compare or "LT" not in str(compare.attributes["comparison_direction"]):
@@ -69,7 +73,7 @@ def _counter(loop: ir.Operation) -> tuple[ir.Value, int] | None:
 
 
 def _is_overwritten(loop: ir.Operation, position: int, counter: ir.Value, trips: int) -> bool:
-    """Whether each trip writes a different one of the array's rows, and nothing reads them."""
+    """Returns whether each iteration writes a different row of the array, and nothing in the loop reads it."""
     test, body = (region.blocks[0] for region in loop.regions)
     update = mlir.only_user(body.arguments[position], "stablehlo.dynamic_update_slice")
     if not update or mlir.users(test.arguments[position]) or not mlir.only_user(update.result, "stablehlo.return"):
@@ -84,7 +88,7 @@ def _is_overwritten(loop: ir.Operation, position: int, counter: ir.Value, trips:
 
 
 def _affine(value: ir.Value, counter: ir.Value) -> tuple[int, int] | None:
-    """(a, b) such that the value is a * counter + b."""
+    """Returns (a, b) if the value is a * counter + b."""
     if value == counter:
         return 1, 0
     if (number := mlir.constant(value)) is not None:

@@ -1,17 +1,18 @@
-"""Replaces every dot with a call of our kernel, with the slices, transposes and additions around it folded in."""
+"""Replaces every dot with a call of the contraction kernel, and folds in the slices, transposes and adds around it."""
 
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
-from meshcut.backends.cpu.contraction import Pair, Product, count, dot_product
+from meshcut.backends.cpu.contraction import Contraction, Pair, count, dot_contraction
 from meshcut.backends.cpu.hlo import contract, views
 
-LEAST_MULTIPLIES = 512
-"""For one matrix of a batch. Below this, the kernel takes longer to set up than to multiply."""
+MIN_MULTIPLIES = 512
+"""With fewer multiplies than this for each matrix of a batch, the kernel takes longer to set up than to multiply."""
 
 
 def replace_dots(module: ir.Module) -> None:
+    """Replaces each `dot_general`. One that is too small or too thin for the kernel becomes a multiply and a sum."""
     for op in mlir.operations(module, "stablehlo.dot_general"):
         with ir.InsertionPoint(op):
             if any(mlir.size(operand) == 0 for operand in op.operands):
@@ -26,10 +27,10 @@ def _replace(op: ir.Operation) -> None:
     batch = numbers.lhs_batching_dimensions, numbers.rhs_batching_dimensions
     lhs_kind, rhs_kind, kind = (mlir.element(value) for value in (*op.operands, op.result))
     as_they_are = lhs_kind == rhs_kind == contract.kernel_types(lhs_kind, rhs_kind, kind)[0]
-    lhs, rhs = (views.look_behind(operand, slices=as_they_are) for operand in op.operands)
-    transposes, out = views.look_past(op)
-    product = dot_product(lhs.elements, rhs.elements, out.strides, contracted, batch)
-    if _is_better_fused(product):
+    lhs, rhs = (views.view_of(operand, slices=as_they_are) for operand in op.operands)
+    transposes, out = views.output_transposes(op)
+    contraction = dot_contraction(lhs.elements, rhs.elements, out.strides, contracted, batch)
+    if _is_better_fused(contraction):
         return mlir.replace(op, [_multiply_and_sum(op, contracted, batch)])
 
     absorbed = [op, *transposes]
@@ -37,22 +38,22 @@ def _replace(op: ir.Operation) -> None:
     addend = _addend(op, last)
     if addend is not None:
         absorbed += mlir.users(last)
-    mlir.replace_chain(absorbed, contract.multiply(lhs, rhs, product, mlir.shape(last), kind, addend))
+    mlir.replace_chain(absorbed, contract.multiply(lhs, rhs, contraction, mlir.shape(last), kind, addend))
 
 
-def _is_better_fused(product: Product) -> bool:
-    """Whether there is too little reuse to pay for packing."""
-    rows, columns, depth = count(product.rows), count(product.columns), count(product.depth)
+def _is_better_fused(contraction: Contraction) -> bool:
+    """Returns whether the operands are reused too little to pay for packing them."""
+    rows, columns, depth = count(contraction.rows), count(contraction.columns), count(contraction.depth)
     if depth == 1:
         return True
-    if product.lanewise() or product.swapped().lanewise():
+    if contraction.lanewise() or contraction.swapped().lanewise():
         return False
-    sums_along_memory = any(axis.size >= 8 and (axis.lhs, axis.rhs) == (1, 1) for axis in product.depth)
-    return rows * columns * depth < LEAST_MULTIPLIES or (min(rows, columns) == 1 and sums_along_memory)
+    sums_along_memory = any(axis.size >= 8 and (axis.lhs, axis.rhs) == (1, 1) for axis in contraction.depth)
+    return rows * columns * depth < MIN_MULTIPLIES or (min(rows, columns) == 1 and sums_along_memory)
 
 
 def _multiply_and_sum(op: ir.Operation, contracted: Pair, batch: Pair) -> ir.Value:
-    """XLA fuses these into one loop, so the products never exist as an array."""
+    """Writes a dot as an elementwise multiply and a sum. XLA fuses the two, so the terms are never stored."""
     out_shape, kind = mlir.shape(op.result), mlir.element(op.result)
     wide = kind
     if not isinstance(kind, ir.ComplexType):
@@ -69,7 +70,7 @@ def _multiply_and_sum(op: ir.Operation, contracted: Pair, batch: Pair) -> ir.Val
 
 
 def _addend(op: ir.Operation, result: ir.Value) -> ir.Value | None:
-    """What the result is added to, if that is in memory by now and nothing else needs it."""
+    """Returns the array that the result is added to, if it is already in memory and nothing else needs it."""
     add = mlir.only_user(result, "stablehlo.add")
     if not add or add.block != op.block or not isinstance(mlir.element(result), ir.F32Type | ir.F64Type):
         return None

@@ -1,9 +1,14 @@
-"""Makes XLA run products and collectives in the order of the program, which is the order that was planned.
+"""Makes XLA run matmuls and collectives in the order of the program, which is the order that was planned.
 
 Left alone, XLA issues gathers as early as it can and holds all their results, moves arithmetic out from under a
-background transfer, and merges a recomputation with the forward pass that it repeats.
+background transfer, and merges a rematerialized matmul with the one in the forward pass.
 
-Each of our calls has a stamp as its first result, and waits for its last operand. Both are int32[1].
+So each of Meshcut's custom calls returns a token as its first result and takes one as its last operand. Both are
+int32[1] and carry no data. `chain_calls` connects them:
+
+    %t1, %h = meshcut_contract(%x, %w1, %zero)
+    %t2, %w = meshcut_transfer(%transport, %w2, %t1)       waits for the matmul
+    %t3, %y = meshcut_contract(%h, %w, %t2)
 """
 
 from collections.abc import Mapping, Sequence
@@ -23,7 +28,7 @@ _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", 
 
 
 def placeholder() -> jax.Array:
-    """The last operand of a call that is made while tracing, until `chain_calls` knows what it must wait for."""
+    """Returns the last operand for a call that is made while tracing. `chain_calls` replaces it with a token."""
     return jnp.zeros(1, jnp.int32)
 
 
@@ -34,23 +39,27 @@ def ordered_call(
     attributes: Mapping[str, ir.Attribute],
     aliases: Mapping[int, int],
 ) -> list[ir.Value]:
-    """Like `mlir.ffi_call`, with the stamps added and hidden."""
-    stamp = mlir.zeros((1,), ir.IntegerType.get_signless(32))
+    """Inserts a custom call like `mlir.ffi_call`, with a token operand and a token result that callers do not see."""
+    token = mlir.zeros((1,), ir.IntegerType.get_signless(32))
     aliases = {operand: result + 1 for operand, result in aliases.items()}
-    return mlir.ffi_call(target, [*operands, stamp], [stamp.type, *results], attributes, aliases)[1:]
+    return mlir.ffi_call(target, [*operands, token], [token.type, *results], attributes, aliases)[1:]
 
 
 def chain_calls(module: ir.Module) -> None:
+    """Makes each ordered call wait for the one before it in the same block."""
     latest: dict[ir.Block, ir.Value] = {}
     for call in mlir.operations(module, "stablehlo.custom_call"):
         if mlir.call_target(call) in ORDERED:
-            if call.block in latest and latest[call.block] != call.operands[0]:  # A token is also a stamp.
+            if call.block in latest and latest[call.block] != call.operands[0]:  # A collective may wait for it already.
                 call.operands[len(call.operands) - 1] = latest[call.block]
             latest[call.block] = call.results[0]
 
 
 def fence_barriers(module: ir.Module) -> None:
-    """XLA removes barriers before it last merges equal operations, and before it schedules. A call stays."""
+    """Replaces optimization barriers with custom calls that do nothing.
+
+    XLA removes barriers before it last merges equal operations and before it schedules, but a custom call stays.
+    """
     for barrier in mlir.operations(module, "stablehlo.optimization_barrier"):
         results = list(barrier.operands)
         held = [index for index, result in enumerate(barrier.results) if _could_be_merged(results[index], result)]
@@ -65,7 +74,7 @@ def fence_barriers(module: ir.Module) -> None:
 
 
 def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
-    """Fencing may cost a copy, so it is only for arrays that XLA's own operations use on both sides."""
+    """Returns whether XLA's own operations use an array on both sides of a barrier. A fence may cost a copy."""
 
     def used_by_xla(value: ir.Value) -> bool:
         return any(user.name not in _NEVER_MERGED for user in mlir.users(value))

@@ -25,7 +25,7 @@ def check(module: ir.Module) -> None:
     expect("call" not in names, "every function call is inlined")
     expect(names.isdisjoint(_CONTRACTIONS), "every matmul and convolution is replaced by Meshcut's kernel")
     sums = (op for op in ops if op.name.endswith(".reduce") and _adds_floats(op))
-    expect(all(_terms(op) <= reduction.LONGEST_SUM for op in sums), "long sums of floats are taken in stages")
+    expect(all(_terms(op) <= reduction.MAX_SUM_TERMS for op in sums), "long sums of floats are taken in stages")
     moved = (result for op in ops if op.name in bf16.MOVING_OPERATIONS for result in op.results)
     expect(not any(map(bf16.is_bf16, moved)), "bf16 arrays are moved as integers")
     _check_order([op for op in ops if op.name.endswith(".custom_call")])

@@ -1,8 +1,8 @@
-"""Reshapes reductions into forms that XLA runs well. XLA's own pass for this is switched off.
+"""Reshapes reductions into forms that XLA runs quickly and accurately, in place of XLA's own pass.
 
-That pass cuts every reduction into windows of 32, which cannot be fused with what they read, and are not vectorised.
-Without it, reducing rows is fused and vectorised, but reducing columns strides through memory, and a long sum
-loses accuracy. Those two cases are mended here.
+That pass cuts every reduction into windows of 32, which cannot be fused with what they read and are not vectorized.
+Without it, reducing rows is fused and vectorized, but two problems remain, which this module solves: reducing columns
+strides through memory, and a long sum loses accuracy.
 """
 
 import math
@@ -11,17 +11,18 @@ from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
-from meshcut.backends.cpu.contraction import Axis, Product, dense_strides
+from meshcut.backends.cpu.contraction import Axis, Contraction, dense_strides
 from meshcut.backends.cpu.hlo import contract
 from meshcut.backends.cpu.hlo.views import View
 
-LONGEST_SUM = 2048
-"""Terms that are added one after another. The rounding error grows with this, and only slowly with the stages."""
+MAX_SUM_TERMS = 2048
+"""The most terms that are added one after another. Rounding error grows with this, and only slowly with the stages."""
 
 WINDOW = 32
 
 
 def stage_reductions(module: ir.Module) -> None:
+    """Takes sums of floats in stages, and shortens other reductions of columns with windows."""
     for op in mlir.operations(module, "stablehlo.reduce"):
         if len(op.results) > 1 or mlir.size(op.operands[0]) == 0:
             continue
@@ -45,12 +46,13 @@ def _is_float_sum(op: ir.Operation) -> bool:
 
 
 def _keeps_columns(shape: tuple[int, ...], dims: list[int]) -> bool:
-    """Whether the terms of one result lie more than a cache line apart, and are too many to stay in the cache."""
+    """Returns whether the terms of one result are more than a cache line apart, and too many to stay in the cache."""
     dims = [dim for dim in dims if shape[dim] > 1]
     return math.prod(shape[dim] for dim in dims) > WINDOW and math.prod(shape[dims[-1] + 1 :]) >= 16
 
 
 def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
+    """Sums in the type `wide`, in stages of at most `MAX_SUM_TERMS` terms."""
     shape = mlir.shape(array)
     if not isinstance(wide, ir.ComplexType):
         if rows := _rows_to_sum_at_once(shape, dims):
@@ -59,12 +61,12 @@ def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
         if _keeps_columns(shape, dims):
             return _sum_columns(array, shape, dims, wide)
     array = mlir.convert(array, wide)
-    if math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+    if math.prod(shape[dim] for dim in dims) <= MAX_SUM_TERMS:
         return mlir.plain_sum(array, dims)
-    if shape[dims[-1]] > LONGEST_SUM:
+    if shape[dims[-1]] > MAX_SUM_TERMS:
         array, dims = _cut(array, dims[-1]), [*dims, dims[-1] + 1]
     shape, later = mlir.shape(array), len(dims) - 1
-    while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= LONGEST_SUM:
+    while later and math.prod(shape[dim] for dim in dims[later - 1 :]) <= MAX_SUM_TERMS:
         later -= 1
     # Without the barrier, XLA would join the stages again.
     stage = stablehlo.OptimizationBarrierOp([mlir.plain_sum(array, dims[later:])])
@@ -72,9 +74,9 @@ def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
 
 
 def _cut(array: ir.Value, dim: int) -> ir.Value:
-    """Makes two dimensions of one, the second no longer than LONGEST_SUM. Pads with zeros if it has to."""
+    """Splits a dimension in two, the second no longer than `MAX_SUM_TERMS`. It pads with zeros if it has to."""
     shape, kind = mlir.shape(array), mlir.element(array)
-    run = next((run for run in range(LONGEST_SUM, 127, -1) if shape[dim] % run == 0), LONGEST_SUM)
+    run = next((run for run in range(MAX_SUM_TERMS, 127, -1) if shape[dim] % run == 0), MAX_SUM_TERMS)
     none = [0] * len(shape)
     high = [-size % run if index == dim else 0 for index, size in enumerate(shape)]
     padded = stablehlo.pad(array, mlir.zeros((), kind), none, high, none) if any(high) else array
@@ -82,9 +84,9 @@ def _cut(array: ir.Value, dim: int) -> ir.Value:
 
 
 def _rows_to_sum_at_once(shape: tuple[int, ...], dims: list[int]) -> int | None:
-    """A few columns do not fill the vector units, but several of their rows side by side do."""
+    """Returns how many rows to treat as one, if there are too few columns to fill a vector."""
     columns = math.prod(shape[dims[-1] + 1 :]) if dims else 1
-    if columns == 1 or math.prod(shape[dim] for dim in dims) <= LONGEST_SUM:
+    if columns == 1 or math.prod(shape[dim] for dim in dims) <= MAX_SUM_TERMS:
         return None
     return next((rows for rows in range(256 // columns, 1, -1) if shape[dims[-1]] % rows == 0), None)
 
@@ -94,7 +96,7 @@ def _split(shape: tuple[int, ...], dim: int, run: int) -> tuple[int, ...]:
 
 
 def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide: ir.Type) -> ir.Value:
-    """As a product with ones, which our kernel streams through."""
+    """Sums as a contraction with ones, for which the kernel reads memory in order."""
     if (widened := mlir.producer(array, "stablehlo.convert")) and mlir.is_half(mlir.element(widened.operands[0])):
         array = widened.operands[0] if wide == mlir.element(array) else array
     strides = dense_strides(shape)
@@ -103,9 +105,9 @@ def _sum_columns(array: ir.Value, shape: tuple[int, ...], dims: list[int], wide:
     rows = [
         Axis(shape[dim], lhs=strides[dim], out=out) for dim, out in zip(kept, dense_strides(out_shape), strict=True)
     ]
-    product = Product([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
+    contraction = Contraction([], rows, [], [Axis(shape[dim], lhs=strides[dim]) for dim in dims])
     return contract.multiply(
-        View.whole(array), View.whole(mlir.full((), mlir.element(array), 1)), product, out_shape, wide
+        View.whole(array), View.whole(mlir.full((), mlir.element(array), 1)), contraction, out_shape, wide
     )
 
 

@@ -1,4 +1,4 @@
-"""Sees through operations that only rearrange or select elements, so that a kernel can stride in their place."""
+"""Sees through transposes, reshapes and slices, so that a kernel can use strides in place of copies."""
 
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ from meshcut.backends.cpu.contraction import Strided
 
 
 class View(NamedTuple):
-    """Some elements of `array`, beginning `start` elements into it."""
+    """A strided selection of the elements of `array`, which begins `start` elements into it."""
 
     array: ir.Value
     elements: Strided
@@ -19,19 +19,24 @@ class View(NamedTuple):
 
     @staticmethod
     def whole(array: ir.Value) -> "View":
+        """Returns the view of all of an array."""
         return View(array, Strided.dense(mlir.shape(array)), mlir.index(0))
 
     def shifted(self, elements: int) -> "View":
+        """Returns the same view, beginning this many elements later."""
         return self._replace(start=stablehlo.add(self.start, mlir.index(elements)))
 
 
-def look_behind(value: ir.Value, slices: bool) -> View:
-    """Only pass `slices` if the array will be used as it is: converting it would convert all of it."""
+def view_of(value: ir.Value, slices: bool) -> View:
+    """Returns a value as a view of the array that it was transposed, reshaped or sliced from.
+
+    Pass `slices` only if the array will be used in its own type, because converting it would convert all of it.
+    """
     if op := mlir.producer(value, "stablehlo.transpose"):
-        view = look_behind(op.operands[0], slices)
+        view = view_of(op.operands[0], slices)
         return view._replace(elements=view.elements.transposed(mlir.integers(op, "permutation")))
     if op := mlir.producer(value, "stablehlo.reshape"):
-        view = look_behind(op.operands[0], slices)
+        view = view_of(op.operands[0], slices)
         if elements := view.elements.reshaped(mlir.shape(value)):
             return view._replace(elements=elements)
     if slices and (op := mlir.producer(value, "stablehlo.dynamic_slice")) and mlir.is_in_memory(op.operands[0]):
@@ -50,8 +55,8 @@ def _dynamic_slice(op: ir.Operation) -> View:
     return View(array, Strided(sizes, view.elements.strides), start)
 
 
-def look_past(op: ir.Operation) -> tuple[list[ir.Operation], Strided]:
-    """The chain of transposes that alone use the result, and where the result's elements end up after them."""
+def output_transposes(op: ir.Operation) -> tuple[list[ir.Operation], Strided]:
+    """Returns the chain of transposes that alone use a result, and where its elements end up after them."""
     transposes, order = [], list(range(len(mlir.shape(op.result))))
     while user := mlir.only_user(op.result, "stablehlo.transpose"):
         op, order = user, [order[dim] for dim in mlir.integers(user, "permutation")]

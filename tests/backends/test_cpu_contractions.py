@@ -175,7 +175,7 @@ def test_ragged_dot_and_its_gradients(sizes):
         np.testing.assert_array_equal(got, want)
 
 
-@pytest.mark.parametrize("shape", [(), (7, 33), (kernels.MOST_STORED_COUNTERS + 1,)])
+@pytest.mark.parametrize("shape", [(), (7, 33), (kernels.MAX_STORED_COUNTERS + 1,)])
 def test_threefry_gives_jaxs_bits(shape):
     rng = np.random.default_rng(0)
     words = [rng.integers(0, 2**32, dims, np.uint32) for dims in ((), (), shape, shape)]
