@@ -9,7 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint import etcd, remembered_etcd
+from meshcut.checkpoint import remembered_etcd
+from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.replication import peers
 from meshcut.cli.status import status
@@ -37,8 +38,8 @@ def objects(required, *keys):
 @given(objects({"header": st.just({})}, "count", "kvs", "key", "value", "succeeded") | json_with("header"))
 def test_any_reply_from_etcd(reply):
     with mock.patch("etcd3gw.client.Etcd3Client.post", return_value=reply):
-        backend = etcd.EtcdLog(checkpoint.Etcd(("127.0.0.1:1",), "run"))
-        backend._cluster._patience_s = 0
+        backend = client.EtcdLog(checkpoint.Etcd(("127.0.0.1:1",), "run"))
+        backend._cluster._retry_for_s = 0
         with contextlib.suppress(checkpoint.LogUnavailable, checkpoint.Damaged):
             checkpoint.CommitLog(backend)
 
@@ -48,7 +49,7 @@ def test_any_note_of_where_etcd_is(tmp_path_factory, content):
     (tmp_path_factory.getbasetemp() / "note").mkdir(exist_ok=True)
     (tmp_path_factory.getbasetemp() / "note" / "etcd.json").write_bytes(content)
     with contextlib.suppress(MeshcutError):
-        etcd.EtcdLog(remembered_etcd(tmp_path_factory.getbasetemp() / "note"))
+        client.EtcdLog(remembered_etcd(tmp_path_factory.getbasetemp() / "note"))
 
 
 KINDS = st.sampled_from(["step", "commit", "failure", "waiting", "worker_started", "abort"])
@@ -71,7 +72,7 @@ NOWHERE = st.builds(rpc.Address, st.just("127.0.0.1"), st.sampled_from([-1, 0, 2
 REQUESTS = (
     st.builds(peers.GetSize, SAVES, NUMBERS)
     | st.builds(peers.GetBytes, SAVES, NUMBERS, NUMBERS, NUMBERS)
-    | st.builds(peers.Hold, SAVES | st.none())
+    | st.builds(peers.PinSaves, SAVES | st.none())
     | st.builds(peers.Pull, SAVES, NUMBERS, NUMBERS, st.builds(checkpoint.Machine, st.just("m"), NOWHERE, st.just(())))
 )
 
