@@ -71,3 +71,15 @@ are grouped differently. In a model of such a layer, under 16 random strategies,
 11 of the 13 that split the updates or left them partial, and in none of the other 3. The original job was not kept, so this
 is the likely cause and not a proven one. XLA does not specify a scatter's order, and fixing one would mean not splitting
 the updates, so it is documented with its remedy.
+
+## What the sweeps found afterwards
+
+- **JAX's harnesses** found the initial value of `lax.reduce`, and otherwise only results that JAX leaves open: the order of
+  equal keys in an unstable sort, ties in `approx_max_k`, the signs of eigenvectors, and which part of a complex number is NaN.
+  Splits are forced by propagation and not chosen by cost, or arrays so small would never be split. All splits of one harness
+  are compiled as one program, which takes about half a second.
+- **The fuzzer** found that JAX's `ragged_dot` on a CPU spreads an infinity to other groups, while our kernel does not.
+- It also found a fault that has nothing to do with special values. With a triangular solve in the same program, XLA gave an
+  FFT's operand a column-major layout and then refused to run it, under 126 of 362 random strategies on virtual devices. We
+  first blamed the transposes in all-to-alls, and could not reproduce it with those alone. A layout constraint did not help.
+  Flattening the operand and the result behind barriers did: none of 104 then failed.

@@ -48,3 +48,23 @@ def test_a_reduce_scatter_of_what_a_branch_returns():
             problem_of(function, arrays, {"x": 8, "z": 2}), 0, Target(1, Link(1e9, 0), Link(1e8, 0))
         )
         assert_all_close(run_poisoned(program, arrays, disturb=None), run_on_one_device(function, arrays), 0, "")
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_an_fft_beside_a_triangular_solve(seed):
+    """XLA gave the FFT's operand a column-major layout, as the solve has, and the FFT then refused to run."""
+
+    def function(signals, matrices, vectors, other):
+        spectra = jnp.fft.rfft(signals)
+        solved = lax.linalg.triangular_solve(matrices, vectors, lower=True, transpose_a=True)
+        return spectra, solved.transpose(2, 0, 1, 3), other.sum(1)
+
+    rng = np.random.default_rng(0)
+    arrays = [
+        rng.uniform(1, 2, shape).astype(np.float32)
+        for shape in [(7, 6, 6, 6), (7, 9, 3, 3), (7, 9, 4, 3), (12, 4, 16, 1)]
+    ]
+    out_shardings = [P(P.UNCONSTRAINED, None, "x", None), None, P(None, "x", None)]
+    problem = problem_of(function, arrays, {"x": 2, "y": 5}, None, out_shardings)
+    program = forced_program(problem, seed, Target(6, Link(1e9, 5e-6), Link(1e8, 5e-6)))
+    assert_all_close(run_poisoned(program, arrays, disturb=None), run_on_one_device(function, arrays), None, "")

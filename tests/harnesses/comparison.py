@@ -33,8 +33,20 @@ def assert_agree(
         keys = harness.params["num_keys"]
         assert_all_close(got[:keys], wanted[:keys], 0, details)
         got, wanted = (_with_ties_in_order(side, harness.params["dimension"]) for side in (got, wanted))
+    rtol = None
+    if harness.group_name in ("eig", "eigh"):
+        # Close eigenvalues magnify rounding in their vectors, so these get the full tolerance of docs/tolerances.md.
+        rtol = 5e-4 if jnp.finfo(operands[0].dtype).bits == 32 else 1e-10
+        pairs = zip(got, wanted, strict=True)
+        got = [_in_phase_with(one, other) if one.ndim == operands[0].ndim else one for one, other in pairs]
     got, wanted = ([without_complex_infinities(array) for array in side] for side in (got, wanted))
-    assert_all_close(got, wanted, None, details)
+    assert_all_close(got, wanted, rtol, details)
+
+
+def _in_phase_with(vectors: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+    """Gives each eigenvector the sign or phase of the wanted one. LAPACK's choice depends on its kernels' rounding."""
+    overlap = (vectors.conj() * wanted).sum(-2, keepdims=True)
+    return vectors * np.divide(overlap, abs(overlap), out=np.ones_like(overlap), where=overlap != 0)
 
 
 def _with_ties_in_order(arrays: Sequence[np.ndarray], axis: int) -> list[np.ndarray]:

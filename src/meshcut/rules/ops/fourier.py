@@ -17,6 +17,7 @@ from jax import lax
 from jax.lax import FftType
 
 from meshcut.ir import Op
+from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import decomposition, rule
 from meshcut.target import Work, WorkKind
@@ -32,7 +33,20 @@ def fft(op: Op) -> Rule:
     (length,), batch = op.params["fft_lengths"], op.operands[0].shape[:-1]
     dims = [*parallel(batch), None]
     work = Work(math.prod(batch) * length * math.log2(1 + length), WorkKind.BUTTERFLY)
-    return Rule([dims], [dims], work=work)
+    return Rule([dims], [dims], work=work, lower=_in_row_major_order)
+
+
+def _in_row_major_order(context: ShardContext, block: jax.Array) -> jax.Array:
+    """Transforms a block that XLA must keep in row-major order in memory, as its CPU kernel requires.
+
+    XLA otherwise lets another operation's order, such as LAPACK's, spread to the transform, which then fails at run
+    time. No order can spread through a one-dimensional array.
+    """
+
+    def isolated(x: jax.Array) -> jax.Array:
+        return lax.optimization_barrier(x.ravel()).reshape(x.shape)
+
+    return isolated(context.apply(isolated(block)))
 
 
 @decomposition("fft")
