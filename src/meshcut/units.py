@@ -1,4 +1,4 @@
-"""Byte counts as people write them. GB and MB are decimal."""
+"""Parses and prints amounts of memory. GB and MB are decimal, and GiB and MiB binary."""
 
 import re
 from typing import Literal
@@ -10,6 +10,7 @@ _UNITS |= {"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40}
 
 
 def parse_bytes(text: str) -> int:
+    """Returns the bytes in text such as "32GB"."""
     found = re.fullmatch(r"\s*(\d+\.?\d*(?:e\d{1,2})?)\s*([a-z]*)\s*", text.lower())
     if not found or (found[2] or "b") not in _UNITS:
         raise BadInput(f'"{text}" is not an amount of memory. Write it like 32GB, 256MiB or 1.5GB.')
@@ -17,6 +18,7 @@ def parse_bytes(text: str) -> int:
 
 
 def describe_bytes(count: float) -> str:
+    """Writes a number of bytes with about three digits."""
     for unit, size in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
         if abs(count) >= size:
             return f"{count / size:,.{0 if abs(count) >= 100 * size else 1}f} {unit}"
@@ -24,7 +26,7 @@ def describe_bytes(count: float) -> str:
 
 
 def describe_at_least(count: int) -> str:
-    """Rounded up, so that it will do as a cap."""
+    """Writes a number of bytes rounded up, so that the text can be given back as a memory cap."""
     number, unit = describe_bytes(count).split()
     if parse_bytes(number.replace(",", "") + unit) >= count:
         return f"{number} {unit}"
@@ -32,7 +34,7 @@ def describe_at_least(count: int) -> str:
 
 
 def parse_cap(memory: int | str | None) -> int | Literal["job"] | None:
-    """A memory cap as users give it. "job" takes the job's own, and None or "none" is no cap."""
+    """Parses a memory cap as users give it. "job" takes the job's own, and None or "none" means no cap."""
     if not isinstance(memory, str):
         return None if memory is None else int(memory)
     if memory == "job":

@@ -74,19 +74,21 @@ def test_data_crosses_each_slow_link_once():
     mesh, target = Mesh.of({"data": 32}), Target(devices_per_machine=8)
     inside = target.inside_sub_axes(mesh)
     between = tuple(sub_axis for sub_axis in mesh.sub_axes if sub_axis not in inside)
-    reduce = collective_plan.route(Transfer((4096,), Sharding(((),), mesh.sub_axes), Sharding(((),))), mesh, target)
-    assert reduce == collective_plan.Route((inside,), between, spread=(between, inside), cut=frozenset(mesh.sub_axes))
+    reduce = collective_plan.phases_of(Transfer((4096,), Sharding(((),), mesh.sub_axes), Sharding(((),))), mesh, target)
+    assert reduce == collective_plan.Phases(
+        (inside,), between, broadcast=(between, inside), cut=frozenset(mesh.sub_axes)
+    )
     gather = Transfer((4096,), Sharding((mesh.sub_axes,)), Sharding(((),)))
-    fetched = collective_plan.pieces(gather, mesh, collective_plan.route(gather, mesh, target))
-    crossing = fetched.owner // 8 != fetched.holder // 8
-    assert np.bincount(fetched.owner[crossing] // 8, fetched.count[crossing]).tolist() == [4096 * 3 // 4] * 4
+    fetched = collective_plan.pieces(gather, mesh, collective_plan.phases_of(gather, mesh, target))
+    crossing = fetched.receiver // 8 != fetched.sender // 8
+    assert np.bincount(fetched.receiver[crossing] // 8, fetched.count[crossing]).tolist() == [4096 * 3 // 4] * 4
 
 
 @pytest.mark.parametrize(("devices", "rounds"), [(8, [8]), (16, [4, 4]), (64, [8, 8]), (512, [8, 8, 8]), (26, [13, 2])])
 def test_small_collectives_take_few_even_rounds(devices, rounds):
     mesh = Mesh.of({"x": devices})
-    route = collective_plan.route(Transfer((), Sharding((), mesh.sub_axes), Sharding(())), mesh, Target())
-    assert [num_shards(sub_axes) for sub_axes in (*route.combine, route.fetch_terms)] == rounds
+    phases = collective_plan.phases_of(Transfer((), Sharding((), mesh.sub_axes), Sharding(())), mesh, Target())
+    assert [num_shards(sub_axes) for sub_axes in (*phases.reduce, phases.exchange_terms)] == rounds
 
 
 def test_the_parts_that_an_all_to_all_crosses_are_found_without_listing_its_pieces(monkeypatch):
@@ -96,7 +98,7 @@ def test_the_parts_that_an_all_to_all_crosses_are_found_without_listing_its_piec
 
     def crossed():
         return [
-            set(collective_plan.crossed_sub_axes(each, mesh, collective_plan.route(each, mesh, Target())))
+            set(collective_plan.crossed_sub_axes(each, mesh, collective_plan.phases_of(each, mesh, Target())))
             for each in transfers
         ]
 

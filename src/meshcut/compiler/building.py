@@ -1,4 +1,4 @@
-"""Builds a job's functions side by side, and bundles them with the figures that the compiler promises."""
+"""Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
 import hashlib
 import math
@@ -15,23 +15,28 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.spmd.traffic import traffic
 
 BATCHES_AHEAD = 2
+"""How many batches a worker may hold besides the one that it is using."""
 SAVE_BUFFER_BYTES = 3 << 19
-"""The store's scratch, and its buffer for writing."""
+"""The scratch space and the write buffer that saving a checkpoint needs."""
 
 
 class Built(NamedTuple):
+    """A job's planned functions, and the bundle that was built from them."""
+
     functions: dict[str, PlannedFunction]
     bundle: Bundle
 
 
 @dataclass
 class Builder:
+    """Builds one job's functions as often as the search asks, and never compiles the same program twice."""
+
     traced: Mapping[str, TracedFunction]
     engine: str
     numerics: dict[str, str]
     cap_bytes: int | None
     _builds: list[tuple[str, PlannedFunction, Future[Executable]]] = field(default_factory=list)
-    """A second attempt at the step usually leaves `init` as it was."""
+    """The builds so far. Another candidate for the step usually leaves `init` as it was."""
 
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
@@ -70,17 +75,20 @@ class Builder:
         )
         return Built(functions, bundle)
 
-    def _start(self, name: str, lowered: PlannedFunction) -> Future[Executable]:
+    def _start(self, name: str, planned_function: PlannedFunction) -> Future[Executable]:
         for earlier_name, earlier, build in self._builds:
-            if earlier_name == name and earlier.hash == lowered.hash:
+            if earlier_name == name and earlier.hash == planned_function.hash:
                 return build
-        build = backend_for(self.engine).build(lowered.device_function, self.numerics)
-        self._builds.append((name, lowered, build))
+        build = backend_for(self.engine).build(planned_function.device_function, self.numerics)
+        self._builds.append((name, planned_function, build))
         return build
 
 
 def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
-    """With the one thing that cannot be pinned, so that a run which is compiled again elsewhere sees it change."""
+    """Adds to the pinned numerics whether float16 arithmetic was fused, which depends on the processor.
+
+    A run that is compiled again on another machine then notices if this has changed.
+    """
     numerics = {key: value for key, value in pinned.items() if key != "f16"}
     if any(executable.fuses_f16 for name, executable in executables.items() if name != "evaluate"):
         numerics["f16"] = "fused"
@@ -88,7 +96,7 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
 
 
 def _held_by_training(executables: Mapping[str, Executable]) -> int:
-    """A snapshot of the state while it is saved, batches that are made ahead, and metrics that are being sent."""
+    """Returns what a worker holds besides a running function: a snapshot, batches made ahead, and metrics."""
     if "step" not in executables:
         return 0
     state = executables["init"].outputs
@@ -100,7 +108,7 @@ def _held_by_training(executables: Mapping[str, Executable]) -> int:
 
 
 def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
-    """The message that carries a step's metrics, and the step's own metrics while the evaluation runs."""
+    """Returns the size of the message that carries the metrics, and of the step's metrics during an evaluation."""
 
     def reported_bytes(leaves: Iterable[Leaf]) -> int:
         return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)

@@ -1,4 +1,4 @@
-"""Compiled bundles on disk. Losing one only costs time, so every failure here is treated as a miss."""
+"""Keeps compiled bundles on disk. Losing one only costs time, so every failure here counts as a cache miss."""
 
 import contextlib
 import hashlib
@@ -20,23 +20,26 @@ _CHECKSUM_BYTES = 16
 
 
 class Entry(msgspec.Struct, frozen=True):
+    """One cached compilation."""
+
     key: str
     bundle: Bundle
     plan_file: bytes
 
 
 def key_for(*inputs: object) -> str:
-    """`inputs` must have a repr that says everything about them."""
+    """Returns a hash of Meshcut's own code and of `inputs`, whose repr must say everything about them."""
     return hashlib.sha256(repr((_own_code(Path(meshcut.__file__).parent), inputs)).encode()).hexdigest()[:32]
 
 
 def can_hold(graph: Region) -> bool:
-    """Not with a user's own primitive or rule, whose code could change while the graph stays the same."""
+    """Returns False if the graph uses a user's own primitive or rule, whose code could change unnoticed."""
     makers = (RULES.get(op.name) for op in graph.walk() if op.primitive)
     return all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers)
 
 
 def load(key: str) -> Entry | None:
+    """Returns the entry for a key, or None if it is missing or damaged."""
     with contextlib.suppress(OSError, msgspec.DecodeError):
         data = (_folder() / key).read_bytes()
         if data[:_CHECKSUM_BYTES] == xxhash.xxh3_128_digest(data[_CHECKSUM_BYTES:]):
@@ -47,6 +50,7 @@ def load(key: str) -> Entry | None:
 
 
 def store(entry: Entry) -> None:
+    """Writes an entry atomically, and deletes the least recently used ones beyond the limit."""
     data = msgspec.msgpack.encode(entry)
     with contextlib.suppress(OSError):
         _folder().mkdir(mode=0o700, parents=True, exist_ok=True)

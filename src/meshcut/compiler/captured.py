@@ -1,4 +1,4 @@
-"""Arrays that a function closes over. They become part of its code, so every device holds all of each."""
+"""Warns about large arrays that a function closes over. They become part of its code, so no device can split them."""
 
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -18,6 +18,7 @@ _REMEDY = "Put them in the state or the batch, or compute them with jax.numpy in
 
 
 def captured_warnings(functions: Mapping[str, PlannedFunction]) -> Iterator[str]:
+    """Yields a sentence, with a remedy, for each function that closes over much data."""
     for name, lowered in functions.items():
         constants = _constants(lowered.function.graph)
         if (total_bytes := sum(value.type.bytes for value, _ in constants)) >= LARGE_BYTES:
@@ -37,5 +38,5 @@ def _constants(graph: Region) -> list[tuple[Value, Source]]:
 
 
 def _is_stored(constant: Any) -> bool:
-    """Of an array whose elements are all alike, XLA keeps just one."""
+    """Returns whether XLA would store a constant in full. If all its elements are equal, it keeps just one."""
     return isinstance(constant, np.ndarray) and constant.size > 1 and bool((constant != constant.flat[0]).any())

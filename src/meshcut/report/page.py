@@ -1,4 +1,4 @@
-"""A plan as one self-contained HTML page. Python gathers the data, and page.js draws it."""
+"""Renders a plan as one self-contained HTML page. This module gathers the data, and page.js draws it."""
 
 import html
 import json
@@ -25,6 +25,8 @@ EXPLAINED_COLLECTIVES = 80
 
 
 def render(plan: "Plan") -> str:
+    """Returns the page."""
+
     def asset(name: str) -> str:
         return resources.files("meshcut.report").joinpath(name).read_text()
 
@@ -34,7 +36,7 @@ def render(plan: "Plan") -> str:
 
 
 def framed(page: str) -> str:
-    """In a frame of its own, so that its style and a notebook's leave each other alone."""
+    """Wraps the page in an iframe, so that its style and a notebook's do not affect each other."""
     return f'<iframe srcdoc="{html.escape(page)}" style="width:100%;height:720px;border:0"></iframe>'
 
 
@@ -80,7 +82,7 @@ def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, A
 
 
 def _files(plan: Explanation) -> list[dict[str, Any]]:
-    """Each of the user's files, with the largest distinct arrays that each line makes."""
+    """Returns each of the user's files, with the largest distinct arrays that each of its lines makes."""
     made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
     for value, sharding, source, name in plan_summary.arrays_of(plan):
         if source.file and value.rank:
@@ -106,8 +108,8 @@ def _array(plan: Explanation, value: Value, sharding: Sharding, name: str) -> di
         "text": value.type.describe(sharding),
         "shape": value.shape,
         "block": sharding.block_shape(value.shape),
-        "dims": [[(part.stride, part.size) for part in parts] for parts in sharding.dims],
-        "dimNames": [describe_sub_axes(parts) for parts in sharding.dims],
+        "dims": [[(sub_axis.stride, sub_axis.size) for sub_axis in sub_axes] for sub_axes in sharding.dims],
+        "dimNames": [describe_sub_axes(sub_axes) for sub_axes in sharding.dims],
         "copies": describe_sub_axes(plan.replicated_over(sharding)),
         "origins": plan.origins(value) if value in plan.problem.producers else {},
     }

@@ -1,4 +1,4 @@
-"""A compiled plan, with the questions that a researcher may ask of it."""
+"""Defines the `Plan` that `meshcut.plan` returns: a compiled job, with the questions that a user may ask of it."""
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
@@ -16,7 +16,10 @@ MOST_ANSWERS = 12
 
 
 class Plan:
-    """Byte figures are for one step on the worst device. It prints as a summary, and shows as a page in notebooks."""
+    """The result of planning. It prints as a summary, and shows as an interactive page in a notebook.
+
+    Its byte figures are for one step on the worst device.
+    """
 
     def __init__(self, compiled: Compiled, title: str):
         self.compiled, self.title = compiled, title
@@ -29,17 +32,18 @@ class Plan:
 
     @cached_property
     def warnings(self) -> list[str]:
+        """Sentences about annotations, constants and operations that cost more than the user may expect."""
         functions = self.compiled.functions
         ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
         return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
 
     @cached_property
     def transfers(self) -> list[plan_summary.Collective]:
-        """Costliest first, each with its line, bytes, trips and the annotations behind it."""
+        """The collectives, costliest first, each with its line, bytes, trips and the annotations behind it."""
         return plan_summary.collectives_of(self.compiled)
 
     def reasons(self, transfers: list[plan_summary.Collective]) -> list[str]:
-        """For each: what caused it, and what the next best choice would cost. That takes some planning."""
+        """Says what caused each collective, and what the best plan without it would cost. This runs the solver."""
         with ThreadPoolExecutor() as pool:
             return list(pool.map(self._reason, transfers))
 
@@ -61,10 +65,11 @@ class Plan:
         return "\n".join([*largest, *text.collective_lines(moves, self.reasons(moves))])
 
     def compare(self, other: "Plan") -> str:
+        """Returns a table of this plan's figures beside another's."""
         return text.comparison(self, other)
 
     def assert_within(self, sent: int | str | None = None, memory: int | str | None = None) -> None:
-        """For your own tests: `plan.assert_within(sent="100GB", memory="30GB")`."""
+        """Raises AssertionError if the plan exceeds a budget, as in `assert_within(sent="100GB", memory="30GB")`."""
         for name, figure, budget in (("sends", self.sent_bytes, sent), ("needs", self.peak_bytes, memory)):
             limit = parse_bytes(budget) if isinstance(budget, str) else budget
             if limit is not None and figure > limit:
@@ -72,7 +77,7 @@ class Plan:
                 raise AssertionError(f"The plan {name} {over}.\n\n{self}")
 
     def text(self) -> str:
-        """The per-device program."""
+        """Returns the per-device program as text."""
         return self.compiled.text()
 
     def stablehlo(self, platform: str = "tpu") -> str:
@@ -80,11 +85,11 @@ class Plan:
         return self.compiled.stablehlo(platform)
 
     def html(self) -> str:
-        """One page that needs no other file and no network."""
+        """Returns a page about the plan that needs no other file and no network."""
         return page.render(self)
 
     def save(self, path: str | Path) -> None:
-        """For `--plan`."""
+        """Writes the plan to a file, from which `--plan` can replay it."""
         Path(path).write_bytes(self.compiled.plan_file)
 
     def __repr__(self) -> str:

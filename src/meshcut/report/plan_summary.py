@@ -1,4 +1,4 @@
-"""What there is to say about a plan, as plain data. The text and HTML views only arrange it."""
+"""Gathers the facts about a plan as plain data, which text.py and page.py then arrange."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -16,7 +16,7 @@ from meshcut.spmd.traffic import sendings
 
 @dataclass
 class Collective:
-    """All the moves of one kind of array that one source line needs. Repeated layers count as more trips."""
+    """All the transfers of one kind of array that one source line needs. Repeated layers count as more trips."""
 
     source: Source
     kind: str
@@ -35,7 +35,7 @@ class Collective:
 
 
 def collectives_of(compiled: Compiled) -> list[Collective]:
-    """Costliest first."""
+    """Returns the plan's collectives, costliest first."""
     plan, mesh, target = compiled.explanation, compiled.bundle.mesh, compiled.bundle.target
     found: dict[tuple[Source, Transfer, str], Collective] = {}
 
@@ -71,6 +71,7 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
 
 
 def sent_by(collectives: list[Collective], attribute: str) -> list[tuple[str, int]]:
+    """Adds up the bytes sent for each value of one attribute of the collectives, largest first."""
     totals: Counter[str] = Counter()
     for each in collectives:
         totals[str(getattr(each, attribute))] += each.sent_bytes
@@ -78,7 +79,7 @@ def sent_by(collectives: list[Collective], attribute: str) -> list[tuple[str, in
 
 
 def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
-    """Arrays as the planner counts them, and then whatever else the certified bound holds."""
+    """Divides the certified peak into the arrays that the planner counts, by kind, and everything else."""
     totals: Counter[str] = Counter()
     for held in compiled.explanation.live_at():
         totals[held.kind] += held.bytes
@@ -91,7 +92,7 @@ def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
 
 
 def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Sharding, Source, str]]:
-    """The arguments, by name, and what each operation makes, by the operation's name."""
+    """Yields each argument with its name, and each operation's results with the operation's name."""
     arguments = set(plan.problem.graph.params)
     for value, (index, port) in plan.problem.producers.items():
         node = plan.problem.nodes[index]
@@ -100,7 +101,7 @@ def arrays_of(plan: Explanation) -> Iterator[tuple[Value, Sharding, Source, str]
 
 
 def _axes(transfer: Transfer) -> str:
-    """The mesh axes along which data moves."""
+    """Names the mesh axes along which a transfer moves data."""
     moved = set(transfer.reduced)
     for dim, (old, new) in enumerate(zip(transfer.source.dims, transfer.destination.dims, strict=True)):
         is_window = bool(transfer.windows and transfer.windows[dim])

@@ -1,4 +1,4 @@
-"""A plan as plain text, for terminals, logs and test failures."""
+"""Writes a plan as plain text, for terminals, logs and test failures."""
 
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
@@ -14,6 +14,7 @@ BAR_WIDTH = 24
 
 
 def headline(plan: "Plan") -> str:
+    """Returns one sentence with the plan's memory and traffic."""
     cap = plan.compiled.cap_bytes
     room = "with no cap" if cap is None else f"of the {describe_bytes(cap)} cap"
     return (
@@ -23,6 +24,7 @@ def headline(plan: "Plan") -> str:
 
 
 def summary(plan: "Plan") -> str:
+    """Returns the report that `meshcut plan` prints."""
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [headline(plan)],
@@ -37,6 +39,7 @@ def summary(plan: "Plan") -> str:
 
 
 def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Sequence[str]) -> Iterator[str]:
+    """Yields two lines for each collective: what it moves, and why."""
     for each, reason in zip(collectives, reasons, strict=True):
         cost = f"{describe_bytes(each.bytes_each_time)} x {each.trips}"
         yield f"  {each.after} = {each.kind}({each.before})  {each.source}  {cost}"
@@ -44,6 +47,8 @@ def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Se
 
 
 def comparison(one: "Plan", other: "Plan") -> str:
+    """Returns a table of two plans' figures, and of the source lines whose traffic differs most."""
+
     def row(name: str, first: int, second: int, counted: bool = False) -> str:
         cells = [f"{figure:,}" if counted else describe_bytes(figure) for figure in (first, second)]
         return f"  {name:<32}{cells[0]:>12}{cells[1]:>12}" + (f"{second / first:>9.2f}x" if first else "")
@@ -63,6 +68,7 @@ def comparison(one: "Plan", other: "Plan") -> str:
 
 
 def describe_seconds(seconds: float) -> str:
+    """Writes a duration in seconds or milliseconds."""
     return f"{seconds:,.2f} s" if seconds >= 0.1 else f"{seconds * 1e3:.2g} ms"
 
 

@@ -1,14 +1,21 @@
-"""Who sends what to whom in a Transfer. Pure geometry, for all devices at once.
+"""Works out who sends what to whom in a Transfer. It is pure geometry, computed for all devices at once with NumPy.
 
-What the devices want is cut into pieces. Each piece lies in one source block, and has one owner, which is the
-first device to hold its final value. Every transfer then takes the same three phases, each of zero or more rounds:
+The blocks that devices want are cut into *pieces*, each of which lies inside one source block. A piece has a *sender*,
+which holds it at the start, and one *receiver*, which is the first device to hold its final value. For example, moving
+12 elements from 2 shards to 3 takes four pieces:
 
-    combine   devices that hold terms of a piece add them up, a few parts of the mesh in each round
-    fetch     each owner takes its pieces from their holders, and adds up the terms that remain
-    spread    owners pass pieces on to the replicas that want them too, a few parts in each round
+    source        [0 1 2 3   4 5][6 7   8 9 10 11]
+    pieces        [0 1 2 3] [4 5][6 7] [8 9 10 11]
+    destination   [0 1 2 3] [4 5  6 7] [8 9 10 11]
 
-An all-to-all is a fetch alone. An all-reduce over 64 devices combines among 8, fetches from 8, and spreads to 8
-twice. Rounds only change the path, and add no bytes. Padding belongs to no piece.
+Every transfer then takes the same three phases, each of zero or more rounds:
+
+    reduce      devices that hold terms of a piece add them up, along a few sub-axes in each round
+    exchange    each receiver takes its pieces from their senders, and adds up the terms that remain
+    broadcast   receivers pass pieces on to the replicas that want them too, along a few sub-axes in each round
+
+An all-to-all is an exchange alone. An all-reduce over 64 devices reduces among 8, exchanges among 8, and broadcasts
+among 8 twice. Rounds change only the path, and add no bytes. Padding belongs to no piece.
 """
 
 import math
@@ -29,37 +36,44 @@ Ints = NDArray[np.int64]
 SMALL_RADIX, LARGE_RADIX = 8, 16
 """The most devices that meet in one round. Small messages are not worth many connections."""
 LARGE_MESSAGE_ELEMENTS = 1 << 14
+"""The size from which a message counts as large."""
 
 
 @dataclass(frozen=True)
-class Route:
-    """The parts that each round works along. It depends only on the plan, and fixes the order of reductions."""
+class Phases:
+    """The sub-axes that each round works along. They depend only on the plan, and fix the order of additions."""
 
-    combine: tuple[SubAxes, ...]
-    fetch_terms: SubAxes
-    """The reduced parts that are left for the fetch."""
-    spread: tuple[SubAxes, ...]
+    reduce: tuple[SubAxes, ...]
+    """The sub-axes of each round of the reduce phase."""
+    exchange_terms: SubAxes
+    """The reduced sub-axes that are left for the exchange to add up."""
+    broadcast: tuple[SubAxes, ...]
+    """The sub-axes of each round of the broadcast phase."""
     cut: frozenset[SubAxis] = frozenset()
-    """Along these of the spread's parts, every replica owns an equal share of each piece."""
+    """The broadcast's sub-axes along which each piece is cut into equal portions, one for each replica to receive."""
 
     @property
-    def spread_sub_axes(self) -> SubAxes:
-        """Those of the first round come last, so that what it collects is adjacent."""
-        return tuple(sub_axis for sub_axes in reversed(self.spread) for sub_axis in sub_axes)
+    def broadcast_sub_axes(self) -> SubAxes:
+        """All the broadcast's sub-axes. The first round's come last, so that what it collects is adjacent."""
+        return tuple(sub_axis for sub_axes in reversed(self.broadcast) for sub_axis in sub_axes)
 
     @property
     def followed(self) -> SubAxes:
-        """Along the spread's other parts, a piece's owner agrees with its holder."""
-        return tuple(sub_axis for sub_axis in self.spread_sub_axes if sub_axis not in self.cut)
+        """The broadcast's sub-axes that are not cut. Along these, a piece's receiver agrees with its sender."""
+        return tuple(sub_axis for sub_axis in self.broadcast_sub_axes if sub_axis not in self.cut)
 
 
 @dataclass(frozen=True)
 class Pieces:
-    """One row for each piece: `count` elements of a box, from its `first` in row-major order. None is empty."""
+    """A table with one row for each piece.
 
-    owner: Ints
-    holder: Ints
-    """Of the devices that hold its terms, the one that agrees with the owner along the reduced parts."""
+    A piece is `count` consecutive elements, in row-major order from `first`, of the box that begins at `start` and has
+    the shape `extent`. No piece is empty.
+    """
+
+    receiver: Ints
+    sender: Ints
+    """The device that holds the piece. If several hold terms, it agrees with the receiver along those sub-axes."""
     start: Ints
     extent: Ints
     first: Ints
@@ -69,79 +83,81 @@ class Pieces:
         return Pieces(*(column[rows] for column in vars(self).values()))
 
 
-def route(transfer: Transfer, mesh: Mesh, target: Target) -> Route:
-    """Reduces inside machines first and spreads inside them last, so that data crosses each slow link once."""
+def phases_of(transfer: Transfer, mesh: Mesh, target: Target) -> Phases:
+    """Reduces inside machines first and broadcasts inside them last, so that data crosses each slow link once."""
     followed, cut = _replica_sub_axes(transfer)
     inside = target.inside_sub_axes(mesh)
     message = math.prod(transfer.source_shape) // num_shards(transfer.reduced)
     radix = LARGE_RADIX if message >= LARGE_MESSAGE_ELEMENTS else SMALL_RADIX
-    spread = _rounds([*followed, *cut], inside, radix)[::-1]
+    broadcast = _rounds([*followed, *cut], inside, radix)[::-1]
     if transfer.reduced:
-        *combine, fetch_terms = _rounds(list(transfer.reduced), inside, radix)
-        return Route(tuple(combine), fetch_terms, spread, frozenset(cut))
+        *reduce, exchange_terms = _rounds(list(transfer.reduced), inside, radix)
+        return Phases(tuple(reduce), exchange_terms, broadcast, frozenset(cut))
     if not cut and not any(transfer.windows) and all(sub_axis in followed for sub_axis in _moved(transfer)):
-        spread = spread[1:]  # The fetch would be a local copy, so it does the first round's work instead.
-    return Route((), (), spread, frozenset(cut))
+        broadcast = broadcast[1:]  # The exchange would be a local copy, so it does the first round's work instead.
+    return Phases((), (), broadcast, frozenset(cut))
 
 
-def pieces(transfer: Transfer, mesh: Mesh, way: Route) -> Pieces:
-    """Each device takes what it holds from itself, and the rest from replicas chosen to share the work."""
-    return _pieces(transfer, mesh, way, _overlaps(transfer, way))
+def pieces(transfer: Transfer, mesh: Mesh, phases: Phases) -> Pieces:
+    """Lists all pieces. A device takes what it can from itself, and the rest from replicas that share the sending."""
+    return _pieces(transfer, mesh, phases, _overlaps(transfer, phases))
 
 
-def pieces_held(transfer: Transfer, mesh: Mesh, way: Route, device: int) -> Pieces:
-    """Those of `pieces` that `device` supplies a term of, without listing the others."""
-    tables = zip(_overlaps(transfer, way), transfer.source.dims, strict=True)
+def pieces_held(transfer: Transfer, mesh: Mesh, phases: Phases, device: int) -> Pieces:
+    """Lists only the pieces of which `device` holds a term, which is much quicker than listing all."""
+    tables = zip(_overlaps(transfer, phases), transfer.source.dims, strict=True)
     near = [table[block_index(sub_axes, table[:, 1]) == block_index(sub_axes, device)] for table, sub_axes in tables]
-    found = _pieces(transfer, mesh, way, near)
-    return found[agree(transfer.reduced, found.holder, device)]
+    found = _pieces(transfer, mesh, phases, near)
+    return found[agree(transfer.reduced, found.sender, device)]
 
 
-def pieces_wanted(transfer: Transfer, mesh: Mesh, way: Route, device: int) -> Pieces:
-    """Those of `pieces` that make up the destination block of `device`, without listing the others."""
-    tables = zip(_overlaps(transfer, way), transfer.destination.dims, strict=True)
+def pieces_wanted(transfer: Transfer, mesh: Mesh, phases: Phases, device: int) -> Pieces:
+    """Lists only the pieces that make up the destination block of `device`."""
+    tables = zip(_overlaps(transfer, phases), transfer.destination.dims, strict=True)
     near = [table[block_index(sub_axes, table[:, 0]) == block_index(sub_axes, device)] for table, sub_axes in tables]
-    found = _pieces(transfer, mesh, way, near)
-    return found[agree(way.spread_sub_axes, found.owner, device)]
+    found = _pieces(transfer, mesh, phases, near)
+    return found[agree(phases.broadcast_sub_axes, found.receiver, device)]
 
 
-def _pieces(transfer: Transfer, mesh: Mesh, way: Route, overlaps: list[Ints]) -> Pieces:
-    """One piece for each choice of an overlap in every dimension, and of a replica of the owner."""
+def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]) -> Pieces:
+    """Makes one piece for each choice of an overlap in every dimension, and of a replica to receive it."""
     source_sub_axes = transfer.source.split_sub_axes
-    decided = {*transfer.destination.split_sub_axes, *way.followed}
+    decided = {*transfer.destination.split_sub_axes, *phases.followed}
     free = tuple(sub_axis for sub_axis in mesh.sub_axes if sub_axis not in decided)
     choices = [*(len(table) for table in overlaps), num_shards(free)]
     *picks, replica = np.indices(choices).reshape(len(choices), math.prod(choices))
     table = np.zeros((len(replica), len(overlaps), 4), np.int64)
     for dim, pick in enumerate(picks):
         table[:, dim] = overlaps[dim][pick]
-    owner = table[..., 0].sum(axis=1) + offsets(free)[replica]
-    holder = table[..., 1].sum(axis=1) + without(source_sub_axes, owner)
+    receiver = table[..., 0].sum(axis=1) + offsets(free)[replica]
+    sender = table[..., 1].sum(axis=1) + without(source_sub_axes, receiver)
     extent = table[..., 3]
 
-    sharing = tuple(sub_axis for sub_axis in way.spread_sub_axes if sub_axis in way.cut)
+    dividing = tuple(sub_axis for sub_axis in phases.broadcast_sub_axes if sub_axis in phases.cut)
     size = extent.prod(axis=1)
-    share = ceil_div(size, num_shards(sharing))
-    first = block_index(sharing, owner) * share
-    count = np.minimum(share, size - first)
-    return Pieces(owner, _balance(transfer, owner, holder), table[..., 2], extent, first, count)[count > 0]
+    portion = ceil_div(size, num_shards(dividing))
+    first = block_index(dividing, receiver) * portion
+    count = np.minimum(portion, size - first)
+    return Pieces(receiver, _balanced_senders(transfer, receiver, sender), table[..., 2], extent, first, count)[
+        count > 0
+    ]
 
 
 @lru_cache(maxsize=2048)
 def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> Ints:
-    """How many elements each device sends to others. The native transport sends exactly this."""
+    """Returns how many elements each device sends to others. The CPU backend's transport sends exactly this."""
     if _is_even_all_to_all(transfer):
         # A device keeps where its two blocks meet.
         kept = math.prod(map(min, transfer.source_shape, transfer.destination_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
-    way = route(transfer, mesh, target)
-    flow = pieces(transfer, mesh, way)
+    phases = phases_of(transfer, mesh, target)
+    moving = pieces(transfer, mesh, phases)
     devices = np.arange(mesh.size)
-    # Whatever the rounds, each device passes on its term of a piece once, unless it is the owner.
-    terms = _totals(without(transfer.reduced, flow.holder), flow.count, mesh)[without(transfer.reduced, devices)]
-    sent = terms - _totals(flow.owner, flow.count * (flow.owner == flow.holder), mesh)
-    held = _totals(flow.owner, flow.count, mesh)
-    for sub_axes in way.spread:
+    # Whatever the rounds, each device passes on its term of a piece once, unless it is the receiver.
+    terms = _totals(without(transfer.reduced, moving.sender), moving.count, mesh)[without(transfer.reduced, devices)]
+    sent = terms - _totals(moving.receiver, moving.count * (moving.receiver == moving.sender), mesh)
+    held = _totals(moving.receiver, moving.count, mesh)
+    for sub_axes in phases.broadcast:
         sent += held * (num_shards(sub_axes) - 1)
         held = _totals(without(sub_axes, devices), held, mesh)[without(sub_axes, devices)]
     sent.flags.writeable = False
@@ -150,43 +166,43 @@ def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> 
 
 @lru_cache(maxsize=1024)
 def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
-    """Room that any device needs for half-combined pieces, besides its source and destination blocks."""
-    way = route(transfer, mesh, target)
-    if not way.combine:
+    """Returns the room that a device needs for partly reduced pieces, besides its source and destination blocks."""
+    phases = phases_of(transfer, mesh, target)
+    if not phases.reduce:
         return 0
-    flow = pieces(transfer, mesh, way)
+    moving = pieces(transfer, mesh, phases)
     remaining, total = transfer.reduced, 0
-    for sub_axes in way.combine:
+    for sub_axes in phases.reduce:
         remaining = tuple(sub_axis for sub_axis in remaining if sub_axis not in sub_axes)
-        total += int(_totals(without(remaining, flow.holder), flow.count, mesh).max())
+        total += int(_totals(without(remaining, moving.sender), moving.count, mesh).max())
     return total
 
 
-def crossed_sub_axes(transfer: Transfer, mesh: Mesh, way: Route) -> SubAxes:
-    """Those along which the holder of some piece differs from its owner."""
+def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
+    """Returns the sub-axes along which the sender of some piece differs from its receiver."""
     if _is_even_all_to_all(transfer):
         return _moved(transfer)
-    flow = pieces(transfer, mesh, way)
+    moving = pieces(transfer, mesh, phases)
     return tuple(
         sub_axis
         for sub_axis in mesh.sub_axes
-        if np.any(sub_axis.coordinate(flow.owner) != sub_axis.coordinate(flow.holder))
+        if np.any(sub_axis.coordinate(moving.receiver) != sub_axis.coordinate(moving.sender))
     )
 
 
 def _is_even_all_to_all(transfer: Transfer) -> bool:
-    """The one common case with too many pieces to list."""
+    """Recognises the one common case that has too many pieces to list."""
     ends = (transfer.source, transfer.destination)
     return transfer.kind is Kind.ALL_TO_ALL and all(sharding.is_even(transfer.shape) for sharding in ends)
 
 
 def active_sub_axes(transfer: Transfer) -> SubAxes:
-    """The source's parts along which data moves."""
+    """Returns the source's sub-axes along which data moves."""
     return (*_moved(transfer), *transfer.reduced)
 
 
 def offsets(sub_axes: SubAxes) -> Ints:
-    """What each block index of `sub_axes` adds to a device's number."""
+    """Returns what each block index along `sub_axes` adds to a device's number."""
     result = np.zeros(1, np.int64)
     for sub_axis in sub_axes:
         result = np.add.outer(result, np.arange(sub_axis.size) * sub_axis.stride).ravel()
@@ -194,29 +210,30 @@ def offsets(sub_axes: SubAxes) -> Ints:
 
 
 def without(sub_axes: SubAxes, device: Any) -> Any:
-    """`device` with its coordinates along `sub_axes` set to zero: the first of its group."""
+    """Returns the first device of the group that `device` forms along `sub_axes`, where those coordinates are zero."""
     return device - sum(sub_axis.coordinate(device) * sub_axis.stride for sub_axis in sub_axes)
 
 
 def agree(except_along: SubAxes, devices: Ints, device: int) -> NDArray[np.bool_]:
+    """Returns which of `devices` have the same coordinates as `device`, except along the given sub-axes."""
     return without(except_along, devices) == without(except_along, device)
 
 
 def _totals(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
+    """Adds up amounts by device."""
     totals = np.zeros(mesh.size, np.int64)
     np.add.at(totals, devices, amounts)
     return totals
 
 
-def _overlaps(transfer: Transfer, way: Route) -> list[Ints]:
-    return [_overlaps_along(transfer, dim, way.followed) for dim in range(len(transfer.shape))]
+def _overlaps(transfer: Transfer, phases: Phases) -> list[Ints]:
+    return [_overlaps_along(transfer, dim, phases.followed) for dim in range(len(transfer.shape))]
 
 
 def _overlaps_along(transfer: Transfer, dim: int, followed: SubAxes) -> Ints:
-    """Rows of (owner, holder, start, extent) for each window and source block that meet along one dimension.
+    """Returns a row (receiver, sender, start, extent) wherever a wanted window meets a source block along `dim`.
 
-    The first two are this dimension's contribution to a device's number. Along `followed`, the owner is
-    the one that agrees with the holder.
+    The first two columns are this dimension's contribution to the two devices' numbers.
     """
     window, size, block = transfer.destination_window(dim), transfer.shape[dim], max(transfer.source_shape[dim], 1)
     starts = np.array(window.starts, np.int64)
@@ -226,21 +243,23 @@ def _overlaps_along(transfer: Transfer, dim: int, followed: SubAxes) -> Ints:
     held = low[wanted] // block + np.arange(len(wanted)) - (np.cumsum(blocks_met) - blocks_met)[wanted]
     start = np.maximum(low[wanted], held * block)
     stop = np.minimum(high[wanted], (held + 1) * block)
-    holder = offsets(transfer.source.dims[dim])[held]
-    owner = offsets(transfer.destination.dims[dim])[wanted] + holder - without(followed, holder)
-    return np.stack([owner, holder, start, stop - start], axis=1)
+    sender = offsets(transfer.source.dims[dim])[held]
+    receiver = offsets(transfer.destination.dims[dim])[wanted] + sender - without(followed, sender)
+    return np.stack([receiver, sender, start, stop - start], axis=1)
 
 
 def _replica_sub_axes(transfer: Transfer) -> tuple[list[SubAxis], list[SubAxis]]:
-    """The parts along which devices want the same data and would each have to fetch it: (followed, cut).
+    """Divides the sub-axes along which devices want the same data into (followed, cut).
 
-    Along a followed part, a piece's owner is the replica that agrees with its holder. That shares the work only if
-    a window has blocks from every coordinate of the part. Otherwise pieces are cut, unless they are too small.
+    Such replicas should each receive a share of the data, and then broadcast it. In an all-gather that happens by
+    itself if each piece is received by the replica that already holds it: the receiver *follows* the sender. That
+    shares the work only if the wanted window spans blocks from every coordinate of the sub-axis. Otherwise each piece
+    is *cut* into equal portions, unless it is too small for that to matter.
     """
     split = transfer.destination.split_sub_axes
     followed: list[SubAxis] = []
     cut = [sub_axis for sub_axis in transfer.reduced if sub_axis not in split]
-    if _rotation(transfer)[0]:
+    if _contended(transfer)[0]:
         return followed, cut
     small = math.prod(transfer.destination_shape) < LARGE_MESSAGE_ELEMENTS
     for sub_axes, block, window in zip(
@@ -254,7 +273,7 @@ def _replica_sub_axes(transfer: Transfer) -> tuple[list[SubAxis], list[SubAxis]]
 
 
 def _moved(transfer: Transfer) -> SubAxes:
-    """The source's parts that do not keep their place in the destination."""
+    """Returns the source's sub-axes that do not keep their place in the destination."""
 
     def places(sharding: Sharding) -> list[tuple[SubAxis, int, int]]:
         dims = enumerate(sharding.dims)
@@ -268,11 +287,12 @@ def _moved(transfer: Transfer) -> SubAxes:
     return tuple(place[0] for place in places(transfer.source) if place not in kept)
 
 
-def _rotation(transfer: Transfer) -> tuple[SubAxes, SubAxes]:
-    """Replica parts of the source that decide which block a device wants, and the source parts that they displace.
+def _contended(transfer: Transfer) -> tuple[SubAxes, SubAxes]:
+    """Finds the case in which all who want one block would ask the same replica for it.
 
-    From [n/x] to [n/y], everyone who wants block i has y = i. Asking the nearest replica would leave all the
-    sending to device (i, i). Both are empty where that cannot happen.
+    From [n/x] to [n/y], everyone who wants block i has y = i. Asking the nearest replica would leave all the sending to
+    device (i, i). Returns the sub-axes that decide which block a device wants (y), and those that they displace (x).
+    Both are empty if that cannot happen.
     """
     taken, moved = {*transfer.source.split_sub_axes, *transfer.source.partial}, _moved(transfer)
     deciding: SubAxes = ()
@@ -285,25 +305,25 @@ def _rotation(transfer: Transfer) -> tuple[SubAxes, SubAxes]:
     return deciding, displaced
 
 
-def _balance(transfer: Transfer, owner: Ints, holder: Ints) -> Ints:
-    """Sends the devices that want one block to different replicas of it. Its holders keep their own."""
-    deciding, displaced = _rotation(transfer)
-    turn = block_index(displaced, owner) - block_index(displaced, holder)
-    return without(deciding, holder) + offsets(deciding)[(block_index(deciding, owner) + turn) % num_shards(deciding)]
+def _balanced_senders(transfer: Transfer, receiver: Ints, sender: Ints) -> Ints:
+    """Spreads the devices that want one block over its replicas. A device that holds it keeps its own."""
+    deciding, displaced = _contended(transfer)
+    turn = block_index(displaced, receiver) - block_index(displaced, sender)
+    return (
+        without(deciding, sender) + offsets(deciding)[(block_index(deciding, receiver) + turn) % num_shards(deciding)]
+    )
 
 
 def _rounds(sub_axes: list[SubAxis], inside: SubAxes, radix: int) -> tuple[SubAxes, ...]:
-    """Groups parts into rounds: first those inside a machine, then those between machines."""
+    """Groups sub-axes into rounds: first those inside a machine, and then those between machines."""
     ordered = sorted(sub_axes, reverse=True)
-    near, far = (
-        [sub_axis for sub_axis in ordered if sub_axis in inside],
-        [sub_axis for sub_axis in ordered if sub_axis not in inside],
-    )
+    near = [sub_axis for sub_axis in ordered if sub_axis in inside]
+    far = [sub_axis for sub_axis in ordered if sub_axis not in inside]
     return _even_groups(near, radix) + _even_groups(far, radix)
 
 
 def _even_groups(sub_axes: list[SubAxis], radix: int) -> tuple[SubAxes, ...]:
-    """The fewest groups that `radix` allows, as even as can be: 16 is 4 x 4, not 8 x 2."""
+    """Returns the fewest groups that `radix` allows, as even as possible: 16 becomes 4 x 4, and not 8 x 2."""
     return min((_groups(sub_axes, limit) for limit in range(2, radix + 1)), key=len)
 
 

@@ -1,8 +1,12 @@
-"""A named grid of devices, cut into prime-sized parts.
+"""Defines the device mesh, and the prime-sized sub-axes that its axes are cut into.
 
-Users name whole axes. The compiler only ever sees their parts, so "half of `model`" needs no special case:
+Users name whole axes, but the compiler sees only sub-axes, so using half of an axis needs no special case. The mesh
+data=3,model=4 has three of them, and each is one digit of the device number:
 
-    Mesh.of({"data": 3, "model": 4}).sub_axes      # data, model:hi2, model:lo2
+    device        0  1  2  3  4  5  6  7  8  9 10 11
+    data          0  0  0  0  1  1  1  1  2  2  2  2
+    model:hi2     0  0  1  1  0  0  1  1  0  0  1  1
+    model:lo2     0  1  0  1  0  1  0  1  0  1  0  1
 """
 
 import math
@@ -17,16 +21,18 @@ MOST_DEVICES = 1 << 16
 
 
 class SubAxis(NamedTuple):
-    """One prime digit of the device number. Devices are numbered in row-major order of the mesh."""
+    """A prime factor of a mesh axis. Devices are numbered in row-major order, and this is one digit of that number."""
 
     stride: int
+    """The difference between the numbers of two devices that are neighbours along the sub-axis."""
     size: int
     axis: str
+    """The name of the axis that it belongs to. The next two fields are the stride and size of that whole axis."""
     axis_stride: int
     axis_size: int
 
     def coordinate(self, device: Any) -> Any:
-        """`device` may be an integer, a NumPy array or a traced JAX value."""
+        """Returns a device's position along the sub-axis. `device` may be an integer, an array or a JAX tracer."""
         return device // self.stride % self.size
 
 
@@ -34,17 +40,17 @@ SubAxes = tuple[SubAxis, ...]
 
 
 def num_shards(sub_axes: Iterable[SubAxis]) -> int:
-    """How many blocks these parts cut a dimension into."""
+    """Returns how many blocks these sub-axes cut a dimension into."""
     return math.prod(sub_axis.size for sub_axis in sub_axes)
 
 
 def ceil_div(size: Any, count: int) -> Any:
-    """`size` may be an integer, a NumPy array or a traced JAX value."""
+    """Divides and rounds up. `size` may be an integer, an array or a JAX tracer."""
     return -(-size // count)
 
 
 def block_index(sub_axes: Iterable[SubAxis], device: Any) -> Any:
-    """Which of those blocks `device` holds. The first part is the most significant."""
+    """Returns which block `device` holds of a dimension that these sub-axes split, most significant first."""
     runs = _runs(sub_axes)
     # Out of order, shifts would look to LLVM like a reversal of bits, for which it uses an instruction that few have.
     coordinate = _coordinate_by_shifts if runs == sorted(runs, reverse=True) else SubAxis.coordinate
@@ -55,7 +61,7 @@ def block_index(sub_axes: Iterable[SubAxis], device: Any) -> Any:
 
 
 def _coordinate_by_shifts(sub_axis: SubAxis, device: Any) -> Any:
-    """XLA copies index arithmetic into every kernel that uses it, and a signed // or % is a dozen instructions."""
+    """Computes `coordinate` with shifts and masks, because XLA copies this arithmetic into many kernels."""
     above = (
         device >> (sub_axis.stride.bit_length() - 1) if sub_axis.stride.bit_count() == 1 else device // sub_axis.stride
     )
@@ -63,7 +69,7 @@ def _coordinate_by_shifts(sub_axis: SubAxis, device: Any) -> Any:
 
 
 def describe_sub_axes(sub_axes: Iterable[SubAxis]) -> str:
-    """Names parts as users do, joining neighbours: "data,model:hi2"."""
+    """Names sub-axes for users, joining adjacent ones: "data,model:hi2"."""
     return _describe_sub_axes(tuple(sub_axes))
 
 
@@ -73,7 +79,7 @@ def _describe_sub_axes(sub_axes: SubAxes) -> str:
 
 
 def _runs(sub_axes: Iterable[SubAxis]) -> list[SubAxis]:
-    """Joins neighbouring digits of one axis into a larger digit."""
+    """Joins adjacent sub-axes of one axis into larger ones, which are no longer prime."""
     runs: list[SubAxis] = []
     for sub_axis in sub_axes:
         if runs and runs[-1].axis == sub_axis.axis and runs[-1].stride == sub_axis.stride * sub_axis.size:
@@ -96,10 +102,13 @@ def _describe_run(run: SubAxis) -> str:
 
 @dataclass(frozen=True)
 class Mesh:
+    """A grid of devices with named axes."""
+
     axes: tuple[tuple[str, int], ...]
 
     @staticmethod
     def of(sizes: Mapping[str, int]) -> "Mesh":
+        """Makes a mesh from axis names and sizes, which it validates."""
         for name, size in sizes.items():
             if not isinstance(name, str) or not name or int(size) != size or size < 1:
                 raise BadInput(f"Mesh axis {name!r} has size {size!r}. Give each axis a name and a size of 1 or more.")
@@ -117,10 +126,11 @@ class Mesh:
 
     @property
     def sub_axes(self) -> SubAxes:
-        """Most significant first. An axis of size 1 has none."""
+        """All the sub-axes, most significant first. An axis of size 1 has none."""
         return _sub_axes(self.axes)
 
     def sub_axes_of(self, axis: str) -> SubAxes:
+        """Returns the sub-axes that make up one axis."""
         return tuple(sub_axis for sub_axis in self.sub_axes if sub_axis.axis == axis)
 
     def __str__(self) -> str:
@@ -139,7 +149,7 @@ def _sub_axes(axes: tuple[tuple[str, int], ...]) -> SubAxes:
 
 
 def prime_factors(n: int) -> list[int]:
-    """In increasing order, with repeats."""
+    """Returns the prime factors of `n` in increasing order, with repeats."""
     factors, prime = [], 2
     while n > 1:
         if n % prime == 0:

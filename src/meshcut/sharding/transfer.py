@@ -1,4 +1,4 @@
-"""One movement of an array between devices. Every collective is a special case of it."""
+"""Defines a transfer, which is one movement of an array between devices. Every collective is a special case of it."""
 
 import enum
 from dataclasses import dataclass
@@ -8,6 +8,8 @@ from meshcut.sharding.sharding import Sharding
 
 
 class Kind(enum.Enum):
+    """The classic collective that a transfer amounts to. SLICE sends nothing, and EXCHANGE is the general case."""
+
     SLICE = "slice"
     ALL_GATHER = "all_gather"
     REDUCE_SCATTER = "reduce_scatter"
@@ -19,9 +21,9 @@ class Kind(enum.Enum):
 
 @dataclass(frozen=True)
 class Window:
-    """Along one dimension, block i wants the positions from starts[i] up to starts[i] + size.
+    """The range that each block wants along one dimension: block i wants `size` positions from `starts[i]`.
 
-    Windows may overlap (halos) and may reach outside the array, where they hold padding.
+    Windows may overlap, as halos do, and may reach outside the array, where they hold padding.
     """
 
     starts: tuple[int, ...]
@@ -35,11 +37,10 @@ class Window:
 
 @dataclass(frozen=True)
 class Transfer:
-    """Each device holds its `source` block, and ends with its `destination` block.
+    """A movement in which each device starts with its `source` block and ends with its `destination` block.
 
-    Terms along parts that are partial only in the source are combined on the way. SubAxes that are partial
-    in both stay apart: data moves only between devices that agree on them. No part is partial only in
-    the destination.
+    Terms along sub-axes that are partial only in the source are combined on the way. Those that are partial in both
+    stay apart: data moves only between devices that agree along them. No sub-axis is partial only in the destination.
     """
 
     shape: tuple[int, ...]
@@ -53,17 +54,21 @@ class Transfer:
 
     @property
     def reduced(self) -> SubAxes:
+        """The sub-axes along which terms are combined."""
         return tuple(sub_axis for sub_axis in self.source.partial if sub_axis not in self.destination.partial)
 
     @property
     def source_shape(self) -> tuple[int, ...]:
+        """The shape of a device's block before the transfer."""
         return self.source.block_shape(self.shape)
 
     @property
     def destination_shape(self) -> tuple[int, ...]:
+        """The shape of a device's block after the transfer."""
         return tuple(self.destination_window(dim).size for dim in range(len(self.shape)))
 
     def destination_window(self, dim: int) -> Window:
+        """Returns what each block wants along one dimension: its window if it has one, or else its regular share."""
         if self.windows and (window := self.windows[dim]):
             return window
         count = num_shards(self.destination.dims[dim])
@@ -72,7 +77,7 @@ class Transfer:
 
     @property
     def kind(self) -> Kind:
-        """The classic collective that does this, or EXCHANGE where there is none."""
+        """The classic collective that does this, or EXCHANGE if there is none."""
         dims = zip(self.shape, self.source.dims, self.destination.dims, strict=True)
         changes = [(size, old, new) for size, old, new in dims if old != new]
         if any(self.windows):
@@ -95,7 +100,7 @@ class Transfer:
 
 
 def _nests(size: int, one: SubAxes, other: SubAxes) -> bool:
-    """Whether each coarse block is exactly a run of fine blocks. Ten on 2x2 is not: 5,5 against 3,3,3,1."""
+    """Returns whether each coarse block is exactly a run of fine ones. Ten elements on 2x2 fail: 5,5 and 3,3,3,1."""
     coarse, fine = sorted((one, other), key=len)
     if fine[: len(coarse)] != coarse:
         return False

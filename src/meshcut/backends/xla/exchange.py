@@ -35,17 +35,20 @@ def _exchange(primitives: Primitives, transfer: Transfer, rank: jax.Array, block
     result = lax.full(transfer.destination_shape, 0, block.dtype)
     source_starts = _starts(Transfer(transfer.shape, transfer.source, transfer.source), mesh)
     target_starts = _starts(transfer, mesh)
-    for pieces in _rounds(collective_plan.pieces(transfer, mesh, collective_plan.Route((), (), ())), mesh):
-        sender, receiver = _Table(pieces.holder, mesh, rank), _Table(pieces.owner, mesh, rank)
+    for pieces in _rounds(collective_plan.pieces(transfer, mesh, collective_plan.Phases((), (), ())), mesh):
+        sender, receiver = _Table(pieces.sender, mesh, rank), _Table(pieces.receiver, mesh, rank)
         shape = pieces.extent.max(axis=0)
         # A message starts early where it would run off the end of a block, so its piece may sit further in.
-        in_source, in_target = pieces.start - source_starts[pieces.holder], pieces.start - target_starts[pieces.owner]
+        in_source, in_target = (
+            pieces.start - source_starts[pieces.sender],
+            pieces.start - target_starts[pieces.receiver],
+        )
         read_at, write_at = np.minimum(in_source, block.shape - shape), np.minimum(in_target, result.shape - shape)
         first = in_target - write_at
 
         message = lax.dynamic_slice(block, sender.row(read_at), shape.tolist(), allow_negative_indices=False)
-        if (pieces.holder != pieces.owner).any():
-            pairs = list(zip(pieces.holder.tolist(), pieces.owner.tolist(), strict=True))
+        if (pieces.sender != pieces.receiver).any():
+            pairs = list(zip(pieces.sender.tolist(), pieces.receiver.tolist(), strict=True))
             message = primitives.permute(message, pairs)
         message = _rotated(message, (in_source - read_at - first) % shape, receiver)
         result = _written(result, message, receiver.row(write_at), first, pieces.extent, receiver)
@@ -108,12 +111,12 @@ def _rounds(pieces: collective_plan.Pieces, mesh: Mesh) -> list[collective_plan.
     """Puts each piece in the first round in which its sender and its receiver are free. Local pieces get their own."""
     sending, receiving = [1] * mesh.size, [1] * mesh.size  # For each device, a bit for each round that is taken.
     rows: dict[int, list[int]] = defaultdict(list)
-    for row in np.argsort((pieces.owner - pieces.holder) % mesh.size, kind="stable").tolist():
-        holder, owner = pieces.holder[row], pieces.owner[row]
-        taken = sending[holder] | receiving[owner]
-        free = 1 if holder == owner else ~taken & (taken + 1)
-        sending[holder] |= free
-        receiving[owner] |= free
+    for row in np.argsort((pieces.receiver - pieces.sender) % mesh.size, kind="stable").tolist():
+        from_device, to_device = pieces.sender[row], pieces.receiver[row]
+        taken = sending[from_device] | receiving[to_device]
+        free = 1 if from_device == to_device else ~taken & (taken + 1)
+        sending[from_device] |= free
+        receiving[to_device] |= free
         rows[free].append(row)
     return [pieces[np.array(chosen)] for _, chosen in sorted(rows.items())]
 

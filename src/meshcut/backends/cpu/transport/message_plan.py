@@ -156,9 +156,9 @@ def _useful_channel_bytes(buckets: Iterable[Bucket]) -> int:
 
 def _peer_sub_axes(transfer: Transfer, mesh: Mesh, target: Target) -> list[SubAxes]:
     """Returns, for each round, the sub-axes along which a device can differ from its peers."""
-    phases = collective_plan.route(transfer, mesh, target)
+    phases = collective_plan.phases_of(transfer, mesh, target)
     crossed = collective_plan.crossed_sub_axes(transfer, mesh, phases)
-    return [*phases.combine, tuple(sorted({*crossed, *phases.fetch_terms}, reverse=True)), *phases.spread]
+    return [*phases.reduce, tuple(sorted({*crossed, *phases.exchange_terms}, reverse=True)), *phases.broadcast]
 
 
 def _scratch_starts(bucket: Bucket, mesh: Mesh, target: Target) -> list[int]:
@@ -210,29 +210,29 @@ class _MovePlanner:
     def __init__(self, move: Move, mesh: Mesh, target: Target, rank: int, buffers: _Buffers):
         self.move, self.rank, self.buffers = move, rank, buffers
         self.transfer = transfer = move.transfer
-        self.route = collective_plan.route(transfer, mesh, target)
-        self.wanted = collective_plan.pieces_wanted(transfer, mesh, self.route, rank)
+        self.phases = collective_plan.phases_of(transfer, mesh, target)
+        self.wanted = collective_plan.pieces_wanted(transfer, mesh, self.phases, rank)
         self.destination_origin = _destination_origin(transfer, rank)
 
         # The pieces that this device still has a term of, and where the terms are. Each combining round replaces both.
-        self.held = collective_plan.pieces_held(transfer, mesh, self.route, rank)
+        self.held = collective_plan.pieces_held(transfer, mesh, self.phases, rank)
         source_origin = [start for start, _ in transfer.source.box(transfer.shape, rank)]
         self.terms = self._in_block(buffers.source, transfer.source_shape, source_origin, self.held)
         self.scratch_used = buffers.scratch_start_bytes // _itemsize(move)
 
     def rounds(self) -> list[Round]:
-        rounds = [self._combine(sub_axes) for sub_axes in self.route.combine]
-        rounds.append(self._fetch())
+        rounds = [self._reduce(sub_axes) for sub_axes in self.phases.reduce]
+        rounds.append(self._exchange())
         collected: SubAxes = ()
-        for sub_axes in self.route.spread:
-            rounds.append(self._spread(sub_axes, collected))
+        for sub_axes in self.phases.broadcast:
+            rounds.append(self._broadcast(sub_axes, collected))
             collected += sub_axes
         return rounds
 
-    def _combine(self, sub_axes: SubAxes) -> Round:
-        """Each member of the group takes over the pieces whose owners agree with it along `sub_axes`."""
+    def _reduce(self, sub_axes: SubAxes) -> Round:
+        """Each member of the group takes over the pieces whose receivers agree with it along `sub_axes`."""
         group, mine = self._group(sub_axes, self.rank), block_index(sub_axes, self.rank)
-        taker = block_index(sub_axes, self.held.owner)
+        taker = block_index(sub_axes, self.held.receiver)
         this_round = Round()
         for index, peer in enumerate(group):
             if index != mine and np.any(taker == index):
@@ -246,26 +246,26 @@ class _MovePlanner:
             )
         return this_round
 
-    def _fetch(self) -> Round:
-        """Each piece goes to its owner, which reduces whatever terms remain."""
+    def _exchange(self) -> Round:
+        """Each piece goes to its receiver, which reduces whatever terms remain."""
         this_round = Round()
-        for row, owner in enumerate(self.held.owner.tolist()):
-            if owner != self.rank:
-                this_round.sends.append(Send(owner, self._terms_of(slice(row, row + 1))))
-        own = self._terms_of(self.held.owner == self.rank)
-        owned = self.wanted[self.wanted.owner == self.rank]
+        for row, receiver in enumerate(self.held.receiver.tolist()):
+            if receiver != self.rank:
+                this_round.sends.append(Send(receiver, self._terms_of(slice(row, row + 1))))
+        own = self._terms_of(self.held.receiver == self.rank)
+        owned = self.wanted[self.wanted.receiver == self.rank]
         destinations = self._in_destination(owned)
-        for row, holder in enumerate(owned.holder.tolist()):
-            terms = [own if peer == self.rank else peer for peer in self._group(self.route.fetch_terms, holder)]
+        for row, sender in enumerate(owned.sender.tolist()):
+            terms = [own if peer == self.rank else peer for peer in self._group(self.phases.exchange_terms, sender)]
             this_round.receives.append(
                 self._receive(destinations._replace(rows=destinations.rows[row : row + 1]), terms)
             )
         return this_round
 
-    def _spread(self, sub_axes: SubAxes, collected: SubAxes) -> Round:
+    def _broadcast(self, sub_axes: SubAxes, collected: SubAxes) -> Round:
         """Each member of the group gives the others all that it has collected so far."""
-        shared = self.wanted[collective_plan.agree(collected + sub_axes, self.wanted.owner, self.rank)]
-        regions, member = self._in_destination(shared), block_index(sub_axes, shared.owner)
+        shared = self.wanted[collective_plan.agree(collected + sub_axes, self.wanted.receiver, self.rank)]
+        regions, member = self._in_destination(shared), block_index(sub_axes, shared.receiver)
         group = self._group(sub_axes, self.rank)
         has = {peer: regions._replace(rows=regions.rows[member == index]) for index, peer in enumerate(group)}
         own = has.pop(self.rank)

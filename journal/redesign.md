@@ -1,0 +1,54 @@
+# The redesign: passes, one search, one estimator, and the field's words
+
+## The problem
+
+A review found three obstacles. The code used private words (crew, scribe, rent, tick). There was no place for a graph
+transformation, and every planned feature is one. And the cost model and the accelerator path were built on the CPU's.
+
+## Order: record, move, then restructure
+
+We first recorded every example's plan as text (`tests/golden`). Then one script did all the moves and the renames that cross
+packages, in a commit with no change of logic (f779030). All 14 golden plans stayed the same, and so did the plan hashes and
+state digests of three runs (decoder on both engines, and moe).
+
+The script missed three things that types could not catch: two attribute names that the C++ transport reads from Python, and a
+file that is started by name. Any real run found them. We also nearly changed the golden text by accident, because the printer
+took an instruction's name from its class.
+
+Names on disk keep their old spelling (`epoch`, `layout`, `links`), and the serialisers map them. A new format would have bought
+nothing but tidiness.
+
+## Control flow
+
+| Option | Why not, or why |
+|---|---|
+| Keep strings, and add helper functions for the index arithmetic | Nothing would stop the next `op.name == "scan"`. |
+| Store a scan's groups as separate lists | Every generic pass would need a case for scans. |
+| **Flat operand lists, with typed views** (`Scan.carries`, `Scan.rewire`) | Generic code stays generic, and a pass never counts positions. |
+
+## Passes
+
+A pass is a frozen struct whose fields are its choices, so storing a plan is storing a list of passes. Before, the plan stored a
+byte budget from which the kept activations were chosen again on replay. That choice now depends on the target's rates, so the
+plan stores the choice itself. When to try a pass is a separate question, answered by a proposer in `compiler/`, because it
+needs solved plans and the passes sit below the planner.
+
+The graph verifier runs after every pass. It is one walk, and we have not seen it in a profile.
+
+## One search
+
+There were four nested retries in four files. Not all of them could go. The solver's local search and the Lagrangian price on
+memory are algorithms, and they stay where they are. What was scattered was the policy: which budget, which rewrites, and when to
+build again. That is now `compiler/search.py`, with the choice of rewrites for one budget in `rewrite_search.py`. Using spare room
+and backing off after a miss turned out to be the same formula with different margins.
+
+## One estimator
+
+The planner and the bucketing pass each had a liveness analysis. We considered passing the planner's figure down and deleting the
+other, but moving a stream earlier needs to compare two orders of one body, which a single number cannot do. So one analysis now
+reads both kinds of code through a small `Dialect`. The executable's own bound is a certificate and not an estimate, and stays in
+the backend.
+
+The old program-level estimate counted a barrier's operands and results twice, so the new one is lower. Bucketing's slack is a
+fraction of it, and the tiny decoder went from 14 collectives to 15. Raising the fraction from 5% to 6% restored that, and took
+`long_context` from 15 to 14.
