@@ -1,10 +1,16 @@
-"""Plays many seeded schedules, or replays one.
+"""Deterministic simulation testing of the control protocol: plays many seeded fault schedules, or replays one.
 
-python -m tests.simulation --schedules 100000
-python -m tests.simulation --replay 1234
+    python -m tests.simulation --schedules 100000
+    python -m tests.simulation --stalls --schedules 10000
+    python -m tests.simulation --replay 1234
+
+The state machines, the commit log and the shard files are the real code. Time, processes, the network and the disks are
+simulated, so a seed decides everything. world.py builds the cluster, schedules.py draws the faults of faults.py, and
+oracle.py checks the promises.
 """
 
 import argparse
+import functools
 import multiprocessing
 import os
 import re
@@ -13,17 +19,19 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from tests.simulation.schedules import draw, play_seed
+from tests.simulation.schedules import STALL_MENU, draw, play_seed, play_stall_seed
 
 BATCH = 50
 
 
 @dataclass
 class Tally:
+    """Totals over many schedules, and the error of each seed that failed."""
+
     counts: Counter = field(default_factory=Counter)
     struck: Counter = field(default_factory=Counter)
     slowest_abort: tuple[float, int] = (0.0, 0)
-    """Its seconds and its seed."""
+    """The slowest abort's duration in seconds, and its seed."""
     failures: dict[int, str] = field(default_factory=dict)
 
     def add(self, other: "Tally") -> None:
@@ -33,11 +41,12 @@ class Tally:
         self.failures |= other.failures
 
 
-def play_batch(seeds: range) -> Tally:
+def play_batch(stalls: bool, seeds: range) -> Tally:
+    """Plays each of these seeds, and returns their totals."""
     tally = Tally(Counter(schedules=len(seeds)))
     for seed in seeds:
         try:
-            report = play_seed(seed)
+            report = play_stall_seed(seed) if stalls else play_seed(seed)
         except Exception as error:
             tally.failures[seed] = f"{type(error).__name__}: {error}"
             continue
@@ -47,10 +56,12 @@ def play_batch(seeds: range) -> Tally:
     return tally
 
 
-def search(seeds: range, jobs: int) -> int:
+def search(seeds: range, jobs: int, stalls: bool) -> int:
+    """Plays the seeds on `jobs` processes, prints a summary, and returns the exit code."""
     total, began_at = Tally(), time.monotonic()
     with multiprocessing.Pool(jobs) as pool:
-        for tally in pool.imap(play_batch, [seeds[at : at + BATCH] for at in range(0, len(seeds), BATCH)]):
+        batches = [seeds[at : at + BATCH] for at in range(0, len(seeds), BATCH)]
+        for tally in pool.imap(functools.partial(play_batch, stalls), batches):
             total.add(tally)
             for seed, failure in tally.failures.items():
                 print(f"seed {seed}: {failure.splitlines()[0]}", file=sys.stderr)
@@ -67,11 +78,12 @@ def search(seeds: range, jobs: int) -> int:
     return 1 if total.failures else 0
 
 
-def replay(seed: int) -> int:
+def replay(seed: int, stalls: bool) -> int:
+    """Plays one seed, and prints its setup and its events."""
     history: list[dict] = []
-    print(draw(seed)[0])
+    print(draw(seed, STALL_MENU if stalls else ())[0])
     try:
-        play_seed(seed, history)
+        (play_stall_seed if stalls else play_seed)(seed, history)
     finally:
         for event in history:
             details = " ".join(f"{key}={value}" for key, value in event.items() if key not in ("time", "event"))
@@ -85,6 +97,9 @@ if __name__ == "__main__":
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED")
+    parser.add_argument("--stalls", action="store_true", help="add stuck disks and hung saving threads")
     arguments = parser.parse_args()
     chosen = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
-    sys.exit(search(chosen, arguments.jobs) if arguments.replay is None else replay(arguments.replay))
+    if arguments.replay is not None:
+        sys.exit(replay(arguments.replay, arguments.stalls))
+    sys.exit(search(chosen, arguments.jobs, arguments.stalls))

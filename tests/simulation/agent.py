@@ -1,4 +1,4 @@
-"""The real Agent, in a stand-in for `meshcut.runtime.services.agent.AgentService`."""
+"""The simulated agent process: the real Agent state machine, with a stand-in for AgentService."""
 
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
@@ -23,6 +23,8 @@ BATCHES_AHEAD = 8
 
 @dataclass(eq=False)
 class Connection:
+    """A simulated TCP connection from an agent to the coordinator with this index."""
+
     agent: "AgentProcess"
     coordinator: CoordinatorProcess
     index: int
@@ -30,6 +32,8 @@ class Connection:
 
 
 class AgentProcess(Process):
+    """Carries out an Agent's effects in the simulated world."""
+
     def __init__(self, machine: "Machine") -> None:
         super().__init__(machine.clock)
         self.machine, self.world = machine, machine.world
@@ -58,7 +62,7 @@ class AgentProcess(Process):
         self.later(self.world.setup.tick_s, self.tick)
 
     def hear(self, connection: Connection, message: m.FromCoordinator | None) -> None:
-        """None is the end of the stream."""
+        """Receives a message from a coordinator. None means that the connection has closed."""
         if self._connections.get(connection.index) is not connection:
             return
         if message is None:

@@ -1,4 +1,7 @@
-"""The simulated job: one number on each rank, which every step mixes with all the others."""
+"""The simulated job and its collectives. Each rank holds one number, and every step mixes it with all the others.
+
+So a step that is skipped, repeated or mixed with another changes every later state.
+"""
 
 import functools
 from dataclasses import dataclass, field
@@ -12,15 +15,18 @@ from tests.checkpoint.support import leaf
 
 
 def initial(rank: int) -> int:
+    """Returns a rank's state at step 0."""
     return rank + 1
 
 
 def advance(own: int, total: int) -> int:
+    """Returns a rank's next state, given its own and the sum of all ranks' states."""
     return (own * 1664525 + total * 22695477 + 1013904223) % 2**32
 
 
 @functools.cache
 def schema(ranks: int) -> checkpoint.Schema:
+    """Returns the schema with which the state is saved."""
     mesh = Mesh.of({"data": ranks})
     return checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data")])
 
@@ -31,6 +37,7 @@ def _states(ranks: int) -> list[list[int]]:
 
 
 def undisturbed(ranks: int, step: int) -> list[int]:
+    """Returns every rank's state after this step, in a run without faults."""
     states = _states(ranks)
     while len(states) <= step:
         total = sum(states[-1])
@@ -40,7 +47,7 @@ def undisturbed(ranks: int, step: int) -> list[int]:
 
 @functools.cache
 def shards(ranks: int, step: int) -> dict[int, int]:
-    """The checksum of each."""
+    """Returns the checksum that each rank's shard of this step must have."""
     return {
         rank: shard_file.encode(schema(ranks).pieces_of(rank), [np.array([value], np.uint32)])[0]
         for rank, value in enumerate(undisturbed(ranks, step))
@@ -49,7 +56,7 @@ def shards(ranks: int, step: int) -> dict[int, int]:
 
 @functools.cache
 def digest(ranks: int, step: int) -> str:
-    """As one device that held the whole state would report it."""
+    """Returns the digest of this step's state, as one device that held all of it would compute it."""
     mesh = Mesh.of({"data": 1})
     whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
     return checkpoint.digest.to_text(
@@ -59,17 +66,19 @@ def digest(ranks: int, step: int) -> str:
 
 @dataclass
 class Collective:
+    """One all-reduce, with the workers that have entered it so far."""
+
     total: int = 0
     workers: list = field(default_factory=list)
     diverged: object = None
-    """A worker that leaves out its message. It gets the others', and they wait for ever."""
+    """A worker that leaves out its message. It receives the others' messages, and they wait for ever."""
 
     def reaches(self, worker) -> bool:
         return self.diverged in (None, worker)
 
 
 class DataPlane:
-    """Stands in for the transport, whose frames carry their generation and whose watchdog finds a silent link."""
+    """The stand-in for the transport. Like the real one, it keeps generations apart and notices a silent link."""
 
     def __init__(self, ranks: int) -> None:
         self._ranks = ranks
@@ -85,7 +94,9 @@ class DataPlane:
             self._announce(collective)
 
     def silence_s(self, worker, joined_at: float) -> float:
-        """Only the machine that is cut off notices, like one whose neighbours have failed too."""
+        """Returns for how long the worker's links have been cut. Only the machine that is cut off notices, which is the
+        worst case.
+        """
         since = next((since for machine, since in self._cuts if machine is worker.machine), None)
         return 0.0 if since is None else worker.kernel.now - max(since, joined_at)
 

@@ -1,6 +1,6 @@
-"""Workers and loaders. A worker has the real lease and writes real shards; its loop follows `trainer.py`.
+"""The simulated workers and batch loaders. A worker has the real lease, writes real shards and follows train_loop.py.
 
-Its engine is a model that never notices a dead peer, so every abort has to come from the protocol.
+Its device never notices a dead peer, so every abort has to come from the protocol.
 """
 
 from collections.abc import Callable
@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut import checkpoint as store
+from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -23,10 +23,12 @@ if TYPE_CHECKING:
 
 
 class GenerationOver(Exception):
-    pass
+    """Raised in a worker's compute thread when its generation has been aborted."""
 
 
 class ChildProcess(Process):
+    """A child of an agent, which sends heartbeats."""
+
     link_silence_s = stuck_s = 0.0
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
@@ -34,7 +36,7 @@ class ChildProcess(Process):
         self.agent, self.machine, self.world = agent, agent.machine, agent.world
         self.number, self.pid = number, next(self.world.pids)
         self.hangs = 0
-        """While set, the working thread is stuck and the heartbeats go on."""
+        """While this is above 0, the compute thread is hung and the heartbeats go on."""
         self.hung_until = 0.0
         self.saver_hangs = 0
         """While set, the thread that saves is stopped outside any disk call."""
@@ -68,7 +70,7 @@ class ChildProcess(Process):
 
 
 class LoaderProcess(ChildProcess):
-    """Makes batches at once, up to the first one that is stuck, or that crashes, on its machine."""
+    """A batch loader."""
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent, number)
@@ -100,18 +102,20 @@ class LoaderProcess(ChildProcess):
 
 
 class WorkerProcess(ChildProcess):
+    """A worker, with a control thread, a compute thread and a saving thread."""
+
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent, number)
         self.lease = WorkerLease()
         self.rank: int | None = None
         self.diverges = False
-        """At its next step."""
+        """Whether it will leave out its message in its next step."""
         self._joined_at = 0.0
         self._waits_since: float | None = None
         self._requests: list[m.Load | m.Join] = []
         self._shards = self.machine.open_shards()
         self._snapshot = np.zeros(1, np.uint32)
-        self._snapshot_of: tuple[int, store.Save] | None = None
+        self._snapshot_of: tuple[int, Save] | None = None
         self._saving = False
         self.thread = self.start_thread(self._serve)
 
@@ -164,7 +168,7 @@ class WorkerProcess(ChildProcess):
                     self.world.record(name, fields)
                     self.thread.unpark()
 
-    # The working thread.
+    # The compute thread.
 
     def _wait(self, ready: Callable[[], object], generation: int | None = None):
         while True:
@@ -187,9 +191,9 @@ class WorkerProcess(ChildProcess):
                 self._run_generation(generation, join.rank, join.start)
             except GenerationOver:
                 pass
-            except store.Unreachable as error:
+            except Unreachable as error:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.MACHINE, str(error))))
-            except store.Damaged as error:
+            except Damaged as error:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
             if not self.world.setup.survives_abort:
                 self.tell(m.NeedsRestart())
@@ -201,9 +205,9 @@ class WorkerProcess(ChildProcess):
         step, saved = start.step, False
         while True:
             if self._await_turn(generation, step, saved) == "save":
-                self._snapshot[0], self._snapshot_of = state, (rank, store.Save(generation, step))
+                self._snapshot[0], self._snapshot_of = state, (rank, Save(generation, step))
                 self._saving = saved = True
-                self.start_thread(self._write, rank, store.Save(generation, step))
+                self.start_thread(self._write, rank, Save(generation, step))
                 continue
             step, saved = step + 1, False
             if step == self.world.raises_at:
@@ -224,7 +228,7 @@ class WorkerProcess(ChildProcess):
         return self._wait(turn, generation)
 
     def _compute(self, seconds: float) -> None:
-        """A kernel gives no progress_counter, and cannot be interrupted."""
+        """Runs a kernel, which cannot be interrupted and does not advance the progress counter."""
         self._computing = True
         sleep(seconds)
         self._computing = False
@@ -241,27 +245,27 @@ class WorkerProcess(ChildProcess):
             self.world.oracle.expect_deadlock_found(generation)
         return collective.total
 
-    def _restore(self, generation: int, rank: int, checkpoint: store.Checkpoint) -> int:
+    def _restore(self, generation: int, rank: int, checkpoint: Checkpoint) -> int:
         if self._snapshot_of != (rank, checkpoint.commit.save):
             self._wait(lambda: not self._saving, generation)
             self._snapshot_of = None
             peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
-            reader = store.Reader(checkpoint, lambda shard: self._shards.sources(checkpoint, peers, shard))
+            reader = Reader(checkpoint, lambda shard: self._shards.sources(checkpoint, peers, shard))
             reader.read_blocks(self.world.schema.leaves, rank, [self._snapshot])
             self._snapshot_of = rank, checkpoint.commit.save
         return int(self._snapshot[0])
 
     # The saving thread.
 
-    def _write(self, rank: int, save: store.Save) -> None:
+    def _write(self, rank: int, save: Save) -> None:
         while self.saver_hangs:
             sleep(self.world.timing.wakeup_s)
         checksums, error = {}, None
         try:
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
-        except store.SaveFailed as failure:
+        except SaveFailed as failure:
             error = str(failure)
-        share = store.digest.partial_digest(self.world.schema, rank, [self._snapshot])
+        share = digest.partial_digest(self.world.schema, rank, [self._snapshot])
         self._saving = False
         self.tell(
             m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share))

@@ -1,4 +1,4 @@
-"""The real Coordinator and commit log, in a stand-in for `meshcut.runtime.services.coordinator.CoordinatorService`."""
+"""The simulated coordinator process: the real Coordinator and commit log, with a stand-in for CoordinatorService."""
 
 from typing import TYPE_CHECKING
 
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 
 
 class CoordinatorProcess(Process):
+    """Carries out a Coordinator's effects in the simulated world."""
+
     def __init__(self, machine: "Machine", index: int) -> None:
         super().__init__(machine.clock)
         self.machine, self.world = machine, machine.world
@@ -49,7 +51,7 @@ class CoordinatorProcess(Process):
                     self.world.concluded(self, outcome)
 
     def hear(self, connection: "Connection", message: m.Status | m.Finish | None) -> None:
-        """None is the end of the stream."""
+        """Receives a message from an agent. None means that the connection has closed."""
         if connection not in self.accepted:
             return
         name = connection.agent.name

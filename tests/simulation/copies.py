@@ -1,30 +1,29 @@
-"""Copies between local disks. Choosing sources, verifying and writing are real; sockets and asyncio are not."""
+"""Replication between simulated local disks. Choosing sources, verifying and writing are real, but sockets are not."""
 
 import contextlib
 from typing import TYPE_CHECKING
 
 import greenlet
 
-from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.replication import peers
 from meshcut.runtime.protocol import events as s
 from tests.simulation.kernel import park, sleep
 
 if TYPE_CHECKING:
+    from tests.simulation import world
     from tests.simulation.agent import AgentProcess
-    from tests.simulation.world import Machine
 
 
-def reach(caller: "Machine", target: store.Machine) -> "Copies":
-    """An agent that has restarted listens on another port."""
-    world = caller.world
-    deadline = world.kernel.now + peers.SILENCE_S
-    while world.kernel.now < deadline:
-        machine = world.machines[target.address.host]
+def reach(caller: "world.Machine", target: Machine) -> "Copies":
+    """Returns a machine's copy service, or raises ChannelClosed. An agent that has restarted has another address."""
+    deadline = caller.world.kernel.now + peers.SILENCE_S
+    while caller.world.kernel.now < deadline:
+        machine = caller.world.machines[target.address.host]
         agent = machine.agent
-        if machine.powered and world.network.connects(caller.name, machine.name):
+        if machine.powered and caller.world.network.connects(caller.name, machine.name):
             if not (agent and agent.alive and agent.copies.location == target.address):
                 break
             if not agent.pauses:
@@ -34,12 +33,14 @@ def reach(caller: "Machine", target: store.Machine) -> "Copies":
 
 
 class SimulatedPeers(peers.Peers):
-    def __init__(self, machine: "Machine") -> None:
+    """The client of other machines' copy services."""
+
+    def __init__(self, machine: "world.Machine") -> None:
         super().__init__(secret=None)
         self._machine = machine
 
     @contextlib.contextmanager
-    def talk(self, machine: store.Machine):
+    def talk(self, machine: Machine):
         if machine.address not in self._failures:
             try:
                 yield _Channel(reach(self._machine, machine).shards)
@@ -50,7 +51,7 @@ class SimulatedPeers(peers.Peers):
 
 
 class _Channel:
-    def __init__(self, shards: store.Shards) -> None:
+    def __init__(self, shards: Shards) -> None:
         self._shards = shards
 
     def send(self, request: peers.GetSize | peers.GetBytes) -> None:
@@ -69,7 +70,9 @@ class _Channel:
             return peers.Refusal(str(fault))
 
 
-class Copies(store.CopyService):
+class Copies(CopyService):
+    """One agent's copy service."""
+
     def __init__(self, agent: "AgentProcess", location: rpc.Address) -> None:
         self.agent, self.location = agent, location
         self.name = agent.machine.name
@@ -91,7 +94,7 @@ class Copies(store.CopyService):
             case s.Discard(save):
                 self.shards.discard(save)
 
-    def _place(self, placement: store.Placement, save: store.Save, rank: int, checksum: int) -> bool:
+    def _place(self, placement: Placement, save: Save, rank: int, checksum: int) -> bool:
         here, *others = placement.ring(rank)
         made = 1
         for machine in others:
@@ -103,7 +106,7 @@ class Copies(store.CopyService):
         return made == placement.copies
 
     def _have_pulled(self, other: "Copies", pull: peers.Pull) -> bool:
-        """The copy is made by the other machine's process, which may die or be paused halfway."""
+        """Has another machine make a copy, and returns whether it did. Its process may die or be paused halfway."""
         asking, problems = greenlet.getcurrent(), []
 
         def copy() -> None:

@@ -1,4 +1,4 @@
-"""Everything that can go wrong. Each kind strikes a victim, and undoes itself after `lasts_s`."""
+"""The faults that the simulator can inject. Each is a function of a Strike, and undoes itself after `lasts_s`."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -22,6 +22,8 @@ CANNOT_SAVE = "Cannot save step"
 
 @dataclass
 class Strike:
+    """One injection of a fault: its victim and its duration."""
+
     world: World
     victim: Process
     lasts_s: float
@@ -31,10 +33,11 @@ class Strike:
         return self.victim.machine
 
     def undo(self, action: Callable, *arguments) -> None:
+        """Schedules the action that ends the fault."""
         self.world.operator.later(self.lasts_s, action, *arguments)
 
     def must_abort(self, processes: list[Process], permanent: bool = False) -> None:
-        """Call before harming them."""
+        """Tells the oracle that the generations which need these processes must abort. Call it before harming them."""
         if permanent or self.lasts_s >= ABORT_WITHIN_S:
             for generation in sorted(
                 {generation for process in processes for generation in _generations_needing(process)}
@@ -42,6 +45,7 @@ class Strike:
                 self.world.oracle.expect_abort(generation, f"the fault at {self.world.kernel.now:.2f} s")
 
     def impose(self, *conditions: Condition) -> None:
+        """Puts network conditions in force for the fault's duration."""
         for condition in conditions:
             self.world.network.conditions.append(condition)
             self.undo(self.world.network.conditions.remove, condition)
@@ -49,6 +53,7 @@ class Strike:
             self.world.excuses.add(CANNOT_SAVE)
 
     def cut(self, source: str | None, target: str | None) -> Condition:
+        """Returns a condition that cuts traffic, and either drops it or delivers it when the fault ends."""
         held = self.world.random.random() < 0.5
         return Condition(source, target, cut=True, held_until=self.world.kernel.now + self.lasts_s if held else None)
 
@@ -68,12 +73,14 @@ def _generations_needing(process: Process) -> list[int]:
 
 
 def kill(strike: Strike) -> None:
+    """Kills a process. Its supervisor or agent starts another."""
     strike.must_abort([strike.victim], permanent=True)
     strike.victim.kill()
     strike.machine.start_soon()
 
 
 def pause(strike: Strike) -> None:
+    """Pauses a process. Its supervisor may replace it before it wakes."""
     victim = strike.victim
 
     def replace() -> None:
@@ -90,6 +97,7 @@ def pause(strike: Strike) -> None:
 
 
 def hang(strike: Strike) -> None:
+    """Hangs a worker's compute thread, while its heartbeats go on."""
     worker = strike.victim
 
     def recover() -> None:
@@ -109,17 +117,18 @@ def hang_saver(strike: Strike) -> None:
 
 
 def diverge(strike: Strike) -> None:
+    """Makes a worker leave out a message in its next step."""
     strike.victim.diverges = True
 
 
 def stop(strike: Strike) -> None:
-    """SIGTERM. The user starts the command again."""
+    """Sends SIGTERM to a command. The user starts it again."""
     strike.world.excuses |= {"stopped", "before stopping", "Cannot write to the commit log"}
     strike.victim.later(0, strike.victim.feed, s.Stop())
 
 
 def read_status(strike: Strike) -> None:
-    """No fault, but whatever `meshcut status` or a repeated `meshcut train` reads in the log has been reported."""
+    """Reads the log, as `meshcut status` does. That is no fault, but the commit that it sees must never be lost."""
     world, reader = strike.world, Process(strike.machine.clock)
     reader.machine = strike.machine
 
@@ -135,6 +144,7 @@ def read_status(strike: Strike) -> None:
 
 
 def pause_machine(strike: Strike) -> None:
+    """Pauses every process of a machine."""
     machine, processes = strike.machine, strike.machine.processes
 
     def wake() -> None:
@@ -151,11 +161,12 @@ def pause_machine(strike: Strike) -> None:
 
 
 def power_loss(strike: Strike) -> None:
-    """A shared file system is another machine's, and loses nothing."""
+    """Cuts one machine's power. A shared file system is on another machine, and loses nothing."""
     _cut_power(strike, [strike.machine], [] if strike.world.shared_disk else [strike.machine.disk])
 
 
 def power_loss_everywhere(strike: Strike) -> None:
+    """Cuts the power of all machines and disks."""
     _cut_power(strike, list(strike.world.machines.values()), strike.world.disks)
 
 
@@ -171,7 +182,7 @@ def _cut_power(strike: Strike, machines: list[Machine], disks: list) -> None:
 
 
 def _replace_disk(strike: Strike, content: Callable[[], Node]) -> None:
-    """No more disks are lost than the promise allows."""
+    """Cuts the power and swaps the disk's content, unless that would lose more disks than the promise allows."""
     world = strike.world
     power_loss(strike)
     if world.oracle.disks_lost < (world.setup.copies or 1) - 1:
@@ -180,15 +191,19 @@ def _replace_disk(strike: Strike, content: Callable[[], Node]) -> None:
 
 
 def empty_disk(strike: Strike) -> None:
+    """Brings a machine back with an empty disk."""
     _replace_disk(strike, lambda: Node({}))
 
 
 def old_disk(strike: Strike) -> None:
+    """Brings a machine back with its disk as it was a few seconds earlier."""
     backup = strike.machine.disk.backup()
     strike.world.operator.later(strike.world.random.uniform(0.5, 4), _replace_disk, strike, lambda: backup)
 
 
 def corrupt_disk(strike: Strike) -> None:
+    """Brings a machine back with a bit flipped in every file."""
+
     def corrupted() -> Node:
         for file in strike.machine.disk.files():
             if file.now:
@@ -199,11 +214,13 @@ def corrupt_disk(strike: Strike) -> None:
 
 
 def full_disk(strike: Strike) -> None:
+    """Makes writes fail for lack of space."""
     _count_up(strike, strike.machine.disk, "full", 1)
     strike.world.excuses.add(CANNOT_SAVE)
 
 
 def slow_disk(strike: Strike) -> None:
+    """Makes syncs take seconds."""
     _count_up(strike, strike.machine.disk, "slow_s", strike.world.random.choice((0.5, 2.0, 6.0)))
 
 
@@ -213,10 +230,12 @@ def stuck_disk(strike: Strike) -> None:
 
 
 def etcd_down(strike: Strike) -> None:
+    """Makes etcd stop answering."""
     _count_up(strike, strike.world.etcd, "down", 1)
 
 
 def slow_etcd(strike: Strike) -> None:
+    """Delays etcd's writes, possibly until after their client has given up."""
     _count_up(strike, strike.world.etcd, "slow_s", strike.world.random.choice((2.0, 12.0)))
 
 
@@ -229,23 +248,27 @@ def _count_up(strike: Strike, part: object, name: str, amount: float) -> None:
 
 
 def cut_data_link(strike: Strike) -> None:
+    """Cuts a machine's links between workers, but not those to the coordinators."""
     strike.must_abort([strike.machine.agent])
     strike.world.data_plane.cut(strike.machine, strike.world.kernel.now)
     strike.undo(strike.world.data_plane.mend, strike.machine)
 
 
 def partition(strike: Strike) -> None:
+    """Cuts a machine off in both directions."""
     _isolate(strike, strike.cut(strike.machine.name, None), strike.cut(None, strike.machine.name))
     if strike.machine.agent and strike.world.setup.ranks > strike.machine.slots:
         cut_data_link(strike)
 
 
 def one_way_partition(strike: Strike) -> None:
+    """Cuts either all that a machine sends or all that it receives."""
     name = strike.machine.name
     _isolate(strike, strike.cut(*strike.world.random.choice([(name, None), (None, name)])))
 
 
 def cut_one_link(strike: Strike) -> None:
+    """Cuts what a machine sends to one other machine, or to etcd."""
     other = strike.world.random.choice([*strike.world.machines, "etcd"])
     _isolate(strike, strike.cut(strike.machine.name, other))
 
@@ -264,16 +287,18 @@ def _isolate(strike: Strike, *cuts: Condition) -> None:
 
 
 def slow_link(strike: Strike) -> None:
+    """Delays a machine's messages in one direction."""
     name, random = strike.machine.name, strike.world.random
     strike.impose(Condition(*random.choice([(name, None), (None, name)]), delay_s=random.uniform(0.2, 4.4)))
 
 
 def lossy_network(strike: Strike) -> None:
+    """Loses, duplicates and reorders messages."""
     random = strike.world.random
     source = random.choice([strike.machine.name, None])
     strike.impose(Condition(source, None, jitter_s=random.choice((0.1, 1.0, 4.0)), loss=random.uniform(0.05, 0.6)))
 
 
 def failed_write(strike: Strike) -> None:
-    """The write or sync at which it strikes returns an error. In etcd, that write may land all the same."""
+    """Makes the write or sync at which it strikes return an error. In etcd, that write may take effect all the same."""
     strike.world.excuses.add(CANNOT_SAVE)

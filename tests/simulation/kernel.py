@@ -1,4 +1,4 @@
-"""Simulated time, processes and threads. Nothing here reads a real clock, so a seed decides everything."""
+"""A discrete-event simulator of time, processes and threads. It reads no real clock, so a seed decides everything."""
 
 import heapq
 import itertools
@@ -8,6 +8,8 @@ import greenlet
 
 
 class Kernel:
+    """The queue of scheduled actions, and the true time."""
+
     def __init__(self) -> None:
         self.now = 0.0
         self.stopped = False
@@ -32,7 +34,7 @@ class Kernel:
             self.now = end
 
     def close(self) -> None:
-        """A thread that is suspended is never garbage."""
+        """Ends all suspended threads, which the garbage collector would never free."""
         for thread in list(self.threads):
             thread.process.alive = False
             thread.throw()
@@ -49,6 +51,8 @@ class Clock:
 
 
 class Process:
+    """A simulated process, which can be paused and killed."""
+
     def __init__(self, clock: Clock) -> None:
         self.clock, self.kernel = clock, clock.kernel
         self.alive = True
@@ -71,13 +75,13 @@ class Process:
         return thread
 
     def tick(self) -> None:
-        """The process's timer."""
+        """Runs the process's periodic work."""
 
     def pause(self) -> None:
         self.pauses += 1
 
     def wake(self) -> None:
-        """As in the real shells, what arrived meanwhile is read before the timer fires."""
+        """Ends a pause. As in the real services, what arrived meanwhile is handled before the next tick."""
         self.pauses -= 1
         if not self.pauses:
             self.woke_at, backlog, self.backlog = self.kernel.now, self.backlog, []
@@ -85,12 +89,14 @@ class Process:
                 self.later(0, action, *arguments)
 
     def kill(self) -> None:
-        """No thread runs again, so no `finally` tidies up."""
+        """Ends the process. None of its threads runs again, so no `finally` clause cleans up."""
         self.alive = False
 
 
 class Thread(greenlet.greenlet):
-    """Lets blocking code, such as the real store, be suspended or killed between any two system calls."""
+    """A simulated thread. It lets blocking code, such as the real store, be suspended or killed between any two system
+    calls.
+    """
 
     def __init__(self, process: Process, action: Callable, arguments: tuple) -> None:
         super().__init__()
@@ -116,17 +122,19 @@ class Thread(greenlet.greenlet):
 
 
 def current_process() -> Process | None:
-    """None for the simulator's own look at things."""
+    """Returns the process whose thread is running, or None if the simulator itself is inspecting something."""
     return getattr(greenlet.getcurrent(), "process", None)
 
 
 def sleep(seconds: float) -> None:
+    """Suspends the running thread for this much simulated time."""
     thread = greenlet.getcurrent()
     thread.process.later(seconds, thread.switch)
     thread.parent.switch()
 
 
 def park() -> None:
+    """Suspends the running thread until it is unparked."""
     thread = greenlet.getcurrent()
     thread._parked = True
     thread.parent.switch()

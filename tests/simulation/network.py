@@ -1,4 +1,7 @@
-"""Messages between machines. The protocol says that any may be lost, repeated or overtaken, so here they are."""
+"""The simulated network.
+
+The protocol allows any message to be lost, duplicated or reordered, so this does all three.
+"""
 
 from dataclasses import dataclass
 from random import Random
@@ -8,23 +11,25 @@ LOOPBACK_S = 0.0001
 
 @dataclass(eq=False)
 class Condition:
-    """Of the traffic from `source` to `target`, where None is every machine."""
+    """A fault in the traffic from `source` to `target`, where None means every machine."""
 
     source: str | None
     target: str | None
     cut: bool = False
     held_until: float | None = None
-    """What is sent into a cut arrives then, as with TCP, instead of never."""
+    """When messages that were sent into a cut arrive, as they would with TCP. With None they never do."""
     delay_s: float = 0.0
     jitter_s: float = 0.0
     loss: float = 0.0
-    """The chance of losing a message, and also that of repeating one."""
+    """The chance of losing a message, and also that of duplicating one."""
 
     def applies(self, source: str, target: str) -> bool:
         return source != target and self.source in (source, None) and self.target in (target, None)
 
 
 class Network:
+    """Delivers messages between processes, subject to the conditions in force."""
+
     def __init__(self, random: Random, latency_s: float) -> None:
         self.conditions: list[Condition] = []
         self._random, self._latency_s = random, latency_s
@@ -33,7 +38,7 @@ class Network:
         return not any(c.cut and (c.applies(one, other) or c.applies(other, one)) for c in self.conditions)
 
     def send(self, sender, receiver, connection, message) -> None:
-        """None ends the stream. Only a fault lets that overtake what was sent before it."""
+        """Sends a message. None closes the connection, and overtakes earlier messages only under a fault."""
         source, target, random = sender.machine.name, receiver.machine.name, self._random
         delays_s = [LOOPBACK_S if source == target else self._latency_s * (1 + random.random() if message else 2)]
         for condition in self.conditions:

@@ -1,10 +1,10 @@
-"""The promises. The oracle sees everything, including what would survive a power cut, and raises Violation."""
+"""Checks the promises during a simulated run. The oracle sees everything, including what would survive a power cut."""
 
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshcut import checkpoint as store
+from meshcut.checkpoint import Commit, Reader, Shards
 from meshcut.checkpoint.log import entries
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -16,16 +16,20 @@ if TYPE_CHECKING:
 
 ABORT_WITHIN_S = 10.0
 WAKING_S = 0.1
-"""A worker that was frozen has this long to abort."""
+"""A worker that was paused has this long after waking to abort."""
 
 
 class Violation(AssertionError):
+    """Raised when a promise is broken."""
+
     def __init__(self, promise: str, detail: str) -> None:
         super().__init__(f"{promise}: {detail}")
         self.promise = promise
 
 
 class Oracle:
+    """The checks, which the simulated processes call as things happen."""
+
     def __init__(self, world: "World") -> None:
         self.world = world
         self.reported_step = -1
@@ -61,7 +65,7 @@ class Oracle:
             elif (entry.head.generation, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
             body, ranks = entry.body, self.world.setup.ranks
-            if isinstance(body, store.Commit) and body.shards != arithmetic.shards(ranks, body.step):
+            if isinstance(body, Commit) and body.shards != arithmetic.shards(ranks, body.step):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
 
     def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
@@ -89,19 +93,19 @@ class Oracle:
         latest = entries.decode(backend.read(index), index).head.latest
         if latest is None or latest.step < self.reported_step:
             raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
-        shards, needed = store.Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
+        shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
         for rank in range(world.setup.ranks):
             path = shards.path(latest, rank)
             if sum(disk.is_durable(path) for disk in world.disks) < needed:
                 raise Violation("durability", f"{path} is synced on fewer than {needed} disks")
 
     def finished(self, outcome: m.Outcome) -> None:
-        """Reads the last commit as an export would."""
+        """Checks the last commit by reading it as an export would."""
         world = self.world
         self.committed(outcome.committed_step, outcome.state_digest)
         checkpoint = world.open_log().checkpoint()
-        shards = [store.Shards(world.run_dir, disk) for disk in world.disks]
-        reader = store.Reader(checkpoint, lambda rank: (on.local_copy(checkpoint.commit.save, rank) for on in shards))
+        shards = [Shards(world.run_dir, disk) for disk in world.disks]
+        reader = Reader(checkpoint, lambda rank: (on.local_copy(checkpoint.commit.save, rank) for on in shards))
         if reader.read_whole("state").tolist() != arithmetic.undisturbed(world.setup.ranks, world.setup.last_step):
             raise Violation("same bits", "the last commit is not the undisturbed run's")
 
@@ -113,14 +117,16 @@ class Oracle:
         self._aborted_at.setdefault(generation, {})[rank] = self.world.kernel.now
 
     def expect_abort(self, generation: int, cause: str, measured: bool = True, lasts: Callable = lambda: True) -> None:
-        """From now, unless the fault no longer `lasts` when the time is up."""
+        """Requires that all workers of a generation abort within 10 s from now, if the fault still `lasts` then."""
         began_at = self.world.kernel.now
         self.world.operator.later(
             ABORT_WITHIN_S, lambda: lasts() and self._check(generation, cause, began_at, measured)
         )
 
     def expect_deadlock_found(self, generation: int) -> None:
-        """From now, unless a thread that waits in it stops for a while. That looks like one that is slow to read."""
+        """Requires an abort within 10 s, unless a waiting thread hangs meanwhile, which looks like one that is slow to
+        read.
+        """
         began_at, workers = self.world.kernel.now, self._members[generation].values()
         self.expect_abort(generation, "a divergence", lasts=lambda: all(one.hung_until < began_at for one in workers))
 

@@ -19,7 +19,7 @@ RECOVER_WITHIN_S = 30.0
 TRIGGER_PATIENCE_S = 7.0
 HARMLESS_PAUSE_S = 4.0
 SLACK_S = 0.05
-"""For the latency of the messages that carry a lease."""
+"""The allowance for the latency of the messages that carry a lease."""
 
 ANY = (WorkerProcess, AgentProcess, CoordinatorProcess)
 AGENT_OR_COORDINATOR = (AgentProcess, CoordinatorProcess)
@@ -60,19 +60,21 @@ STALL_LIMIT_S = 7.0
 
 @dataclass(frozen=True)
 class Fault:
-    """It strikes `after_s` after the fault before it, or from then on at a given write or event."""
+    """A scheduled fault. It strikes `after_s` after the previous one, or from then on at a given write or event."""
 
     kind: Callable[[Strike], None]
     victims: tuple[type, ...]
     lasts_s: float
     after_s: float
     at_write: int | None = None
-    """The victim is whoever makes that write."""
+    """If set, it strikes at this many writes from then, and its victim is whoever makes that write."""
     at_event: str | None = None
 
 
 @dataclass
 class Report:
+    """What happened in one schedule."""
+
     history: list[dict]
     seconds: float
     writes: int
@@ -81,6 +83,7 @@ class Report:
 
 
 def draw(seed: int, always: Sequence[MenuItem] = ()) -> tuple[Setup, list[Fault]]:
+    """Returns the setup and the faults of a seed. The kinds in `always` are added to those that the seed selects."""
     random = Random(seed)
     setup = _draw_setup(random)
     menu = MENU + (LOCAL_DISK_MENU if setup.copies else [])
@@ -128,6 +131,8 @@ def _draw_setup(random: Random) -> Setup:
 
 
 class Nemesis:
+    """Injects a schedule's faults one after another, like the process of this name in Jepsen."""
+
     def __init__(self, world: World, schedule: list[Fault]) -> None:
         self.world = world
         self.struck: Counter = Counter()
@@ -179,7 +184,7 @@ class Nemesis:
 
 
 def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None) -> Report:
-    """Raises Violation, or whatever the system raised. `history` is filled in even then."""
+    """Plays a schedule. It raises Violation, or whatever the system raised, and fills in `history` even then."""
     world = World(setup, seed)
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
@@ -202,7 +207,7 @@ def _is_harmless(schedule: list[Fault]) -> bool:
 
 
 def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: int | None) -> None:
-    """One short run for each write or sync that it makes, with the fault just before that one."""
+    """Plays a short run once for each write or sync that it makes, with the fault just before that one."""
     setup = Setup(
         ranks=2, hosts=3, slots=1, num_coordinators=2, copies=copies, last_step=3, commit_every=1, keep=1, step_s=0.3
     )
@@ -211,6 +216,7 @@ def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: 
 
 
 def play_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays the schedule that a seed draws."""
     return play(*draw(seed), seed, history)
 
 

@@ -1,4 +1,4 @@
-"""Disks that forget what was not synced, and an etcd whose writes may land after their client has given up."""
+"""Simulated storage: disks that forget what was not synced, and an etcd whose writes may land after a timeout."""
 
 import errno
 from pathlib import Path
@@ -15,13 +15,13 @@ if TYPE_CHECKING:
 
 RUN_DIR = Path("/simulated-run")
 YIELD_CHANCE = 0.1
-"""That other threads get a turn just before a given system call."""
+"""The chance that other threads get a turn just before a system call."""
 ETCD_TIMEOUT_S = 8.0
 STUCK_POLL_S = 0.25
 
 
 def before_write(world: "World") -> bool:
-    """Where faults strike between two system calls. Returns whether the call fails."""
+    """Lets a scheduled fault strike between two system calls, and returns whether this call must fail."""
     if not (process := current_process()).alive:
         raise greenlet.GreenletExit
     world.writes += 1
@@ -45,6 +45,8 @@ def _wait_while_stuck(process: Process) -> None:
 
 
 class SimulatedDisk(FragileDisk):
+    """A disk that can be full, slow or stuck, and that knows which of its files would survive a power cut."""
+
     def __init__(self, world: "World") -> None:
         super().__init__()
         self.full = 0
@@ -109,7 +111,7 @@ class SimulatedDisk(FragileDisk):
 
 
 class SimulatedEtcd:
-    """An EntryStore. Consensus is etcd's business, so this is one linearizable table."""
+    """An EntryStore that stands in for etcd. Consensus is etcd's business, so this is one linearizable table."""
 
     def __init__(self, world: "World") -> None:
         self.entries: dict[int, bytes] = {}

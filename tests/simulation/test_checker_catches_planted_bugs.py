@@ -35,7 +35,7 @@ BUGS = {
     "an unfenced old generation": Bug(
         "checkpoint/log/log.py",
         {
-            "if winner.writer != self._writer and (not overtake or winner.head.generation != self.generation):": "if False:",  # noqa: E501
+            "if winner.writer != self._writer and": "if False and",
             "if not overtake and self._own_generation != self.generation:": "if False:",
             "if self._head.latest and step < self._head.latest.step:": "if False:",
         },

@@ -1,4 +1,4 @@
-"""Machines, their commands, and the user who starts those again. One seed decides everything that happens."""
+"""The simulated cluster: its machines, their commands, and the user who restarts commands that have ended."""
 
 import itertools
 from collections.abc import Callable
@@ -27,13 +27,15 @@ RERUN_AFTER_S = 1.0
 
 @dataclass(frozen=True)
 class Setup:
+    """The shape of a simulated cluster and its job, and the durations of what they do."""
+
     ranks: int = 4
     hosts: int = 2
     slots: int = 2
     num_coordinators: int = 1
     coordinators_have_workers: bool = False
     copies: int | None = None
-    """None for a shared file system. Otherwise disks are local, and the log is in etcd."""
+    """How many machines keep each shard on local disks, with the log in etcd. None means a shared file system."""
     last_step: int = 1000
     commit_every: int | None = 10
     keep: int = 2
@@ -46,13 +48,15 @@ class Setup:
     latency_s: float = 0.0005
     disk_s: float = 0.002
     drift: float = 0.0
-    """The most by which a clock's rate is off."""
+    """The greatest relative error in the rate of a machine's clock."""
     stall_limit_s: float = m.STALL_LIMIT_S
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
 
 class Machine:
+    """A simulated machine, with a clock, a disk, and an agent or a coordinator or both."""
+
     def __init__(self, world: "World", name: str, slots: int, index: int | None) -> None:
         self.world, self.name, self.slots, self.coordinator_index = world, name, slots, index
         self.disk = world.shared_disk or SimulatedDisk(world)
@@ -108,6 +112,8 @@ class Machine:
 
 
 class World:
+    """One simulated run."""
+
     PROGRAM = "program"
     run_dir = RUN_DIR
     timing = Timing()
@@ -116,7 +122,7 @@ class World:
         self.setup, self.random = setup, Random(seed)
         self.kernel = Kernel()
         self.operator = Process(Clock(self.kernel))
-        """Runs whatever no fault can stop."""
+        """The process that runs whatever no fault can stop."""
         self.pids = itertools.count(1)
         self.network = Network(self.random, setup.latency_s)
         self.data_plane = arithmetic.DataPlane(setup.ranks)
@@ -125,14 +131,14 @@ class World:
         self.history: list[dict] = []
         self.outcomes: list[m.Outcome] = []
         self.excuses: set[str] = set()
-        """Words of the errors with which the documents let a command end, given the faults so far."""
+        """Phrases of the errors with which the documents allow a command to end, given the faults so far."""
         self.on_event: Callable[[str], None] | None = None
         self.nan_changes: dict[tuple[int, int], m.NanChanges] = {}
         """What workers report of the state's NaNs, by step and rank."""
         self.raises_at: int | None = None
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
-        """What happens just before the write or sync with that number."""
+        """A write's number, and the fault that strikes just before that write."""
         self.etcd = SimulatedEtcd(self)
         self.shared_disk = None if setup.copies else SimulatedDisk(self)
         self.machines = {machine.name: machine for machine in self._machines()}
@@ -176,7 +182,7 @@ class World:
         return checkpoint.CommitLog(self.backend())
 
     def run(self, seconds: float) -> None:
-        """Or until the last step is reported as committed."""
+        """Advances simulated time by this much, or until the last step is reported as committed."""
         self.kernel.run_until(self.kernel.now + seconds)
 
     def events(self, name: str) -> list[dict]:

@@ -1,1 +1,1 @@
-"""Starting, watching and limiting processes on Linux."""
+"""The runtime's use of Linux: starting and supervising processes, choosing addresses, and watching disks and links."""

@@ -1,4 +1,7 @@
-"""Which addresses to listen on, and which to tell others. Everything is on loopback unless the user names another."""
+"""Chooses the addresses to listen on and to give to other machines.
+
+All are on loopback unless the user names others.
+"""
 
 import ipaddress
 import socket
@@ -14,7 +17,9 @@ EVERY_INTERFACE = "0.0.0.0"
 
 
 def open_listener(address: Address) -> socket.socket:
-    """A host name is listened for on every interface, because a machine may know its own name as loopback."""
+    """Returns a listening socket. For a host name it uses every interface, because a machine may resolve its own name
+    to loopback.
+    """
     host = address.host if _is_numeric(address.host) or _is_loopback(address.host) else EVERY_INTERFACE
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -24,7 +29,10 @@ def open_listener(address: Address) -> socket.socket:
 
 
 def network_towards(coordinators: Sequence[Address], host: str | None, ports: tuple[int, int] | None) -> Network:
-    """Without a `host`, other machines are told the address from which this one reaches the coordinators."""
+    """Returns the addresses that this machine's workers listen on and advertise.
+
+    Unless `host` is given, that is the address from which this machine reaches the coordinators.
+    """
     if host is not None:
         return Network(host if _is_numeric(host) or _is_loopback(host) else EVERY_INTERFACE, host, ports)
     if all(_is_loopback(coordinator.host) for coordinator in coordinators):
@@ -36,7 +44,9 @@ def network_towards(coordinators: Sequence[Address], host: str | None, ports: tu
 
 
 async def listen_somewhere(network: Network, listen: Callable[[Address], Awaitable[T]]) -> T:
-    """Starts at the top of the range, since workers start at the bottom."""
+    """Calls `listen` on the first allowed port that is free. It starts at the top of the range, since workers start at
+    the bottom.
+    """
     *others, last = reversed(network.port_range or [0])
     for port in others:
         try:
@@ -47,6 +57,7 @@ async def listen_somewhere(network: Network, listen: Callable[[Address], Awaitab
 
 
 def parse_ports(text: str | None) -> tuple[int, int] | None:
+    """Parses the value of --ports, such as "9000-9099", into the first and the last port."""
     if text is None:
         return None
     first, _, last = text.partition("-")

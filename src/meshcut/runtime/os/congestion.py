@@ -12,6 +12,7 @@ endangers no timeout is left to TCP.
 """
 
 import contextlib
+import logging
 import socket
 import struct
 from collections import defaultdict
@@ -19,6 +20,8 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from meshcut.runtime.os import processes
+
+logger = logging.getLogger(__name__)
 
 MAX_LOSS = 0.08
 """The fraction of retransmitted bytes above which a link counts as overloaded, if it also has a queue."""
@@ -138,7 +141,10 @@ class CongestionGuard:
         were_capped = {host for host, cap in self._caps.items() if cap.bytes_per_s}
         for host, parts in periods.items():
             self._caps[host].update(Traffic.total(parts))
-        if hosts := were_capped | {host for host, cap in self._caps.items() if cap.bytes_per_s}:
+        are_capped = {host for host, cap in self._caps.items() if cap.bytes_per_s}
+        for host in are_capped ^ were_capped:
+            logger.info("%s pacing the connections to %s.", "Started" if host in are_capped else "Stopped", host)
+        if hosts := were_capped | are_capped:
             self._apply_caps(hosts)
 
     def _apply_caps(self, hosts: set[str]) -> None:

@@ -1,4 +1,9 @@
-"""The client's side of the fork server, which turns the second that importing JAX takes into milliseconds."""
+"""The client of the fork server, and the messages between the two.
+
+The fork server imports JAX once, which takes a second, and then starts each worker in milliseconds by forking. The one
+in `multiprocessing` is not used, because it blocks its caller while it is paused and its children outlive it
+(journal/process-libraries.md).
+"""
 
 import asyncio
 import contextlib
@@ -17,31 +22,36 @@ from meshcut.runtime.os import processes
 PACKET_BYTES = 1 << 17
 WATCH_EVERY_S = 1.0
 MAX_PAUSE_S = 10.0
+"""A fork server that stays paused for this long is killed, because no worker can be replaced meanwhile."""
 
 
 class Fork(msgspec.Struct, tag=True):
-    """Comes with the socket that the child is to use."""
+    """Asks for a child in this role. The packet carries the socket that the child is to use."""
 
     child: int
     role: str
 
 
 class KillChild(msgspec.Struct, tag=True):
-    """By way of the parent, which alone knows that the process id has not been given to someone else."""
+    """Asks the server to kill a child. Only the parent can be sure that a process id has not been reused."""
 
     child: int
 
 
 class KillAll(msgspec.Struct, tag=True):
-    pass
+    """Asks the server to kill all its children and exit."""
 
 
 class Forked(msgspec.Struct, tag=True):
+    """Reports that a child has started."""
+
     child: int
     pid: int
 
 
 class Exited(msgspec.Struct, tag=True):
+    """Reports that a child has ended. `how` is a phrase such as "was killed by SIGKILL"."""
+
     child: int
     how: str
 
@@ -51,7 +61,10 @@ Notice = Forked | Exited
 
 
 class ForkServer:
-    """`notify` gets None if the server itself dies, and all its children with it."""
+    """Starts a fork server, and talks to it on the running asyncio loop without ever blocking.
+
+    `notify` is called with each notice, and with None if the server dies, which kills all its children.
+    """
 
     def __init__(self, setup: ChildSetup, notify: Callable[[Notice | None], None]) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -71,15 +84,17 @@ class ForkServer:
         self._watchdog = self._loop.call_later(WATCH_EVERY_S, self._kill_if_paused)
 
     def fork(self, child: int, role: str) -> socket.socket:
+        """Asks for a child with this id, and returns the socket that will be connected to it."""
         ours, theirs = socket.socketpair()
         self._send(Fork(child, role), theirs)
         return ours
 
     def kill(self, child: int) -> None:
+        """Asks for a child to be killed."""
         self._send(KillChild(child))
 
     def close(self) -> None:
-        """Returns when the server and all its children are gone."""
+        """Ends the server and all its children, and returns when they are gone."""
         self._loop.remove_reader(self._socket)
         self._loop.remove_writer(self._socket)
         self._watchdog.cancel()

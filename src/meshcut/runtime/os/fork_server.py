@@ -1,4 +1,7 @@
-"""The parent of a machine's workers. It has imported JAX but has no backend and no threads, so it is safe to fork."""
+"""The fork server, which is the parent process of a machine's workers and its batch loader.
+
+It has imported JAX but has started no backend and no thread, so it is safe to fork. fork_client.py has its messages.
+"""
 
 import contextlib
 import gc
@@ -32,6 +35,8 @@ _MODULES = {
 
 
 class Server:
+    """Forks, kills and reaps children at its client's request."""
+
     def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
         self._socket = sock
         self._setup = setup
@@ -41,7 +46,7 @@ class Server:
         signal.signal(signal.SIGCHLD, lambda *_: None)
 
     def serve(self) -> None:
-        """Returns when the children should be killed."""
+        """Handles requests, and returns when the client asks for the end or has gone."""
         while True:
             readable, _, _ = select.select([self._socket.fileno(), self._wakeups], [], [])
             if self._wakeups in readable:
@@ -60,6 +65,7 @@ class Server:
                     return self._let_orphans_report()
 
     def kill_all(self) -> None:
+        """Kills every child, and waits for each to end."""
         for pid in self._pids.values():
             os.kill(pid, signal.SIGKILL)
         for pid in self._pids.values():
@@ -80,6 +86,7 @@ class Server:
         self._tell(Forked(request.child, pid))
 
     def _become(self, role: str, fd: int) -> NoReturn:
+        """Runs a role's `main` in a child that has just been forked, and exits."""
         try:
             processes.die_with_parent()
             signal.set_wakeup_fd(-1)
@@ -119,6 +126,7 @@ def _has_hung_up(fd: int) -> bool:
 
 
 def main() -> None:
+    """Receives the children's setup on the inherited socket, imports what they need, and serves."""
     processes.wake_when_orphaned()
     sock = socket.socket(fileno=int(sys.argv[1]))
     if not (packet := sock.recv(PACKET_BYTES)):

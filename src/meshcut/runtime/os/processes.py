@@ -1,4 +1,4 @@
-"""The Linux details of starting, watching and limiting processes."""
+"""Helpers for starting, observing and limiting processes on Linux."""
 
 import ctypes
 import enum
@@ -23,7 +23,11 @@ _PR_SET_PDEATHSIG = 1
 
 
 def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None) -> subprocess.Popen:
-    """Only the command acts on Ctrl-C and SIGTERM, and only it writes to standard output."""
+    """Starts `python -m module` with these file descriptors, whose numbers become its arguments.
+
+    The child ignores Ctrl-C and SIGTERM, and its output goes to standard error. Only the user's command acts on those
+    signals and writes to standard output.
+    """
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Inherited, so the child is never exposed.
     try:
         return subprocess.Popen(
@@ -51,12 +55,12 @@ def open_standard_streams() -> None:
 
 
 def die_with_parent() -> None:
-    """This reaches a process even while it is paused."""
+    """Has the kernel kill this process when its parent ends. That works even while the process is paused."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def wake_when_orphaned() -> None:
-    """For a process that has tidying to do after its parent, and might be paused at the time."""
+    """Has the kernel resume this process when its parent ends, so that it can clean up even if it was paused."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)
 
 
@@ -69,7 +73,9 @@ def describe_exit(code: int) -> str:
 
 
 def activity(pid: int) -> tuple[bool, float]:
-    """Whether any working thread is runnable, and if not, the processor seconds that they have used."""
+    """Returns whether any compute thread of a process is runnable and, if none is, the processor seconds that they have
+    used.
+    """
     cpu_s = 0.0
     for thread in thread_states(pid):
         if not thread.name.startswith(HELPER_PREFIX):
@@ -141,22 +147,25 @@ def own_sockets() -> Iterator[tuple[int, socket.socket]]:
 
 
 def process_age_s() -> float:
+    """Returns the time since this process started. Changes of the wall clock do not affect it."""
     _, fields = read_stat("/proc/self/stat")
     return time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")
 
 
 def memory_bytes(field: str) -> int:
-    """A figure from the kernel's status of this process, such as VmHWM."""
+    """Returns a memory figure of this process from /proc/self/status, such as VmHWM."""
     return read_status("/proc/self/status", field) * 1024
 
 
 def limit_memory_growth(growth_bytes: int) -> None:
+    """Makes allocations fail once this process's data segment has grown by this much from its present size."""
     _, hard = resource.getrlimit(resource.RLIMIT_DATA)
     limit = memory_bytes("VmData") + growth_bytes
     resource.setrlimit(resource.RLIMIT_DATA, (limit if hard == resource.RLIM_INFINITY else min(limit, hard), hard))
 
 
 def allow_many_files() -> None:
+    """Raises the limit on open files as far as this process may."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
@@ -168,7 +177,7 @@ def map_file(path: str) -> mmap.mmap:
 
 
 class MemoryFile:
-    """A file that this user's processes can open by its path, and that cannot outlive them."""
+    """An in-memory file that this user's processes can open by its path, and that cannot outlive them."""
 
     def __init__(self, name: str) -> None:
         self._name = name
@@ -176,11 +185,12 @@ class MemoryFile:
         self.path = f"/proc/{os.getpid()}/fd/{self.fd}"
 
     def replace(self, content: bytes) -> None:
-        """Those who have it open keep the old content."""
+        """Replaces the content atomically. Processes that have the file open keep the old content."""
         with open(os.memfd_create(self._name), "wb") as file:
             file.write(content)
             file.flush()
             os.dup2(file.fileno(), self.fd, inheritable=False)
 
     def close(self) -> None:
+        """Closes the file, after which its path no longer works."""
         os.close(self.fd)

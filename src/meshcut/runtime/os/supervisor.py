@@ -1,7 +1,15 @@
-"""Keeps a command's coordinator and agent running. Each is a process of its own, and so can be replaced."""
+"""Keeps a command's coordinator and agent running, by restarting either if it dies or hangs.
+
+    meshcut train                 child process
+    Supervised  --- Begin, PleaseStop --->  run_supervised
+                <------ Alive, Done ------
+
+A restarted child gets the same setup and the same requests as the one that it replaces.
+"""
 
 import asyncio
 import contextlib
+import logging
 import os
 import select
 import signal
@@ -21,34 +29,43 @@ from meshcut.rpc import BlockingChannel, Channel, ChannelClosed, adopt
 from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Message, Outcome, Timing
 
+logger = logging.getLogger(__name__)
+
 POLL_S = 0.05
 EXIT_PATIENCE_S = 15.0
 BUSY_PATIENCE_S = 60.0
+"""A child that is silent but runnable, such as one that is starved of a core, is replaced only after this long."""
 MAX_QUICK_DEATHS = 10
+"""The command gives up after this many children in a row have died within QUICK_DEATH_S of starting."""
 QUICK_DEATH_S = 2.0
 
 
 class Begin(Message, frozen=True):
-    """The setup has been written to the memory file."""
+    """Tells the child that its setup has been written to the memory file."""
 
 
 class PleaseStop(Message, frozen=True):
-    pass
+    """Tells the child to exit once the work so far is committed."""
 
 
 class Alive(Message, frozen=True):
-    pass
+    """The child's heartbeat."""
 
 
 class Done(Message, frozen=True):
+    """The child's last message, which says that it is exiting on purpose and must not be restarted."""
+
     outcome: Outcome | None = None
-    """Of the run, if it is over."""
+    """The run's outcome, if the run is over."""
     error: str | None = None
     exit_code: int = 0
 
 
 class Supervised:
-    """Started before its setup is known, so that its imports overlap whatever makes that setup."""
+    """The parent's handle on one service, which is the module of that name in `runtime.services`.
+
+    The process starts before its setup is known, so that its imports overlap with compilation.
+    """
 
     def __init__(self, name: str, listener: socket.socket | None = None) -> None:
         self.name = name
@@ -61,18 +78,24 @@ class Supervised:
         self._start()
 
     def begin(self, setup: msgspec.Struct) -> None:
+        """Gives the child its setup, so that it starts work."""
         with open(self._setup.fd, "wb", closefd=False) as file:
             file.write(msgspec.msgpack.encode(setup))
         self._tell(Begin())
 
     def stop(self) -> None:
+        """Asks the child to exit once the work so far is committed."""
         self._tell(PleaseStop())
 
     def fileno(self) -> int:
+        """Returns the descriptor that becomes readable when the child has something to say."""
         return self._socket.fileno()
 
     def check(self, awake_s: float, silence_s: float) -> None:
-        """`awake_s` has passed since the last check, not counting time for which this process was paused."""
+        """Reads the child's messages, and replaces it if it has died or has been silent for `silence_s`.
+
+        `awake_s` is the time since the last check, without any for which this process was paused.
+        """
         self._age_s += awake_s
         self._silent_s += awake_s
         try:
@@ -87,11 +110,14 @@ class Supervised:
                 self._replace()
 
     def wait(self, timeout_s: float) -> None:
+        """Waits for the child to exit, for at most this long."""
         with contextlib.suppress(subprocess.TimeoutExpired):
             self._process.wait(timeout_s)
 
     def close(self) -> None:
-        """Hanging up lets an agent take its workers with it. One that does not react is killed."""
+        """Ends the child. It hangs up first, so that an agent can end its workers, and kills a child that does not
+        react.
+        """
         self._channel.close()
         self.wait(EXIT_PATIENCE_S if self.done else 1.0)
         self._process.kill()
@@ -118,6 +144,7 @@ class Supervised:
         self._quick_deaths = self._quick_deaths + 1 if self._age_s < QUICK_DEATH_S else 0
         if self._quick_deaths >= MAX_QUICK_DEATHS:
             raise MeshcutError(f"The {self.name} keeps dying as it starts. The last one {how}; see its output above.")
+        logger.info("The %s %s. Starting another.", self.name, how)
         self._start()
         told, self._told = self._told, []
         for message in told:
@@ -125,19 +152,26 @@ class Supervised:
 
 
 class Interrupted(BaseException):
-    """A signal that came while there was nothing to commit, or that will not wait."""
+    """Raised in the main thread by a stop signal that came while there was nothing to commit, or by a second Ctrl-C."""
 
 
 class Signals:
-    """Ctrl-C or SIGTERM asks for a commit and an exit. Ctrl-C again ends the run without waiting."""
+    """Handles Ctrl-C and SIGTERM.
+
+    The first asks for a commit and an exit, and a second Ctrl-C does not wait for that.
+    """
 
     def __init__(self) -> None:
         self.received: int | None = None
         self.deferred = False
+        """Whether the first signal is only noted in `received`. Until training has begun, it raises Interrupted
+        instead.
+        """
         self._received_at = 0.0
 
     @contextlib.contextmanager
     def caught(self) -> Iterator[None]:
+        """Installs the handlers for the duration of the block, if this is the main thread."""
         numbers = processes.STOP_SIGNALS if threading.current_thread() is threading.main_thread() else ()
         previous = {number: signal.signal(number, self._on_signal) for number in numbers}
         previous_hook, sys.unraisablehook = sys.unraisablehook, partial(self._on_unraisable, sys.unraisablehook)
@@ -149,7 +183,9 @@ class Signals:
                 signal.signal(number, handler)
 
     def _on_unraisable(self, otherwise: Callable[[Any], object], unraisable: Any) -> None:
-        """Python drops what a destructor or a garbage collector's callback raises, so the signal is sent again."""
+        """Sends the signal again if Interrupted was raised in a destructor or a collector's callback, where Python
+        drops it.
+        """
         if isinstance(unraisable.exc_value, Interrupted) and (number := self.received):
             self.received = None
             threading.Timer(POLL_S, signal.pthread_kill, (threading.main_thread().ident, number)).start()
@@ -166,7 +202,7 @@ class Signals:
 
 
 def supervise(children: Sequence[Supervised], signals: Signals, timing: Timing) -> Iterator[None]:
-    """Yields after each look at the children, for as long as the caller cares to go on."""
+    """Checks the children repeatedly, passes a stop signal on to them, and yields after each check."""
     signals.deferred, stopping = True, False
     checked_at = time.monotonic()
     while True:
@@ -184,7 +220,9 @@ def supervise(children: Sequence[Supervised], signals: Signals, timing: Timing) 
 
 
 def run_supervised(setup_type: type, serve: Callable[[Any, asyncio.Event], Awaitable[Done]]) -> None:
-    """The child's side. `serve` gets the setup, and an event that is set when it should commit and stop."""
+    """Runs a service in the child. `serve` gets the decoded setup, and an event that is set when it should commit and
+    stop.
+    """
     processes.die_with_parent()
     processes.allow_many_files()
     asyncio.run(_serve_parent(setup_type, serve))
@@ -226,7 +264,7 @@ async def _send_heartbeats(parent: Channel) -> None:
 
 
 def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """After a bug, being replaced is safe and carrying on is not."""
+    """Exits after an unexpected exception in a callback, because being restarted is safe and carrying on is not."""
     if isinstance(context.get("exception"), OSError | None):
         return
     loop.default_exception_handler(context)

@@ -1,4 +1,8 @@
-"""What passes between a state machine and its shell: events go in, and effects come out."""
+"""The inputs and outputs of the protocol's state machines: events go in, and effects come out.
+
+A service in `runtime.services` makes the events from what it observes, and carries out the effects. These events are
+not the lines of events.jsonl, which a state machine asks for with the effect `Record`.
+"""
 
 import enum
 from typing import Any
@@ -11,31 +15,36 @@ from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Finish, FromChild
 
 
 class Event(msgspec.Struct, frozen=True):
-    pass
+    """The base class of things that have happened to a state machine."""
 
 
 class Effect(msgspec.Struct, frozen=True):
-    pass
+    """The base class of actions that a state machine asks its service to carry out."""
 
 
 class Role(enum.Enum):
+    """The kind of a child process of an agent: a worker runs the steps, and the loader makes the batches."""
+
     WORKER = "worker"
     LOADER = "loader"
 
 
-# For all three machines.
+# For all three state machines.
 
 
 class Tick(Event, frozen=True):
-    """Due several times for each heartbeat, after whatever has arrived has been handled."""
+    """Time has passed.
+
+    It is due several times per heartbeat, after all messages that have arrived have been handled.
+    """
 
 
 class Stop(Event, frozen=True):
-    """The user or the scheduler wants this process gone, once the work so far is committed."""
+    """The user or the scheduler wants this process to exit, once the work so far is committed."""
 
 
 class Record(Effect, frozen=True):
-    """A line of events.jsonl."""
+    """Append a line to events.jsonl."""
 
     event: str
     fields: dict[str, Any]
@@ -45,75 +54,94 @@ class Record(Effect, frozen=True):
 
 
 class AgentLost(Event, frozen=True):
+    """The connection to an agent has closed."""
+
     agent: str
 
 
 class LogState(msgspec.Struct, frozen=True):
+    """A summary of the commit log: the latest commit's step and digest, and the saves that must be kept."""
+
     step: int | None
-    """Of the latest commit."""
+    """The step of the latest commit, or None if there is none."""
     digest: str | None
     retained: Retained
 
 
 class GenerationBegun(Event, frozen=True):
+    """The log has accepted BeginGeneration, so this coordinator now leads `generation`."""
+
     generation: int
     log: LogState
     last_ranks: dict[str, tuple[int, ...]]
-    """The ranks that each machine had last, and so probably has on its disk."""
+    """The ranks that each machine ran last, whose shards it probably still has on its disk."""
     is_first: bool = False
-    """No coordinator has led this run before."""
+    """Whether no coordinator has led this run before."""
 
 
 class Placed(Event, frozen=True):
+    """The log has accepted RecordPlacement. `checkpoint` is the commit to resume from, if there is one."""
+
     checkpoint: Checkpoint | None
 
 
 class Committed(Event, frozen=True):
+    """The log has durably accepted WriteCommit."""
+
     log: LogState
 
 
 class NanRecorded(Event, frozen=True):
-    """The log has the NaN, and protects the commit before it."""
+    """The log has accepted RecordNan, and protects the commit before the NaN from collection."""
 
     nan: Nan
     log: LogState
 
 
 class Fenced(Event, frozen=True):
-    """Another coordinator has begun a later generation."""
+    """The log has refused a request, because another coordinator has begun a later generation."""
 
     generation: int = 0
-    """If it is known."""
+    """That later generation, or 0 if it is not known."""
 
 
 class LogFailed(Event, frozen=True):
-    """The request may or may not have taken effect. It is safe to repeat."""
+    """A request to the log has failed, and may or may not have taken effect. It is safe to repeat."""
 
     reason: str
     permanent: bool = False
 
 
 class ToAgent(Effect, frozen=True):
+    """Send a message to an agent, if it is connected."""
+
     agent: str
     message: FromCoordinator
 
 
 class BeginGeneration(Effect, frozen=True):
+    """Append a new generation to the commit log, which fences all earlier ones."""
+
     reason: str
     takeover: bool
-    """Whether to read what others have written first. Otherwise any such entry fences this coordinator."""
+    """Whether to read what other coordinators have written first. Otherwise any such entry fences this one."""
     log_length: int = 0
-    """By the agents' account. A log that is shorter has lost entries."""
+    """The length of the log by the agents' account. A log that is shorter has lost entries, and is refused."""
     known_generation: int | None = None
-    """The latest that was known of when the takeover was decided. A rival's later one makes that decision stale.
-    None where there are no rivals."""
+    """The latest generation that was known when the takeover was decided, or None if there is no other coordinator. If
+    a rival has begun a later one, the decision is stale and the request is fenced.
+    """
 
 
 class RecordPlacement(Effect, frozen=True):
+    """Note in the log which machines will keep which shards, and look up the commit to resume from."""
+
     placement: Placement | None
 
 
 class WriteCommit(Effect, frozen=True):
+    """Append a commit to the log. All of the step's shards are durable already."""
+
     step: int
     checksums: tuple[int, ...]
     digest: str
@@ -126,6 +154,8 @@ class RecordNan(Effect, frozen=True):
 
 
 class Conclude(Effect, frozen=True):
+    """End the coordinator's process with this outcome."""
+
     outcome: Outcome
 
 
@@ -135,19 +165,27 @@ LogRequest = BeginGeneration | RecordPlacement | WriteCommit | RecordNan
 
 
 class CoordinatorSaid(Event, frozen=True):
+    """A message has arrived from a coordinator."""
+
     coordinator: int
     message: FromCoordinator
 
 
 class CoordinatorReached(Event, frozen=True):
+    """A connection to a coordinator has opened."""
+
     coordinator: int
 
 
 class CoordinatorLost(Event, frozen=True):
+    """The connection to a coordinator has closed or timed out."""
+
     coordinator: int
 
 
 class ProgramFetched(Event, frozen=True):
+    """The program is on this machine, ready for children to load. The fields are what the agent needs from it."""
+
     program: str
     batches_ahead: int
     last_step: int
@@ -156,79 +194,103 @@ class ProgramFetched(Event, frozen=True):
 
 
 class ChildStarted(Event, frozen=True):
+    """The process that Spawn asked for is running."""
+
     child: int
     pid: int
 
 
 class ChildSaid(Event, frozen=True):
+    """A message has arrived from a child."""
+
     child: int
     message: FromChild
 
 
 class ChildExited(Event, frozen=True):
+    """A child's process has ended. `how` is a phrase such as "was killed by SIGKILL"."""
+
     child: int
     how: str
 
 
 class Probed(Event, frozen=True):
-    """What the kernel says of the threads that do a child's work."""
+    """The answer to Probe: whether any of the child's compute threads is runnable, and the processor time that they
+    have used.
+    """
 
     child: int
     runnable: bool
     cpu_s: float
     paused: bool = False
-    """The process has been stopped by a signal or a debugger."""
+    """Whether the process has been stopped by a signal or a debugger."""
 
 
 class DiskProbed(Event, frozen=True):
-    """The age of the agent's own oldest disk call that has not returned. It stores other machines' copies."""
+    """The age of the agent's own oldest unfinished disk call has been measured. The agent writes other machines'
+    copies.
+    """
 
     call_s: float
 
 
 class Replicated(Event, frozen=True):
+    """The answer to Replicate. Unless `error` is set, all the copies are durable."""
+
     save: Save
     error: str | None
     took_s: float = 0.0
 
 
 class ToCoordinator(Effect, frozen=True):
+    """Send a message to a coordinator, if it is connected."""
+
     coordinator: int
     message: Message
 
 
 class FetchProgram(Effect, frozen=True):
-    """Repeated until it succeeds. A shell ignores it while a fetch from that coordinator is under way."""
+    """Download the program. This is repeated until it succeeds, so a service ignores it while such a download is under
+    way.
+    """
 
     coordinator: int
 
 
 class Spawn(Effect, frozen=True):
+    """Start a child process."""
+
     child: int
     role: Role
 
 
 class ToChild(Effect, frozen=True):
+    """Send a message to a child."""
+
     child: int
     message: Message
 
 
 class Probe(Effect, frozen=True):
+    """Ask the kernel what a child's threads are doing. The answer is Probed."""
+
     child: int
 
 
 class HangUp(Effect, frozen=True):
-    """The child exits as soon as it notices."""
+    """Close the connection to a child, which reports its abort and exits as soon as it notices."""
 
     child: int
 
 
 class Kill(Effect, frozen=True):
+    """Kill a child's process at once."""
+
     child: int
 
 
 class Replicate(Effect, frozen=True):
-    """Copy this machine's shards to the others that should hold them."""
+    """Copy this machine's shards of a save to the other machines that should hold them. The answer is Replicated."""
 
     placement: Placement
     save: Save
@@ -236,20 +298,28 @@ class Replicate(Effect, frozen=True):
 
 
 class Heal(Effect, frozen=True):
-    """Make again the copies of a checkpoint that this machine should have."""
+    """Restore any copies of a checkpoint's shards that this machine should hold and that are missing or damaged."""
 
     checkpoint: Checkpoint
 
 
 class Collect(Effect, frozen=True):
+    """Delete from this machine's disk the saves that need not be kept."""
+
     retained: Retained
 
 
 class Discard(Effect, frozen=True):
+    """Delete the files of a save that failed."""
+
     save: Save
 
 
 class Quit(Effect, frozen=True):
+    """End the agent's process: because the run is over, because of an error, or with neither because it was told to
+    stop.
+    """
+
     finish: Finish | None = None
     error: str | None = None
     exit_code: int = 0
@@ -259,17 +329,19 @@ class Quit(Effect, frozen=True):
 
 
 class AgentGone(Event, frozen=True):
-    pass
+    """The worker's connection to its agent has closed."""
 
 
 class Tell(Effect, frozen=True):
-    """Send to the agent."""
+    """Send a message from the worker to its agent."""
 
     message: FromChild
 
 
 class Halt(Effect, frozen=True):
-    """Send nothing more in this generation, and wake whatever waits."""
+    """Make the worker's backend send nothing more in this generation, and wake any thread that waits in
+    a collective.
+    """
 
     generation: int
     reason: str

@@ -1,4 +1,4 @@
-"""What the coordinator, agents, workers and loaders say to each other."""
+"""The messages that the coordinators, agents, workers and batch loaders exchange, and the protocol's timeouts."""
 
 import enum
 
@@ -10,37 +10,46 @@ from meshcut.runtime.protocol.metrics import Metrics
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
-    pass
+    """The base class of all messages. Each is tagged with its class name when it is encoded."""
 
 
 class Timing(msgspec.Struct, frozen=True):
+    """The protocol's periods and timeouts, in seconds. Together they keep the promise to abort within 10 s."""
+
     heartbeat_s: float = 0.5
+    """The period of workers' heartbeats and of agents' statuses."""
     silence_s: float = 5.0
-    """Whoever shows no sign of life for this long is given up. It is also the longest lease."""
+    """A process or link with no sign of life for this long has failed. No lease is longer than this."""
     abort_by_s: float = 9.0
-    """No lease reaches further than this past the last sign of life of any worker in the mesh, so timeouts
-    cannot add up when a second fault hides the news of the first."""
+    """No lease extends further than this past the oldest sign of life in the mesh. So timeouts cannot add up when a
+    second fault delays the news of the first.
+    """
     deadlock_s: float = 6.5
-    """If nobody has done anything for a step for this long, nobody will. A cut link is found sooner, and named."""
+    """A step on which no worker has made progress for this long is deadlocked. This exceeds `silence_s`, so that a cut
+    link is found first and is named as the cause.
+    """
     slow_s: float = 6.0
     """A disk call, a save or a batch that holds up the run for this long is reported in a `slow` event."""
     grace_s: float = 60.0
-    """A paused worker is replaced at once, but left this long to wake and report before it is killed."""
+    """A paused worker is replaced at once, but it gets this long to wake and report its abort before it is killed."""
 
     @property
     def wakeup_s(self) -> float:
-        """How often a thread that waits wakes, so that every heartbeat finds a new progress_counter."""
+        """How often a waiting thread wakes, so that every heartbeat finds its progress counter changed."""
         return self.heartbeat_s / 2
 
 
 STEP_DEADLINE_S = 3600.0
-"""The default for a worker that is busy, but never finishes loading, restoring, a step or a save."""
+"""The default limit on how long a worker may stay busy without finishing a load, a restore, a step or a save."""
 STALL_LIMIT_S = 60.0
 """The default for how long a machine may be stuck on its disk or on a batch before a spare takes its ranks."""
 
 
 class Cause(enum.IntEnum):
-    """One fault sets off others. The later a cause is in this list, the better it explains an abort."""
+    """The kind of a fault.
+
+    One fault sets off others, so the causes are ordered: a later one explains an abort better.
+    """
 
     LINK = enum.auto()
     COORDINATOR = enum.auto()
@@ -56,47 +65,60 @@ class Cause(enum.IntEnum):
 
 
 class Fault(msgspec.Struct, frozen=True):
+    """Why a generation was aborted."""
+
     cause: Cause
     reason: str
     suspect: int | None = None
-    """A rank."""
+    """The rank of the worker that is probably to blame, if one is known."""
     step: int | None = None
-    """Of the worker that found it, which may be ahead of what the coordinator has heard."""
+    """The step of the worker that found the fault. It may be ahead of what the coordinator has heard."""
 
 
 def root_cause(known: Fault | None, new: Fault) -> Fault:
+    """Returns whichever of two faults better explains an abort. The known one wins a tie."""
     return new if known is None or new.cause > known.cause else known
 
 
 NanChanges = dict[str, int]
-"""By leaf name, how many more NaNs the state has after a step than before it. Unchanged leaves are left out."""
+"""For each leaf, how many more NaNs the state has after a step than before it. Unchanged leaves are left out."""
 Endpoint = bytes
-"""How to reach a worker, in its engine's own terms."""
+"""A worker's address, encoded by its backend. The protocol passes it on without reading it."""
 
 
 class StepMetrics(msgspec.Struct, frozen=True):
+    """The metrics that the job's `step` returned, and those of `evaluate` if it ran after that step."""
+
     step: int
     metrics: Metrics
     evaluation: Metrics | None = None
 
 
 class SaveReport(msgspec.Struct, frozen=True):
-    """The shards of one worker or one machine are durable, unless there is an error. Figures are the worst."""
+    """The result of saving one step on a worker, a machine or the whole mesh.
+
+    Unless `error` is set, the shards are durable. Measurements for the run's statistics travel with it, and each is the
+    worst among the workers that the report covers.
+    """
 
     step: int
     checksums: dict[int, int]
+    """The checksum of each rank's shard."""
     error: str | None = None
     cost_s: float = 0.0
-    """Time taken from training: the pause for the snapshot, and the processor time of writing it."""
+    """The time that the save took from training: the pause for the snapshot, and the processor time of writing it."""
     sent_bytes: int = 0
     process_bytes: int = 0
     busiest: tuple[float, int] = (0.0, 0)
-    """The most seconds of a step that a worker spent not waiting for others, and its rank."""
+    """The longest time that a worker spent in a step without waiting for others, and that worker's rank."""
     least_busy_s: float = 0.0
     partial_digest: int = 0
+    """These workers' contribution to the digest of the whole state."""
 
 
 class Outcome(msgspec.Struct, frozen=True):
+    """How a run ended: its latest commit and measurements, and the error if it failed."""
+
     committed_step: int | None = None
     state_digest: str | None = None
     measured_sent_bytes: int | None = None
@@ -108,13 +130,17 @@ class Outcome(msgspec.Struct, frozen=True):
 
 
 class Stall(msgspec.Struct, frozen=True):
-    """Each worker of a machine has finished this step, or waits in it with nothing moving. Most stalls last 0 s."""
+    """The period in which no worker has made progress on a step, because each has finished it or waits in it.
+
+    It normally lasts 0 s. If it lasts on every machine, the step is deadlocked.
+    """
 
     step: int
     lasted_s: float
-    """For judging it, so it is never too long."""
+    """A lower bound on its length. Deadlock is declared from this, so that none is declared falsely."""
     since: float
-    """For leases, so it is never too late. On the coordinator's clock."""
+    """A lower bound on when it began, on the coordinator's clock. Leases are limited by this, so that they end in time.
+    """
 
 
 class Slowdown(msgspec.Struct, frozen=True):
@@ -131,104 +157,130 @@ class Slowdown(msgspec.Struct, frozen=True):
 
 
 class Status(Message, frozen=True):
+    """An agent's report of its whole state. Every coordinator gets one as a heartbeat, and the leader gets each change
+    too.
+    """
+
     agent: str
-    """Unique to one agent process."""
+    """The agent's name, which is unique to its process. A restarted agent has a new one."""
     machine: str
     slots: int
+    """How many workers the machine can run."""
     serial: int = 0
+    """A number that grows with each status, so that the receiver can drop one that was overtaken."""
     sent_at: float = 0.0
     copy_address: Address | None = None
+    """Where the machine serves its copies of shards, if machines have local disks."""
     program: str | None = None
+    """The id of the program that it has fetched."""
     generation: int = 0
-    """The highest that the agent has heard of."""
+    """The highest generation that the agent has heard of."""
     led: bool = False
-    """Whether it holds a lease from that generation's coordinator."""
+    """Whether the agent holds a lease from that generation's coordinator."""
     leaving: bool = False
+    """Whether the agent was told to stop, and is waiting for a commit before it exits."""
     ranks: tuple[int, ...] = ()
     endpoints: dict[int, Endpoint] = {}
-    """Of each rank's worker, once all of them are idle."""
+    """The address of each rank's worker. It is empty unless all of them are idle and ready to join."""
     all_alive_at: float = float("-inf")
-    """On the clock of that generation's coordinator: when it was last surely heard here, with all workers alive."""
+    """The latest time at which the agent and all its workers and links were certainly alive, on the leader's clock."""
     slowdown: Slowdown | None = None
     log_length: int = 0
-    """The commit log is known to have had this many entries."""
+    """How many entries the commit log is known to have had. It reveals a log that has lost some."""
     joined: int = 0
-    """The latest generation that it was started in. The remaining fields are about that generation."""
+    """The latest generation that the machine has joined. The remaining fields are about that generation."""
     finished: int = 0
+    """The last step that all of the machine's workers have finished."""
     batches_until: int = 0
     """The machine has the batches of all steps up to this one."""
     batches_failed: bool = False
-    """It cannot make the next batch, and will abort once the steps before that batch are committed."""
+    """Whether it cannot make the next batch. It then aborts once the steps before that batch are committed."""
     stall: Stall | None = None
     metrics: tuple[StepMetrics, ...] = ()
     nan_changes: dict[int, NanChanges] = {}
-    """By step, summed over the machine's workers."""
+    """For each unacknowledged step, the changes summed over the machine's workers."""
     saves: tuple[SaveReport, ...] = ()
     fault: Fault | None = None
 
 
 class Start(msgspec.Struct, frozen=True):
+    """What workers need to begin a generation: the commit to restore, and each other's addresses."""
+
     step: int
     checkpoint: Checkpoint | None
+    """The commit of `step`, or None if the state is to be initialised."""
     placement: Placement | None
-    """None on a shared file system."""
+    """Which machines keep copies of which shards, or None on a shared file system."""
     endpoints: tuple[Endpoint, ...]
-    """By rank."""
+    """The workers' addresses, indexed by rank."""
 
 
 class Grant(msgspec.Struct, frozen=True):
-    """How far workers may run without asking. No save point is added to a step that a worker may be past."""
+    """The steps that workers may run without asking, and the leader's acknowledgement of their progress."""
 
     run_until: int
+    """The last step that may be run."""
     saves: tuple[int, ...]
+    """The unsettled steps to save. A step is never added once a worker may be past it."""
     finished: int
-    """Every worker has finished this step."""
+    """The last step that every worker in the mesh has finished."""
     settled: int
-    """Saves up to this step have been committed or abandoned."""
+    """All saves up to this step have been committed or abandoned."""
 
 
 class Assignment(Message, frozen=True):
+    """The leader's answer to a Status. It renews the agent's lease, and states all that the machine should be doing."""
+
     generation: int
     serial: int
     lease_until: float
-    """On the agent's own clock, counted from when it sent the status that this answers."""
+    """When the lease expires, on the agent's own clock. It is counted from when the agent sent the status."""
     sent_at: float
-    """On the coordinator's clock."""
+    """When this was sent, on the coordinator's clock."""
     program: str
     ranks: tuple[int, ...]
+    """The ranks that the machine is to run. A spare has none."""
     grant: Grant | None = None
-    """Set while the generation runs."""
+    """The steps to run. It is set only while the generation runs."""
     start: Start | None = None
+    """It is set until the machine has reported joining the generation."""
     fault: Fault | None = None
-    """What ended the last generation that ran."""
+    """The fault that ended the last generation that ran."""
     retained: Retained | None = None
+    """Which saves must be kept. The agent may delete the others from its disk."""
     abandoned: Save | None = None
+    """A save that failed, whose files can be deleted at once."""
     may_leave: bool = False
+    """Whether an agent that was told to stop may now exit without losing work."""
     stall_limit_s: float = STALL_LIMIT_S
 
 
 class StandingBy(Message, frozen=True):
-    """The answer of a coordinator that does not lead."""
+    """The answer to a Status from a coordinator that does not lead."""
 
 
 class Finish(Message, frozen=True):
-    """Agents pass this on to the standbys."""
+    """The leader's announcement that the run is over. Agents forward it to the standby coordinators."""
 
     program: str
     outcome: Outcome
     retained: Retained | None = None
     generation: int = 0
-    """A coordinator that has been replaced cannot end the run."""
+    """The sender's generation. Agents ignore an older one, so that a replaced leader cannot end the run."""
 
 
 # From an agent to its workers and its loader.
 
 
 class Load(Message, frozen=True):
+    """Tells a worker or batch loader to load the program that its agent has fetched."""
+
     program: str
 
 
 class Lease(Message, frozen=True):
+    """A worker's permission to run steps up to `run_until`, saving those in `saves`, until the time `lease_until`."""
+
     generation: int
     lease_until: float
     run_until: int
@@ -236,19 +288,24 @@ class Lease(Message, frozen=True):
 
 
 class Join(Message, frozen=True):
+    """Tells an idle worker to take a rank in a new generation."""
+
     rank: int
     start: Start
     lease: Lease
     machine_ranks: tuple[int, ...]
+    """All the ranks on this machine. They determine where the worker finds its part of each batch."""
 
 
 class Abort(Message, frozen=True):
+    """Tells a worker to stop taking part in a generation."""
+
     generation: int
     fault: Fault
 
 
 class MakeBatches(Message, frozen=True):
-    """Make the batches of steps `first` to `last`."""
+    """Tells the batch loader to make these ranks' batches for the steps `first` to `last`."""
 
     generation: int
     ranks: tuple[int, ...]
@@ -260,11 +317,13 @@ class MakeBatches(Message, frozen=True):
 
 
 class Heartbeat(Message, frozen=True):
+    """A worker's or batch loader's periodic sign of life, with the ages of whatever it is waiting for."""
+
     progress_counter: int
-    """Changes whenever the working thread gets something done, or wakes to find that it must wait on."""
+    """A number that changes whenever the compute thread gets something done, or wakes while it waits."""
     sent_at: float
     link_silence_s: float = 0.0
-    """Of its quietest link to another worker, which may turn out to have been cut all that time."""
+    """How long its quietest link to another worker has been silent. The link may have been cut for all that time."""
     stuck_s: float = 0.0
     """How long it has waited within a step, with no work done and no byte moving."""
     saver_hung_s: float = 0.0
@@ -274,42 +333,48 @@ class Heartbeat(Message, frozen=True):
 
 
 class Ready(Message, frozen=True):
-    """The program is loaded, and the worker takes part in no generation."""
+    """Reports that the worker has loaded the program, and takes part in no generation."""
 
     endpoint: Endpoint
 
 
 class NeedsRestart(Message, frozen=True):
-    """The worker has aborted, and its engine cannot join another generation. This is no fault."""
+    """Reports that the worker has aborted, and that its backend cannot join another generation. This is not a fault."""
 
 
 class CannotLoad(Message, frozen=True):
-    """The program cannot be loaded on this machine."""
+    """Reports that the program cannot be loaded on this machine. The agent then exits with `exit_code`."""
 
     reason: str
     exit_code: int = 1
 
 
 class StepDone(Message, frozen=True):
+    """Reports that the worker has finished a step."""
+
     generation: int
     step: int
     metrics: StepMetrics | None = None
-    """From rank 0 alone."""
+    """The step's metrics. They are replicated, so only rank 0 sends them."""
     nan_changes: NanChanges = {}
 
 
 class Saved(Message, frozen=True):
+    """Reports that the worker has finished writing its shard of a save, or has failed to."""
+
     generation: int
     report: SaveReport
 
 
 class Failed(Message, frozen=True):
+    """Reports a fault that the worker found itself. It has aborted already."""
+
     generation: int
     fault: Fault
 
 
 class BatchesReady(Message, frozen=True):
-    """Batches are ready up to `step`. With an error, the next one cannot be made."""
+    """Reports that the batches up to `step` are ready. If `error` is set, the next one cannot be made."""
 
     generation: int
     step: int

@@ -1,4 +1,17 @@
-"""A worker's right to take part in a generation. Silence is enough to lose it, and it is never regained."""
+"""A worker's lease, which is its time-limited permission to take part in a generation.
+
+A worker aborts when its lease expires, so silence is enough to stop it and no abort message has to arrive. The lease is
+counted from when the agent *sent* the Status that earned it. It therefore needs no common clock, and a delayed answer
+cannot lengthen it. In this example, times are on the agent's clock:
+
+    100.0  the agent sends a Status
+    100.2  the leader answers with lease_until = 100.0 + 5, and the agent passes that on to its workers
+    100.3  the machine is cut off, so no later Status is answered
+    105.0  its workers abort by themselves
+    105.1  the leader, which has heard nothing for 5 s, ends the generation for the other machines
+
+A worker that has aborted never regains a lease in the same generation.
+"""
 
 from msgspec.structs import replace
 
@@ -9,22 +22,27 @@ LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
 
 
 class WorkerLease:
+    """The worker's state machine. It holds the current lease, and aborts the generation when it must."""
+
     def __init__(self) -> None:
         self.current: Lease | None = None
-        """None between generations."""
+        """The latest lease, or None between generations."""
         self._rank = 0
         self._finished = 0
 
     def holds(self, generation: int) -> bool:
+        """Returns whether the worker has joined this generation and has not aborted it."""
         return self.current is not None and self.current.generation == generation
 
     def allows(self, now: float, generation: int, step: int) -> bool:
+        """Returns whether the lease is for this generation, is unexpired, and grants this step."""
         lease = self.current
         return (
             lease is not None and lease.generation == generation and now < lease.lease_until and step <= lease.run_until
         )
 
     def handle(self, now: float, event: LeaseEvent) -> list[Effect]:
+        """Applies one event or message, and returns the effects that the caller must carry out in order."""
         match event:
             case Join(rank, start, lease):
                 self._rank, self._finished, self.current = rank, start.step, lease

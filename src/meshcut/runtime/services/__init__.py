@@ -1,1 +1,1 @@
-"""The processes that run the protocol's state machines over real sockets, disks and clocks."""
+"""The coordinator's and the agent's processes. They connect the state machines of `runtime.protocol` to real I/O."""

@@ -1,4 +1,8 @@
-"""The agent's process: connections to the coordinators, its children, and this machine's disk."""
+"""The agent's process, which runs on every machine that has workers.
+
+It connects the `Agent` state machine to the coordinators, to the fork server that starts its children, and to the local
+disk. The decisions are all in `runtime.protocol.agent`.
+"""
 
 import asyncio
 import contextlib
@@ -11,8 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import Checkpoint, CopyService, Disk, Etcd, SaveFailed, Shards, open_log, remember_etcd
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
 from meshcut.runtime.input.ring import batches_ahead
@@ -30,14 +34,18 @@ from meshcut.runtime.telemetry.timeline import Traced
 
 FETCH_TIMEOUT_S = 300.0
 HEAL_AGAIN_S = 10.0
+"""The time between attempts to restore the copies of older commits."""
 MACHINE_EVENTS = (b'"event":"abort"', b'"event":"worker_started"', b'"event":"agent_started"')
+"""The lines of events.jsonl that originate on this machine, and so are mirrored to the coordinators."""
 
 
 class AgentService(EventLoop):
+    """Carries out the effects of an `Agent`, and turns what happens on its machine into events."""
+
     def __init__(self, setup: AgentSetup) -> None:
         name = f"{setup.machine}/{secrets.token_hex(6)}"
-        self._disk_timer = DiskTimer(store.Disk())
-        self._shards = store.Shards(setup.run_dir, self._disk_timer.disk)
+        self._disk_timer = DiskTimer(Disk())
+        self._shards = Shards(setup.run_dir, self._disk_timer.disk)
         super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._shards.log_length()).handle)
         self._setup = setup
         self._network = network_towards(setup.coordinators, setup.host, setup.ports)
@@ -47,14 +55,14 @@ class AgentService(EventLoop):
         self._forks = ForkServer(self._child_setup(name), self._on_notice)
         self._events = EventWriter(setup.run_dir)
         self._cleanup_thread = ThreadPoolExecutor(1)
-        self._copies: store.CopyService | None = None
+        self._copies: CopyService | None = None
         self._has_own_disk = asyncio.Event()
         self._coordinators: dict[int, rpc.Channel] = {}
         self._children: dict[int, rpc.Channel] = {}
         self._fetching: dict[int, asyncio.Task] = {}
         self._serving: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
-        self._etcd: store.Etcd | None = None
+        self._etcd: Etcd | None = None
         self._heard_at: float | None = None
         self._sockets: dict[int, asyncio.Task] = {}
         for index, address in enumerate(setup.coordinators):
@@ -63,6 +71,7 @@ class AgentService(EventLoop):
         self.spawn(self._probe_disk())
 
     def perform(self, effect: s.Effect) -> None:
+        """Carries out one effect. One that is addressed to a child or coordinator that has gone is dropped."""
         match effect:
             case s.ToChild(child, message) if child in self._children:
                 self._children[child].send(message)
@@ -89,6 +98,7 @@ class AgentService(EventLoop):
                 self._update_disk(self._copies, effect)
 
     async def close(self) -> None:
+        """Ends all children, closes the connections, and waits for pending writes to the disk."""
         done = (
             self.done.result() if self.done.done() and not self.done.cancelled() and not self.done.exception() else None
         )
@@ -142,6 +152,7 @@ class AgentService(EventLoop):
     # Coordinators.
 
     async def _keep_connected(self, index: int, address: rpc.Address) -> None:
+        """Feeds one coordinator's messages to the state machine, and reconnects whenever it is lost or silent."""
         async for channel in connections(address, self._setup.secret, FromCoordinator):
             if self._heard_at is None:
                 self._announce()
@@ -161,7 +172,9 @@ class AgentService(EventLoop):
             self.feed(s.CoordinatorLost(index))
 
     def _announce(self) -> None:
-        """Not before a coordinator answers: a run that is refused must leave nothing on disk."""
+        """Records that the agent has started. This waits for a coordinator, since a refused run must leave nothing on
+        disk.
+        """
         self._heard_at = time.monotonic()
         try:
             os.makedirs(self._setup.run_dir, exist_ok=True)
@@ -183,6 +196,7 @@ class AgentService(EventLoop):
         raise MeshcutError(f"No coordinator has answered at {addresses} for {patience_s:g} s. Start `meshcut train`.")
 
     async def _fetch(self, address: rpc.Address) -> None:
+        """Downloads the program, on a connection of its own so that it cannot hold up heartbeats."""
         try:
             with contextlib.closing(await rpc.connect(address, self._setup.secret, PackedProgram)) as channel:
                 channel.send(FetchProgram())
@@ -211,7 +225,8 @@ class AgentService(EventLoop):
         return program
 
     def _sees_log_of(self, program: Program) -> bool:
-        run = store.open_log(self._setup.run_dir).run
+        """Returns whether this machine's run directory is the shared one, by looking for the run in its commit log."""
+        run = open_log(self._setup.run_dir).run
         return run is not None and run.plan_hash == program.bundle.plan_hash
 
     # This machine's own disk.
@@ -221,15 +236,15 @@ class AgentService(EventLoop):
             await asyncio.sleep(self._setup.timing.heartbeat_s)
             self.feed(s.DiskProbed(self._disk_timer.longest_call_s()))
 
-    async def _serve_copies(self, etcd: store.Etcd) -> None:
+    async def _serve_copies(self, etcd: Etcd) -> None:
         setup, self._etcd = self._setup, etcd
         with contextlib.suppress(OSError):  # Only a convenience for later commands, and the disk may be full.
-            await asyncio.to_thread(store.remember_etcd, setup.run_dir, etcd)
-        start = functools.partial(store.CopyService.start, self._shards, setup.secret, setup.machine)
+            await asyncio.to_thread(remember_etcd, setup.run_dir, etcd)
+        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         self._copies = await listen_somewhere(self._network, start)
         self._has_own_disk.set()
 
-    def _update_disk(self, copies: store.CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+    def _update_disk(self, copies: CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         match effect:
             case s.Replicate():
                 self.spawn(self._replicate(copies, effect))
@@ -242,32 +257,36 @@ class AgentService(EventLoop):
             case s.Discard(save):
                 self._cleanup_thread.submit(self._shards.discard, save)
 
-    async def _replicate(self, copies: store.CopyService, order: s.Replicate) -> None:
+    async def _replicate(self, copies: CopyService, order: s.Replicate) -> None:
         error, began_at = None, time.monotonic()
         try:
             await copies.replicate(order.placement, order.save, order.checksums)
-        except store.SaveFailed as failure:
+        except SaveFailed as failure:
             error = str(failure)
         self.feed(s.Replicated(order.save, error, time.monotonic() - began_at))
 
-    async def _heal(self, copies: store.CopyService, checkpoint: store.Checkpoint) -> None:
-        """The latest commit at once, then every kept one, until that works. By then most are usually retired."""
+    async def _heal(self, copies: CopyService, checkpoint: Checkpoint) -> None:
+        """Restores this machine's copies of the latest commit at once, and those of the other kept commits later.
+
+        The delay saves work, because most older commits have been collected by then.
+        """
         await copies.heal(checkpoint)
         while True:
             await asyncio.sleep(HEAL_AGAIN_S)
             with contextlib.suppress(MeshcutError):
-                kept = await asyncio.to_thread(lambda: store.open_log(self._setup.run_dir, self._etcd).commits)
+                kept = await asyncio.to_thread(lambda: open_log(self._setup.run_dir, self._etcd).commits)
                 due = [commit for commit in reversed(kept) if commit.save <= checkpoint.commit.save]
                 if not any([await copies.heal(msgspec.structs.replace(checkpoint, commit=commit)) for commit in due]):
                     return
 
 
 async def serve(setup: AgentSetup, stop: asyncio.Event) -> Done:
-    shell = AgentService(setup)
+    """Runs an agent until the run is over, or until `stop` is set and the work so far is committed."""
+    service = AgentService(setup)
     try:
-        return await shell.run(stop)
+        return await service.run(stop)
     finally:
-        await shell.close()
+        await service.close()
 
 
 if __name__ == "__main__":

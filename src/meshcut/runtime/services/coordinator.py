@@ -1,4 +1,8 @@
-"""The coordinator's process: sockets to the agents, and a thread for the commit log."""
+"""The coordinator's process, which `meshcut train` starts.
+
+It connects the `Coordinator` state machine to the agents' connections and to the commit log. The log is used from a
+thread, so that a slow disk never delays a lease. The decisions are all in `runtime.protocol.coordinator`.
+"""
 
 import asyncio
 import contextlib
@@ -11,8 +15,8 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import CommitLog, Fenced, LogUnavailable, SaveFailed, Shards, open_log
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, PackedProgram
 from meshcut.runtime.os.supervisor import Done, run_supervised
@@ -25,12 +29,17 @@ from meshcut.runtime.telemetry.events import EventWriter
 from meshcut.runtime.telemetry.timeline import Traced, TracedAt, append_record
 
 LINGER_S = 2.0
+"""How long a coordinator whose run is over waits for the agents to hear of that."""
 RECORD_PATIENCE_S = 1.0
 READ_LOG_EVERY_S = 10.0
 
 
-def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
-    """Carries out one request. May raise whatever the log raises."""
+def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
+    """Carries out one request on the commit log, and returns the event that answers it. It raises whatever the log
+    raises.
+
+    `leader` is this coordinator's name in the log, and `keep` is the number of commits to keep.
+    """
     match request:
         case s.BeginGeneration(reason, takeover, log_length, known_generation):
             if takeover:
@@ -55,25 +64,27 @@ def answer(log: store.CommitLog, request: s.LogRequest, leader: str, keep: int |
             return s.NanRecorded(nan, _state_of(log))
 
 
-def _state_of(log: store.CommitLog) -> s.LogState:
+def _state_of(log: CommitLog) -> s.LogState:
     latest = log.latest
     return s.LogState(latest.step if latest else None, latest.digest if latest else None, log.retained)
 
 
 class CoordinatorService(EventLoop):
+    """Carries out the effects of a `Coordinator`, and turns the agents' messages and the log's answers into events."""
+
     def __init__(self, setup: CoordinatorSetup, listener: socket.socket) -> None:
         self._coordinator = Coordinator(time.monotonic(), setup.config)
         super().__init__(self._coordinator.handle)
         self._setup = setup
         self._events = EventWriter(setup.run_dir)
-        self._shards = store.Shards(setup.run_dir)
-        self._log: store.CommitLog | None = None
+        self._shards = Shards(setup.run_dir)
+        self._log: CommitLog | None = None
         self._log_thread = ThreadPoolExecutor(1)
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._channels: dict[str, rpc.Channel] = {}
         self._serials: dict[str, int] = {}
         self._finish_message: Finish | None = None
-        """For agents that turn up while the others are being told."""
+        """Once the run is over, the answer for any agent that connects while the others are being told."""
         self._packed: asyncio.Future[bytes] | None = None
         listener.setblocking(False)
         incoming = Status | Finish | FetchProgram | EventLines | Traced
@@ -84,6 +95,7 @@ class CoordinatorService(EventLoop):
         self.spawn(self._poll_log_for_the_end())
 
     def perform(self, effect: s.Effect) -> None:
+        """Carries out one effect. A message to an agent that is not connected is dropped."""
         match effect:
             case s.ToAgent(agent, message) if agent in self._channels:
                 self._channels[agent].send(message)
@@ -100,7 +112,9 @@ class CoordinatorService(EventLoop):
                 self.finish(Done(outcome))
 
     async def close(self) -> None:
-        """Agents hang up once they have heard that the run is over."""
+        """Waits briefly for the agents to hang up, which they do on hearing that the run is over, and flushes the
+        events.
+        """
         deadline = time.monotonic() + LINGER_S
         while self._channels and time.monotonic() < deadline:
             await asyncio.sleep(0.005)
@@ -110,6 +124,7 @@ class CoordinatorService(EventLoop):
         await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     async def _serve(self, channel: rpc.Channel) -> None:
+        """Handles one incoming connection, from an agent or from another coordinator that mirrors its events here."""
         agent, machine, offset_s = None, "", math.inf
         try:
             async for message in channel:
@@ -146,6 +161,7 @@ class CoordinatorService(EventLoop):
             await asyncio.to_thread(print, news, file=sys.stderr, flush=True)
 
     async def _program_for(self, channel: rpc.Channel) -> PackedProgram:
+        """Returns the program, compressed unless the agent is on this machine."""
         if channel.peer_host == channel.local_host:
             return PackedProgram(self._setup.program, compressed=False)
         if self._packed is None:
@@ -153,6 +169,7 @@ class CoordinatorService(EventLoop):
         return PackedProgram(await asyncio.shield(self._packed), compressed=True)
 
     async def _mirror_to(self, address: rpc.Address) -> None:
+        """Keeps another coordinator's events.jsonl up to date with this one's, when they share no disk."""
         async for channel in connections(address, self._setup.secret, StandingBy):
             sending = self.spawn(mirror_events(self._setup.run_dir, channel, lambda _: True))
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
@@ -163,13 +180,13 @@ class CoordinatorService(EventLoop):
             sending.cancel()
 
     async def _poll_log_for_the_end(self) -> None:
-        """A standby that was away when the run ended has no agent left to tell it so."""
+        """Lets a standby finish if it was away when the run ended, and so has no agent left to tell it."""
         setup, config = self._setup, self._setup.config
         while True:
             await asyncio.sleep(READ_LOG_EVERY_S)
             if self._coordinator.phase is Phase.STANDBY:
                 with contextlib.suppress(MeshcutError, OSError):
-                    latest = await asyncio.to_thread(lambda: store.open_log(setup.run_dir, setup.etcd).latest)
+                    latest = await asyncio.to_thread(lambda: open_log(setup.run_dir, setup.etcd).latest)
                     if latest and latest.step >= config.last_step:
                         self.feed(Finish(config.program, Outcome(latest.step, latest.digest)))
 
@@ -186,20 +203,21 @@ class CoordinatorService(EventLoop):
     def _use_log(self, request: s.LogRequest) -> s.Event:
         setup = self._setup
         try:
-            self._log = self._log or store.open_log(setup.run_dir, setup.etcd)
+            self._log = self._log or open_log(setup.run_dir, setup.etcd)
             return answer(self._log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
-        except store.Fenced:
+        except Fenced:
             return s.Fenced()
-        except (store.LogUnavailable, store.SaveFailed, OSError) as error:
+        except (LogUnavailable, SaveFailed, OSError) as error:
             return s.LogFailed(str(error))
         except MeshcutError as error:
             return s.LogFailed(str(error), permanent=True)
 
 
 async def serve(setup: CoordinatorSetup, stop: asyncio.Event) -> Done:
-    shell = CoordinatorService(setup, socket.socket(fileno=int(sys.argv[3])))
-    done = await shell.run(stop)
-    await shell.close()
+    """Runs a coordinator on the listening socket that it inherited, until the run is over."""
+    service = CoordinatorService(setup, socket.socket(fileno=int(sys.argv[3])))
+    done = await service.run(stop)
+    await service.close()
     return done
 
 

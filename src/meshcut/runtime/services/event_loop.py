@@ -1,7 +1,8 @@
-"""What the coordinator's and the agent's shells have in common."""
+"""The asyncio loop that drives a protocol state machine, and the connection helpers that both services use."""
 
 import asyncio
 import contextlib
+import logging
 import sys
 import time
 from collections import deque
@@ -16,6 +17,8 @@ from meshcut.runtime.protocol.events import Effect, Stop, Tick
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.events import EventTail
 
+logger = logging.getLogger(__name__)
+
 TICK_S = 0.1
 MIRROR_EVERY_S = 0.1
 MIRROR_LINES = 4096
@@ -24,7 +27,9 @@ LAST_REDIAL_S = 0.5
 
 
 class EventLoop:
-    """Feeds events to a state machine one at a time, and carries out its effects in order."""
+    """The base class of a service. It feeds events to a state machine one at a time, and carries out its effects in
+    order.
+    """
 
     def __init__(self, handle: Callable[[float, Any], list[Effect]]) -> None:
         self.done: asyncio.Future[Done] = asyncio.get_running_loop().create_future()
@@ -33,9 +38,13 @@ class EventLoop:
         self._tasks: set[asyncio.Task] = set()
 
     def perform(self, effect: Effect) -> None:
+        """Carries out one effect. It must not block, so slow work is started as a task that feeds an event when it is
+        done.
+        """
         raise NotImplementedError
 
     def feed(self, event: Any) -> None:
+        """Passes an event to the state machine with the current time, and carries out the effects."""
         self._pending.append(event)
         if len(self._pending) > 1:
             return  # An effect caused this event, and the effects after it come first.
@@ -45,17 +54,19 @@ class EventLoop:
             self._pending.popleft()
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task:
-        """If it raises, so does the shell."""
+        """Starts a task. If the task raises an exception, so does `run`."""
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._finished)
         return task
 
     def finish(self, done: Done) -> None:
+        """Makes `run` return this result, unless it has one already. Later events are ignored."""
         if not self.done.done():
             self.done.set_result(done)
 
     async def run(self, stop: asyncio.Event) -> Done:
+        """Feeds ticks, and a Stop once `stop` is set, until the service finishes."""
         self.spawn(self._tick())
         self.spawn(self._pass_on(stop))
         self.spawn(self._guard_against_congestion())
@@ -84,7 +95,7 @@ class EventLoop:
 
 
 async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -> AsyncIterator[rpc.Channel]:
-    """A new connection each time the caller is done with the last."""
+    """Yields a connection to the address, and a new one each time the caller asks again. It redials with backoff."""
     delay_s, warned = FIRST_REDIAL_S, False
     while True:
         try:
@@ -92,6 +103,7 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
                 yield channel
             delay_s = FIRST_REDIAL_S
         except rpc.ChannelClosed as failure:
+            logger.debug("No connection to the coordinator at %s: %s", address, failure)
             if isinstance(failure, rpc.WrongSecret) and not warned:
                 warned = True
                 print(f"meshcut: {failure}. Copy the job's secret file to this machine.", file=sys.stderr)
@@ -100,7 +112,7 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
 
 
 async def mirror_events(run_dir: str, channel: rpc.Channel, wanted: Callable[[bytes], bool]) -> None:
-    """Sends a machine's history, old and new, to a coordinator that cannot see its disk."""
+    """Sends the wanted lines of this machine's events.jsonl, old and new, to a coordinator that cannot see its disk."""
     tail = EventTail(run_dir)
     with contextlib.suppress(rpc.ChannelClosed):
         while not channel.closed:

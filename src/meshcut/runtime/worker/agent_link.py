@@ -1,4 +1,8 @@
-"""A worker's line to its agent: a thread that keeps the lease, and aborts whatever the working thread is doing."""
+"""A worker's connection to its agent, served by the worker's control thread.
+
+The control thread sends heartbeats, keeps the lease, and halts the device when the generation is aborted. It is
+separate from the compute thread, so that a worker aborts on time even in the middle of a long kernel.
+"""
 
 import contextlib
 import os
@@ -28,13 +32,19 @@ from meshcut.threads import start_helper
 T = TypeVar("T")
 
 BACKLOG_BYTES = 16 << 10
+"""An unsent message that is larger than this holds up the next step."""
 
 
 class GenerationOver(Exception):
-    pass
+    """Raised in the compute thread when the generation that it is waiting in has been aborted."""
 
 
 class AgentLink:
+    """Starts the control thread, and is the compute thread's interface to it.
+
+    The worker sets `device`, `disk_timer` and `saver` as it creates them, and heartbeats report on them from then on.
+    """
+
     def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
         self.lease = WorkerLease()
         self.device: Device | None = None
@@ -51,13 +61,18 @@ class AgentLink:
         self._congestion = CongestionGuard()
         start_helper("control", self._serve_agent)
 
-    # For the working thread.
+    # For the compute thread.
 
     def next_request(self) -> Load | Join:
+        """Waits for the agent's next Load or Join."""
         return self.wait(lambda: self._requests.pop(0) if self._requests else None)
 
     def wait(self, ready: Callable[[], T | None], generation: int | None = None) -> T:
-        """Until `ready` returns something. Waking now and then is what tells a waiting thread from a frozen one."""
+        """Waits until `ready` returns something other than None, and returns that.
+
+        It raises GenerationOver if `generation` is given and is aborted. The thread wakes several times a second and
+        advances the progress counter, which is how the agent tells a waiting thread from a hung one.
+        """
         with self._changed:
             while True:
                 self._progress_counter += 1
@@ -69,7 +84,9 @@ class AgentLink:
 
     @contextlib.contextmanager
     def blocking_io(self) -> Iterator[None]:
-        """Around a read or a connection, which may rightly use no processor time for a long while."""
+        """Marks a read or a connection attempt, in which the compute thread may use no processor time without being
+        hung.
+        """
         self._blocked = True
         try:
             yield
@@ -84,11 +101,15 @@ class AgentLink:
     # For any thread.
 
     def wake(self) -> None:
+        """Makes `wait` check its condition again."""
         with self._changed:
             self._changed.notify_all()
 
     def tell(self, message: FromChild | Traced | None) -> None:
-        """Never blocks: an agent that is paused must not keep its workers from aborting."""
+        """Sends a message to the agent, or with None only what is still unsent.
+
+        It never blocks, because an agent that is paused must not keep its workers from aborting.
+        """
         with self._changed:
             if message is not None:
                 self._unsent.append(memoryview(frames.encode(message)))
@@ -103,6 +124,7 @@ class AgentLink:
                 self._changed.notify_all()
 
     def apply(self, event: LeaseEvent) -> None:
+        """Passes an event to the lease's state machine, and carries out the effects."""
         with self._changed:
             before = self.lease.current
             for effect in self.lease.handle(time.monotonic(), event):
@@ -167,7 +189,7 @@ class AgentLink:
             waits = self.device.sample_waits(lease.generation)
             if fault := fault_of(self.device, lease.generation):
                 self.apply(Failed(lease.generation, fault))
-        if self._blocked and lease and not processes.is_paused(os.getpid()):  # That is the working thread's state.
+        if self._blocked and lease and not processes.is_paused(os.getpid()):  # That is the compute thread's state.
             self._progress_counter += 1
         progress_counter = self._progress_counter + (self.device.progress_counter() if self.device else 0)
         saver_hung_s = self.saver.hung_s() if self.saver else 0.0

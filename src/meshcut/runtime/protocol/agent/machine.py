@@ -1,4 +1,12 @@
-"""The agent of one machine. It follows the coordinator with the highest generation, and watches its own workers."""
+"""The state machine of an agent, which runs one machine's workers on behalf of the leading coordinator.
+
+The agent follows whichever coordinator has the highest generation. It passes that leader's leases and grants on to its
+workers, adds their reports up into one Status, and aborts them all if one crashes or hangs. So the coordinator's load
+grows with the number of machines, and not with the number of workers.
+
+Every event is handled in two stages. `_apply` updates the state, and `_synchronize` then sends whatever the children
+and the coordinators do not know yet.
+"""
 
 import msgspec
 
@@ -10,14 +18,20 @@ from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.messages import Cause, Fault
 
 HAND_OVER_S = 2.0
-"""Past the stall limit, the coordinator has this long to bring in a spare before a stuck loader is restarted."""
+"""Past the stall limit, the leader has this long to bring in a spare before a stuck batch loader is restarted."""
 MAX_DEATHS_ON_A_BATCH = 3
 """A batch that has killed this many loaders in a row counts as one that raised an error."""
 MAX_STARTUP_DEATHS = 10
-"""Rounds of deaths, with no child getting its job done in between, after which the machine gives up."""
+"""The agent gives up after its children have all died this many times without one of them becoming ready."""
 
 
 class Agent:
+    """The control logic of one machine.
+
+    `name` is unique to this process, `slots` is the number of workers, and `log_length` is the length of the commit log
+    according to this machine's disk.
+    """
+
     def __init__(self, name: str, machine: str, slots: int, timing: m.Timing, log_length: int = 0) -> None:
         self._effects: list[s.Effect] = []
         self._processes = ProcessTable(machine, slots, timing, self._effects)
@@ -40,6 +54,7 @@ class Agent:
         self._heartbeat_at = float("-inf")
 
     def handle(self, now: float, event: s.Event) -> list[s.Effect]:
+        """Applies one event, and returns the effects that the caller must carry out in order."""
         self._now = now
         if self._apply(event):
             self._synchronize()
@@ -48,6 +63,9 @@ class Agent:
 
     @property
     def _running(self) -> MachineProgress | None:
+        """The progress of the generation that this machine is running, or None if it has aborted or has not
+        joined one.
+        """
         return self._progress if self._progress and not self._progress.fault else None
 
     @property
@@ -59,7 +77,9 @@ class Agent:
         return self._assignment.stall_limit_s if self._assignment else m.STALL_LIMIT_S
 
     def _apply(self, event: s.Event) -> bool:
-        """Whether anything changed that others may need to hear. Most messages from workers change nothing."""
+        """Updates the state, and returns whether others may need to hear of it. Most messages from workers change
+        nothing.
+        """
         children = self._processes.children
         match event:
             case s.ChildSaid(child, message) if child in children:
@@ -87,7 +107,7 @@ class Agent:
                 self._abort(Fault(Cause.COORDINATOR, "the coordinator has another program"))
                 self._program = event
                 self._processes.load(self._now, program)
-                # Only the program says that this disk is the agent's to tend.
+                # Only the program says that this disk is local, and so is the agent's to clean.
                 if self._assignment and self._assignment.retained:
                     self._effects.append(s.Collect(self._assignment.retained))
             case s.Replicated(save, error, took_s) if self._progress and save.generation == self._progress.generation:
@@ -107,6 +127,7 @@ class Agent:
     # The coordinator.
 
     def _accept_assignment(self, coordinator: int, assignment: m.Assignment) -> None:
+        """Follows an assignment, unless a later one has been seen. That makes its sender this agent's leader."""
         previous = self._assignment
         if previous and (assignment.generation, assignment.serial) <= (previous.generation, previous.serial):
             return
@@ -142,6 +163,7 @@ class Agent:
         self._abort(Fault(Cause.COORDINATOR, reason))
 
     def _join(self, progress: MachineProgress) -> None:
+        """Starts the workers in a new generation, provided that they are still the ones that the leader was told of."""
         self._progress = progress
         if self._processes.endpoints() != {rank: progress.start.endpoints[rank] for rank in progress.ranks}:
             progress.fault = Fault(Cause.CRASH, f"a worker on {self._status.machine} was lost as the generation began")
@@ -155,6 +177,7 @@ class Agent:
             self._effects.append(s.Heal(progress.start.checkpoint))
 
     def _abort(self, fault: Fault) -> None:
+        """Ends this machine's part in its generation, and tells each running worker."""
         if self._progress is None:
             return
         progress, limit_s = self._running, min(self._stall_limit_s, self._step_deadline_s)
@@ -171,6 +194,7 @@ class Agent:
     # The children.
 
     def _hear_child(self, child: Child, message: m.FromChild) -> bool:
+        """Handles a child's message, and returns whether others may need to hear of it."""
         progress = self._running
         match message:
             case m.Heartbeat():
@@ -200,6 +224,10 @@ class Agent:
         return False
 
     def _saved(self, progress: MachineProgress, report: m.SaveReport | None) -> bool:
+        """Takes the machine's report of a save, if it is complete.
+
+        With local disks, the shards must be copied first.
+        """
         if report is None:
             return False
         if report.error or progress.start.placement is None:
@@ -211,7 +239,7 @@ class Agent:
         return False
 
     def _copy_oldest(self, progress: MachineProgress) -> None:
-        """One save at a time. Sharing the links would make the first commit as late as the last."""
+        """Starts copying the oldest save. Copying several at once would make the first commit as late as the last."""
         if progress.copying and progress.start.placement and not progress.fault:
             report = next(iter(progress.copying.values()))
             self._effects.append(
@@ -219,6 +247,7 @@ class Agent:
             )
 
     def _probed(self, child: Child, probe: s.Probed) -> bool:
+        """Replaces a child that the probe shows to be hung or overdue, and returns whether it did."""
         child.probed(self._now, probe)
         if fault := self._processes.find_fault(self._now, child):
             self._lost(child, fault)
@@ -239,6 +268,7 @@ class Agent:
             self._effects.append(s.Quit(error=error, exit_code=1))
 
     def _lost(self, child: Child, fault: Fault) -> None:
+        """Aborts the generation if it needed this child."""
         if child.state in (State.RUNNING, State.ABORTING):
             self._abort(fault)
         elif child.role is s.Role.LOADER and self._progress:
@@ -292,9 +322,10 @@ class Agent:
         long_enough = (slowdown for slowdown in found if slowdown.lasted_s >= self._timing.slow_s)
         return max(long_enough, key=lambda slowdown: (slowdown.is_stuck, slowdown.lasted_s), default=None)
 
-    # Whatever happened, bring everyone up to date.
+    # After every event.
 
     def _synchronize(self) -> None:
+        """Starts missing children, and brings the children and the coordinators up to date."""
         assignment, progress = self._assignment, self._running
         if self._leaving and (self._leader is None or (assignment and assignment.may_leave)):
             self._abort(Fault(Cause.MACHINE, f"the agent on {self._status.machine} was told to stop"))
@@ -304,15 +335,15 @@ class Agent:
         self._processes.spawn_missing(
             self._now, with_standby=progress is not None and progress.has_settled_in(self._now)
         )
-        if (
-            assignment and not progress and self._now < self._lease_until
-        ):  # Without a lease, its ranks may be another's.
+        # Without a lease, this machine's ranks may have gone to another.
+        if assignment and not progress and self._now < self._lease_until:
             self._processes.assign(assignment.ranks, assignment.generation)
         if progress:
             self._supply_workers(progress)
         self._report()
 
     def _supply_workers(self, progress: MachineProgress) -> None:
+        """Asks for the next batches, and sends the workers a new lease if it gives them more than their last."""
         if error := progress.due_batch_error():
             self._abort(Fault(Cause.ERROR, error))
             return
@@ -328,7 +359,9 @@ class Agent:
             self._effects += [s.ToChild(child.id, lease) for child in self._processes.by_rank.values()]
 
     def _report(self) -> None:
-        """Standbys hear only heartbeats. The leader also hears of every change."""
+        """Sends a Status if one is due: to every coordinator with each heartbeat, and to the leader after
+        each change.
+        """
         status = self._describe()
         if self._now - self._heartbeat_at >= self._timing.heartbeat_s:
             self._heartbeat_at, listeners = self._now, sorted(self._coordinators)
@@ -345,7 +378,10 @@ class Agent:
         self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
 
     def _stall(self, assignment: m.Assignment) -> m.Stall | None:
-        """Of the earliest step that is open anywhere. No worker needs anything for it from one that is past it."""
+        """Returns this machine's stall in the earliest step that is unfinished anywhere in the mesh.
+
+        A worker that is past that step counts as stalled in it, because it will send nothing more for it.
+        """
         if (progress := self._running) is None:
             return None
         step = progress.grant.finished + 1
@@ -353,6 +389,9 @@ class Agent:
         return m.Stall(step, lasted_s, assignment.sent_at + since - self._assigned_at)
 
     def _describe(self) -> m.Status:
+        """Returns the current Status, with the last one's timestamps, so that the two are equal unless something has
+        changed.
+        """
         status = msgspec.structs.replace(
             self._status,
             program=self._processes.program,

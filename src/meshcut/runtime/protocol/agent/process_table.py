@@ -1,6 +1,10 @@
-"""The processes of one machine: a worker for each slot, a warm standby, and the loader.
+"""The child processes of one machine: a worker for each slot, a warm standby worker, and the batch loader.
 
-Workers are alike until a generation starts, so replacing one is a matter of giving its rank to the standby.
+Workers are interchangeable until a generation starts, so a failed one is replaced by giving its rank to the standby.
+
+A child is alive if the progress counter in its heartbeats changes. A worker in a long kernel does not change it, so the
+agent probes a quiet child, and the child is also alive if the kernel says that it is runnable or has used processor
+time. A child that shows none of these signs for `Timing.silence_s` is hung.
 """
 
 import enum
@@ -12,10 +16,20 @@ from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Cause, Endpoint, 
 
 STANDBY_WORKERS = 1
 PROBE_AFTER_S = 0.6
-"""Just over a heartbeat. A pause may be taken to be longer than it is by this much."""
+"""A child is probed once it has been quiet for just over a heartbeat. A pause may seem longer than it was by this much.
+"""
 
 
 class State(enum.Enum):
+    """The stage of a child's life.
+
+        FORKING -> BLANK -> LOADING -> IDLE -> RUNNING -> ABORTING
+                                        ^                    |
+                                        +--------------------+
+
+    A BLANK child has started but has no program yet. The batch loader goes from there to IDLE, and stays there.
+    """
+
     FORKING = enum.auto()
     BLANK = enum.auto()
     LOADING = enum.auto()
@@ -26,17 +40,24 @@ class State(enum.Enum):
 
 @dataclass
 class Child:
+    """What the agent knows of one child process. All times are on the machine's clock."""
+
     id: int
     role: Role
     presumed_alive_at: float
-    """For judging it, so it gets the benefit of every doubt."""
+    """The latest time at which the process may have been alive. The hang timeout counts from here, so that a slow
+    process is not killed.
+    """
     confirmed_alive_at: float = float("-inf")
-    """For leases, so it gets none: the working thread was surely alive at this time or later."""
+    """The latest time at which the compute thread was certainly alive. Leases are extended from here, so that a peer
+    never waits too long.
+    """
     all_confirmed_at: float = float("-inf")
-    """And all its links, and the thread that saves."""
+    """The latest time at which its links to other workers and its saving thread were certainly alive."""
     heartbeat_at: float = float("-inf")
+    """When it sent its latest heartbeat. `heard_at` is when the agent read that."""
     due_at: float = float("inf")
-    """For loading, or for coming back from an abort."""
+    """The deadline for finishing loading, or for becoming idle after an abort."""
     state: State = State.FORKING
     pid: int = 0
     rank: int | None = None
@@ -47,18 +68,25 @@ class Child:
     saver_hung_s: float = 0.0
     disk_call_s: float = 0.0
     finished: int = 0
-    """The latest step, in the generation that it runs."""
+    """The last step that it has finished in the current generation."""
     finished_between: tuple[float, float] = (0.0, 0.0)
-    """The heartbeat before it, and when the agent heard of it. The agent may have been paused."""
+    """Bounds on when it finished that step: its previous heartbeat, and when the agent, which may have been paused,
+    heard of it.
+    """
     progress_counter: int = -1
     heard_at: float = 0.0
     probed_at: float = float("-inf")
     cpu_s: float = 0.0
 
     def enter(self, now: float, state: State) -> None:
+        """Moves to another state, which restarts the hang timeout."""
         self.state, self.presumed_alive_at, self.stuck_s = state, now, 0.0
 
     def heartbeat(self, now: float, beat: Heartbeat) -> None:
+        """Takes a heartbeat.
+
+        A changed counter proves that the compute thread ran at some time after the previous one.
+        """
         self.stuck_s, self.saver_hung_s, self.disk_call_s = beat.stuck_s, beat.saver_hung_s, beat.disk_call_s
         if beat.progress_counter != self.progress_counter:
             self.progress_counter, self.presumed_alive_at, self.confirmed_alive_at = (
@@ -70,21 +98,22 @@ class Child:
         self.all_confirmed_at = beat.sent_at - max(beat.link_silence_s, beat.saver_hung_s)
 
     def finish(self, now: float, step: int) -> None:
+        """Notes that the worker has finished a step."""
         self.finished, self.finished_between = step, (self.heartbeat_at, now)
         self.presumed_alive_at, self.stuck_s = now, 0.0
 
     def stall(self, now: float, step: int) -> tuple[float, float]:
-        """For how long at least it has done nothing for this step, and since when at the earliest."""
+        """Returns lower bounds on how long the worker has made no progress on this step, and on when that began."""
         if self.finished >= step:
             earliest, latest = self.finished_between
             return now - latest, earliest
         return self.stuck_s, self.heartbeat_at - self.stuck_s
 
     def probed(self, now: float, probe: Probed) -> None:
-        """A worker in a long kernel, or due_batch_error of a core, has no progress_counter. But it is not hung.
+        """Takes the kernel's view of a quiet child. A worker in a long kernel, or waiting for a core, is not hung.
 
-        A loader sends no heartbeat while the job's code holds Python's interpreter lock, which it may do for as
-        long as a batch takes. So a loader counts as alive unless it is paused.
+        The loader sends no heartbeat while the job's code holds Python's interpreter lock, which it may do for as long
+        as a batch takes. So the loader counts as alive unless it is paused.
         """
         if probe.runnable or (self.role is Role.LOADER and not probe.paused):
             self.presumed_alive_at = self.confirmed_alive_at = now
@@ -100,6 +129,10 @@ class Child:
 
 
 class ProcessTable:
+    """Starts, watches and removes an agent's children, and gives ranks to its workers. It appends to the agent's
+    `effects`.
+    """
+
     def __init__(self, machine: str, slots: int, timing: Timing, effects: list[Effect]) -> None:
         self.children: dict[int, Child] = {}
         self.by_rank: dict[int, Child] = {}
@@ -112,24 +145,26 @@ class ProcessTable:
         self._effects = effects
         self._ids = itertools.count()
         self._dismissed: dict[int, float] = {}
+        """For each worker that was hung up on and may still be paused, when it is to be killed."""
 
     def endpoints(self) -> dict[int, Endpoint]:
-        """Empty unless every rank has an idle worker."""
+        """Returns each rank's address if every rank has an idle worker, and otherwise nothing."""
         workers = self.by_rank.items()
         ready = {rank: child.endpoint for rank, child in workers if child.state is State.IDLE and child.endpoint}
         return ready if len(ready) == len(self.ranks) else {}
 
     def stall(self, now: float, step: int) -> tuple[float, float]:
-        """That of the worker which moved last."""
+        """Returns the `Child.stall` of the machine, which is that of the worker that made progress last."""
         lengths_s, beginnings = zip(*(child.stall(now, step) for child in self.by_rank.values()), strict=True)
         return min(lengths_s), max(beginnings)
 
     def unconfirmed_s(self, moment: float) -> float:
-        """How long before that moment all running workers and their links were last surely alive."""
+        """Returns how long before `moment` all running workers and their links were last certainly alive."""
         running = (child for child in self.by_rank.values() if child.state is State.RUNNING)
         return max([0.0, *(moment - min(child.confirmed_alive_at, child.all_confirmed_at) for child in running)])
 
     def spawn_missing(self, now: float, with_standby: bool) -> None:
+        """Starts children until there is a loader, a worker for each slot and, if asked for, a standby."""
         if self.loader is None:
             self.loader = self._spawn(now, Role.LOADER)
         wanted = self._slots + (STANDBY_WORKERS if with_standby else 0)
@@ -137,12 +172,16 @@ class ProcessTable:
             self._spawn(now, Role.WORKER)
 
     def started(self, now: float, child: Child, pid: int) -> None:
+        """Notes that a child is running, and tells it to load the program if there is one."""
         child.pid = pid
         child.enter(now, State.BLANK)
         self._load(now, child)
 
     def load(self, now: float, program: str) -> None:
-        """A process loads one program in its life."""
+        """Switches to a program.
+
+        A process can load only one in its life, so children that have another are replaced.
+        """
         self.program = program
         for child in list(self.children.values()):
             if child.state is State.BLANK:
@@ -151,7 +190,7 @@ class ProcessTable:
                 self.dismiss(now, child, at_once=True)
 
     def assign(self, ranks: tuple[int, ...], generation: int) -> None:
-        """Gives each rank a worker: the one it had, or else the one nearest to being ready."""
+        """Gives each rank a worker: the one that had it, or else the free one that is nearest to being ready."""
         self.ranks = ranks
         for rank in self.by_rank.keys() - set(ranks):
             self.by_rank.pop(rank).rank = None
@@ -169,6 +208,7 @@ class ProcessTable:
             self._announce(child)
 
     def remove(self, child: Child) -> None:
+        """Forgets a child, so that `spawn_missing` replaces it."""
         del self.children[child.id]
         if child.rank is not None:
             del self.by_rank[child.rank]
@@ -176,6 +216,9 @@ class ProcessTable:
             self.loader = None
 
     def dismiss(self, now: float, child: Child, at_once: bool = False) -> None:
+        """Forgets a child and ends its process. One that has yet to report an abort gets a grace period, unless
+        `at_once`.
+        """
         self.remove(child)
         if at_once or child.state is not State.ABORTING:
             self._effects.append(Kill(child.id))
@@ -184,12 +227,12 @@ class ProcessTable:
             self._dismissed[child.id] = now + self._timing.grace_s
 
     def discount_own_pause(self, now: float, seconds: float) -> None:
-        """The agent itself was not running for this long, so it cannot say that others were silent."""
+        """Takes a period in which the agent itself was not running off its children's silence."""
         for child in self.children.values():
             child.presumed_alive_at = min(child.presumed_alive_at + seconds, now)
 
     def probe_quiet_children(self, now: float) -> None:
-        """Asks the kernel about the children that may have to go."""
+        """Probes the children that are quiet or seem faulty, and kills those whose grace period is over."""
         for child_id in [child_id for child_id, deadline in self._dismissed.items() if now >= deadline]:
             del self._dismissed[child_id]
             self._effects.append(Kill(child_id))
@@ -199,7 +242,11 @@ class ProcessTable:
                 self._effects.append(Probe(child.id))
 
     def find_fault(self, now: float, child: Child) -> Fault | None:
-        """Why it has to go. Only just after a probe is that certain: it may have woken inside a long kernel."""
+        """Returns why the child must be replaced, if it must.
+
+        The answer is certain only just after a probe, because a child that was paused may have woken inside a long
+        kernel.
+        """
         if now - child.presumed_alive_at >= self._timing.silence_s:
             hung = now - child.heard_at < 2 * self._timing.heartbeat_s
             symptom = "is hung: it has used no processor time" if hung else "has been silent"

@@ -1,4 +1,7 @@
-"""One machine's part in one generation. It adds up what the workers report, so that the coordinator hears it once."""
+"""One machine's progress through one generation.
+
+It adds up the workers' reports, so that the leader hears each once.
+"""
 
 from collections import Counter
 
@@ -18,9 +21,11 @@ from meshcut.runtime.protocol.messages import (
 from meshcut.runtime.protocol.nans import add_changes
 
 SETTLING_S = 0.5
+"""The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
 
 
 def merge_reports(reports: list[SaveReport]) -> SaveReport:
+    """Combines the reports of several workers or machines on the same save."""
     return SaveReport(
         step=reports[0].step,
         checksums={rank: checksum for report in reports for rank, checksum in report.checksums.items()},
@@ -35,6 +40,12 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
 
 
 class MachineProgress:
+    """The steps, saves and batches of one machine in one generation.
+
+    Metrics, NaN counts and save reports are kept, and repeated in every Status, until the leader's Grant acknowledges
+    them.
+    """
+
     def __init__(self, now: float, generation: int, ranks: tuple[int, ...], start: Start, grant: Grant) -> None:
         self.generation = generation
         self.ranks = ranks
@@ -45,13 +56,15 @@ class MachineProgress:
         self.metrics: list[StepMetrics] = []
         self.nan_changes: dict[int, NanChanges] = {}
         self.copying: dict[int, SaveReport] = {}
+        """The saves that are on this machine's disk and are still being copied to others, by step."""
         self.saves: dict[int, SaveReport] = {}
+        """The saves that are finished here and that the leader has not settled yet, by step."""
         self.moved_at = self._began_at = now
         self._done: Counter[int] = Counter()
         self._written: dict[int, list[SaveReport]] = {}
         self._requested = start.step
         self.loader_restarts = 0
-        """How often the loader has been restarted for being stuck on the batch that it is making."""
+        """How often the batch loader has been restarted for being stuck on the batch that it is making."""
         self._batches = BatchesReady(generation, start.step)
 
     @property
@@ -66,6 +79,7 @@ class MachineProgress:
 
     @property
     def is_making_batch(self) -> bool:
+        """Whether the loader has been asked for a batch that it has not delivered yet."""
         return self._batches.step < self._requested and not self._batches.error
 
     @property
@@ -81,12 +95,15 @@ class MachineProgress:
         return next(unfinished, None) if at_limit and self.finished == self.grant.finished else None
 
     def has_settled_in(self, now: float) -> bool:
+        """Returns whether the generation has finished a step here, and has run for a little while."""
         return self.finished > self.start.step and now - self._began_at >= SETTLING_S
 
     def lease(self, lease_until: float) -> Lease:
+        """Returns the lease for this machine's workers, which carries the current grant."""
         return Lease(self.generation, lease_until, self.grant.run_until, self.grant.saves)
 
     def set_grant(self, now: float, grant: Grant) -> None:
+        """Takes the leader's latest grant, and forgets the reports that it acknowledges."""
         if grant != self.grant:
             self.grant, self.moved_at = grant, now
             self.metrics = [metrics for metrics in self.metrics if metrics.step > grant.finished]
@@ -94,7 +111,7 @@ class MachineProgress:
             self.saves = {step: report for step, report in self.saves.items() if step > grant.settled}
 
     def step_done(self, now: float, done: StepDone) -> bool:
-        """Whether that was the last worker of this machine to finish the step."""
+        """Notes that a worker has finished a step, and returns whether it was the last on this machine to do so."""
         if done.metrics:
             self.metrics.append(done.metrics)
         if done.nan_changes:
@@ -107,13 +124,17 @@ class MachineProgress:
         return True
 
     def written(self, report: SaveReport) -> SaveReport | None:
-        """The machine's report, once every worker has made its own."""
+        """Notes that a worker has written its shard. Returns the machine's report once all of them have."""
         reports = self._written.setdefault(report.step, [])
         reports.append(report)
         return merge_reports(self._written.pop(report.step)) if len(reports) == len(self.ranks) else None
 
     def request_batches(self, batches_ahead: int, last_step: int) -> MakeBatches | None:
-        """A batch's slot is free when every worker here has finished its step. Slots are refilled in bulk."""
+        """Returns the next request for the loader, or None if enough batches are ready or requested.
+
+        The ring holds `batches_ahead` batches, and a slot is free once every worker here has finished its step. Slots
+        are refilled about half a ring at a time, which saves messages.
+        """
         last = min(self.finished + batches_ahead, last_step)
         if (
             self._batches.error
@@ -137,8 +158,9 @@ class MachineProgress:
         )
 
     def loader_replaced(self) -> None:
+        """Forgets the requests that the old loader had not fulfilled, so that the new one gets them."""
         self._requested = self._batches.step
 
     def due_batch_error(self) -> str | None:
-        """Why the next step has no batch, once every step before it has been saved."""
+        """Returns why the next batch cannot be made, but only once every step before it has been saved."""
         return self._batches.error if self._batches.step <= max(self.grant.settled, self.start.step) else None

@@ -1,1 +1,1 @@
-"""The coordinator's state machine."""
+"""The coordinator's half of the control protocol: leader election, membership, generations and commits."""

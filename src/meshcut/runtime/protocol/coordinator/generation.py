@@ -1,4 +1,4 @@
-"""The coordinator's view of one generation: which steps and saves every machine has finished."""
+"""The leader's view of one generation: which steps and saves every machine has finished."""
 
 from collections import deque
 
@@ -10,6 +10,8 @@ from meshcut.runtime.protocol.nans import NanTracker, add_changes
 
 
 class GenerationState:
+    """Combines the working machines' statuses into the progress of the whole mesh."""
+
     def __init__(self, generation: int, start: Start, window: StepWindow, agents: list[str]) -> None:
         self.generation = generation
         self.start = start
@@ -31,7 +33,9 @@ class GenerationState:
         return min(self._batches_until.values())
 
     def hear(self, now: float, status: Status) -> list[StepMetrics]:
-        """The steps that every worker has finished as of this status, and had not before."""
+        """Takes a status, and returns the metrics of the steps that every worker has now finished and had
+        not before.
+        """
         self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
         self._batches_until[status.agent] = status.batches_until
         self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.window.finished}
@@ -60,7 +64,9 @@ class GenerationState:
         return nan if nan and all(save >= nan.step for save in self.window.saves) else None
 
     def stall(self) -> Stall | None:
-        """Of the whole mesh, once every machine has reported on the earliest open step."""
+        """Returns the whole mesh's stall in the earliest unfinished step, once every machine has reported on
+        that step.
+        """
         step = self.window.finished + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
         if len(stalls) < len(self._stalls):
@@ -68,10 +74,11 @@ class GenerationState:
         return Stall(step, min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls))
 
     def complete_save(self) -> SaveReport | None:
-        """The oldest unsettled save, once every machine has reported on it."""
+        """Returns the mesh's report on the oldest unsettled save, once every machine has reported on it."""
         reports = self._reports.get(self.window.saves[0], {}) if self.window.saves else {}
         return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
 
     def settle(self, now: float, step: int) -> None:
+        """Forgets a save that has been committed or abandoned."""
         del self._reports[step]
         self.window.settle(now, step)

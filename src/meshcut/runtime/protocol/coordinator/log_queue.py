@@ -1,4 +1,4 @@
-"""Puts a coordinator's requests to the log one at a time, and repeats each until its outcome is known."""
+"""Sends a coordinator's requests to the commit log one at a time, and repeats each until its outcome is known."""
 
 from collections import deque
 
@@ -8,6 +8,8 @@ RETRY_AFTER_S = 0.5
 
 
 class LogWriteQueue:
+    """A first-in, first-out queue of requests to the log, of which at most one is in flight."""
+
     def __init__(self, effects: list[Effect]) -> None:
         self._effects = effects
         self._queue: deque[LogRequest] = deque()
@@ -18,6 +20,7 @@ class LogWriteQueue:
 
     @property
     def idle(self) -> bool:
+        """Whether no request is queued or in flight."""
         return not self._queue and not self._in_flight
 
     def unanswered_s(self, now: float) -> float:
@@ -25,15 +28,17 @@ class LogWriteQueue:
         return now - self._sent_at if self._in_flight else 0.0
 
     def ask(self, request: LogRequest) -> None:
+        """Queues a request. `send` issues it when its turn comes."""
         self._queue.append(request)
 
     def answered(self) -> None:
+        """Notes that the request in flight has been accepted or fenced."""
         if self._queue:
             self._queue.popleft()
         self._in_flight, self._failing_since = False, None
 
     def failed(self, now: float) -> float:
-        """For how long the log has been failing."""
+        """Schedules a retry of the request in flight, and returns for how long the log has been failing."""
         self._in_flight, self._retry_at = False, now + RETRY_AFTER_S
         if not self._queue:
             return 0.0
@@ -42,11 +47,12 @@ class LogWriteQueue:
         return now - self._failing_since
 
     def give_up(self) -> None:
-        """An answer that is on its way will still arrive."""
+        """Drops all requests. The answer to one that is in flight will still arrive."""
         self._queue.clear()
         self._failing_since = None
 
     def send(self, now: float) -> None:
+        """Issues the oldest request, unless one is in flight or its retry is not due yet."""
         if self._queue and not self._in_flight and now >= self._retry_at:
             self._in_flight, self._sent_at = True, now
             self._effects.append(self._queue[0])

@@ -1,10 +1,22 @@
-"""The coordinator of one job. It leads by having begun the log's latest generation; until then it stands by.
+"""The state machine of a coordinator, which leads a run or stands by to take it over.
+
+Work happens in generations. A generation is one attempt to run on a fixed set of workers, like a term in Raft. The
+leader begins one by appending it to the commit log, and any fault ends it for all workers:
 
     STANDBY -> CLAIMING -> GATHERING -> PLACING -> RUNNING -> DONE
                    ^                                  |
                    +------------ any fault -----------+
 
-Safety rests on the log alone. If two coordinators believe that they lead, only one of them can commit.
+For example, worker 3 crashes in step 27, while the latest commit is of step 20:
+
+    RUNNING    generation 4   its agent reports the crash, and the leader tells all agents to abort
+    CLAIMING                  the leader appends generation 5 to the log, so nothing from 4 can be committed any more
+    GATHERING  generation 5   it waits until every rank has an idle worker again; a standby worker takes rank 3
+    PLACING                   it notes in the log which machines will keep which shards
+    RUNNING                   the workers restore step 20, and run step 21
+
+Safety rests on the log alone: if two coordinators believe that they lead, the log lets only the later one commit. The
+timeouts decide only how soon the run recovers.
 """
 
 import enum
@@ -15,6 +27,7 @@ from meshcut.checkpoint import Checkpoint, Machine, Placement, Save
 from meshcut.checkpoint.shards import digest
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.election import LeaderElection
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
@@ -28,26 +41,12 @@ from meshcut.runtime.protocol.nans import explain_stop
 from meshcut.runtime.protocol.wait_notice import WaitNotice
 
 LOG_PATIENCE_S = 60.0
-
-
-class CoordinatorConfig(msgspec.Struct, frozen=True):
-    program: str
-    rank_order: tuple[int, ...]
-    last_step: int
-    commit_every: int | None = None
-    copies: int | None = None
-    """How many machines keep each shard. None on a shared file system."""
-    index: int = 0
-    """This coordinator's place in the list. Earlier num_coordinators take over sooner."""
-    num_coordinators: int = 1
-    timing: m.Timing = m.Timing()
-    stall_limit_s: float = m.STALL_LIMIT_S
-    stops_on_nan: bool = True
-    machine: str = ""
-    """The name of the machine that this coordinator runs on."""
+"""A coordinator with no standby ends the run once the commit log has been failing for this long."""
 
 
 class Phase(enum.Enum):
+    """What a coordinator is doing. The module's docstring shows the transitions."""
+
     STANDBY = enum.auto()
     CLAIMING = enum.auto()
     GATHERING = enum.auto()
@@ -57,10 +56,16 @@ class Phase(enum.Enum):
 
 
 class Coordinator:
+    """The control logic of a run: it assigns ranks, grants leases and steps, commits saves, and recovers from faults.
+
+    Every event is handled in two stages. `_apply` updates the state, and `_advance` then makes whatever progress the
+    current phase allows.
+    """
+
     def __init__(self, now: float, config: CoordinatorConfig) -> None:
         self.phase = Phase.STANDBY
         self.generation = 0
-        """The one that it began last, or 0 while it does not lead."""
+        """The generation that this coordinator began last, or 0 while it does not lead."""
         self._config = config
         self._timing = config.timing
         self._effects: list[s.Effect] = []
@@ -77,7 +82,7 @@ class Coordinator:
         self._is_first_generation = False
         self._handled_generation = 0
         self._state: GenerationState | None = None
-        """The generation that runs, or the one that failed, until the next is ready."""
+        """The generation that is running, or the one that failed until its failure has been handled."""
         self._last_save: m.SaveReport | None = None
         self._abandoned: Save | None = None
         self._save_before: int | None = None
@@ -86,6 +91,7 @@ class Coordinator:
         self._now = self._ticked_at = self._not_before = now
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
+        """Applies one event or message, and returns the effects that the caller must carry out in order."""
         self._election.awake(now)
         self._now = now
         if self.phase is not Phase.DONE:
@@ -119,7 +125,7 @@ class Coordinator:
                 self._log_failed(reason)
             case s.Fenced() if self._config.num_coordinators == 1 and not self.generation:
                 self._log_queue.answered()
-                self.phase = Phase.STANDBY  # The last write of the coordinator before it can land this late.
+                self.phase = Phase.STANDBY  # Its dead predecessor's last write landed late, so it claims again.
             case s.Fenced(generation):
                 self._log_queue.answered()
                 self._step_down("another coordinator has begun a later generation", generation)
@@ -130,6 +136,7 @@ class Coordinator:
     # Agents.
 
     def _hear(self, status: m.Status) -> None:
+        """Takes an agent's status, and answers it if its lease is due for renewal."""
         if (member := self._membership.hear(self._now, status)) is None:
             return
         self._election.hear(self._now, status)
@@ -151,6 +158,7 @@ class Coordinator:
             self._send_assignments([member])
 
     def _follow(self, state: GenerationState, member: Member) -> None:
+        """Records the steps that a working machine's status completes."""
         for done in state.hear(self._now, member.status):
             if self._is_stopping_for_nan(state):
                 break  # Workers run a few steps ahead. Those after the NaN are thrown away.
@@ -175,6 +183,13 @@ class Coordinator:
             self._fail(Fault(Cause.MACHINE, f"the agent on {member.status.machine} {symptom}", min(member.ranks)))
 
     def _send_assignments(self, members: list[Member]) -> None:
+        """Answers these agents' latest statuses, which renews their leases.
+
+        A lease lasts 5 s, but never ends more than 9 s after the oldest sign of life in the mesh. Suppose that a worker
+        hangs at time 0, and that its machine dies at 4 s, just before it would have said so. The leader notices the
+        machine's silence only at 9 s, and if it then dies too, ordinary leases would run until 14 s. But that machine
+        last confirmed its workers at time 0, so all leases end at 9 s.
+        """
         lease_s = self._timing.silence_s
         if self._state and self.phase is Phase.RUNNING:
             # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
@@ -251,6 +266,7 @@ class Coordinator:
             self._finish(f"Cannot write to the commit log: {reason}\nRun the same command again to resume.")
 
     def _step_down(self, reason: str, rival_generation: int = 0) -> None:
+        """Stops leading or claiming the lead. A coordinator with no standby ends the run instead."""
         if self._config.num_coordinators == 1:
             self._finish(f"Another `meshcut train` has taken over this run: {reason}. Only one may run at a time.")
             return
@@ -275,7 +291,7 @@ class Coordinator:
             self._log_queue.send(self._now)
 
     def _consider_takeover(self) -> None:
-        """One agent that cannot hear the leader is that agent's problem. Most of the mesh is the leader's."""
+        """Claims the lead if most of the mesh has no leader. One agent that cannot hear the leader is no reason to."""
         if self._config.num_coordinators == 1:
             self._claim(known_generation=None)
         elif self._stopping:
@@ -290,13 +306,14 @@ class Coordinator:
         )
 
     def _gather(self) -> None:
+        """Moves on to PLACING once every rank has an idle worker and the last failure has been handled."""
         if self._stopping or (self._committed is not None and self._committed >= self._config.last_step):
             self._finish(None)
             return
         self._assign()
         if self._now < self._not_before or not self._membership.endpoints(self.generation, self._config.program):
             return
-        # Only now has every survivor said what it saw, so only now is the last failure judged.
+        # By now every surviving worker has reported what it saw, so the root cause of the last failure is known.
         if failure := self._unhandled_failure():
             self._state, self._handled_generation = None, self.generation - 1
             self._handle_failure(*failure)
@@ -315,7 +332,10 @@ class Coordinator:
         return Placement(self._machines, self._config.copies) if self._config.copies else None
 
     def _unhandled_failure(self) -> tuple[Fault, int] | None:
-        """And its step. Of a generation that another coordinator led, only the agents can tell."""
+        """Returns the last generation's fault and its step.
+
+        If another coordinator led it, only the agents know them.
+        """
         if self._state and self._state.fault:
             return self._state.fault, self._state.fault.step or self._state.window.finished + 1
         statuses = (
@@ -324,6 +344,7 @@ class Coordinator:
         return next(((status.fault, status.finished + 1) for status in statuses if status.fault), None)
 
     def _handle_failure(self, fault: Fault, step: int) -> None:
+        """Records a failure, and decides whether to end the run, back off, save early or avoid a machine."""
         self._interval.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
         if diagnosis := self._retries.add(self._now, fault, step):
@@ -337,6 +358,7 @@ class Coordinator:
             self._broadcast()
 
     def _start(self, checkpoint: Checkpoint | None) -> None:
+        """Starts the generation, unless the mesh has changed while the placement was being logged."""
         endpoints = self._membership.endpoints(self.generation, self._config.program)
         if not endpoints or self._stopping or self._machines != self._membership.machines():
             return
@@ -354,6 +376,7 @@ class Coordinator:
         self._broadcast()
 
     def _run(self, state: GenerationState) -> None:
+        """Commits the oldest complete save, and grants more steps."""
         window = state.window
         self._retries.progress(self._committed or 0, window.finished)
         if window.settled >= window.last_step:
@@ -370,6 +393,7 @@ class Coordinator:
             self._send_assignments(self._membership.working)
 
     def _settle_save(self, state: GenerationState, report: m.SaveReport) -> None:
+        """Commits a save that succeeded. One that failed is skipped, unless it is of the last step."""
         if not report.error:
             self._last_save, self._interval.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._config.rank_order)))
@@ -387,6 +411,7 @@ class Coordinator:
             self._fail(Fault(Cause.STORAGE, report.error))
 
     def _fail(self, fault: Fault) -> None:
+        """Ends the running generation, and asks the log for the next. A later call may supply a better explanation."""
         if self._state:
             self._state.fault = m.root_cause(self._state.fault, fault)
         if self.phase is Phase.RUNNING:
@@ -401,6 +426,7 @@ class Coordinator:
         self._fail(fault)
 
     def _finish(self, error: str | None) -> None:
+        """Ends the run, on every machine."""
         log, save = self._log, self._last_save
         outcome = m.Outcome(
             committed_step=self._committed,
@@ -437,6 +463,7 @@ class Coordinator:
             self._waiting.over()
 
     def _watch_stragglers(self) -> None:
+        """Reports slow machines and a slow commit log, and acts on those that have reached the stall limit."""
         self._stragglers.report()
         if self.phase is Phase.RUNNING and (member := self._stragglers.machine_to_replace(self._committed or 0)):
             self._hand_over(member, str(member.status.slowdown))
@@ -453,6 +480,7 @@ class Coordinator:
 
 
 def _slowest(report: m.SaveReport | None) -> dict[str, float] | None:
+    """Returns the `slowest` field of a `commit` event, which compares the busiest worker with the least busy."""
     if report is None or not report.least_busy_s:
         return None
     busy_s, rank = report.busiest

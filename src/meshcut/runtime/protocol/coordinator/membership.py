@@ -1,4 +1,4 @@
-"""The agents that a coordinator can hear, and which of them has which ranks."""
+"""The agents that a coordinator can hear, and the assignment of ranks to them."""
 
 import re
 from dataclasses import dataclass
@@ -10,23 +10,30 @@ from meshcut.runtime.protocol.messages import Endpoint, Status
 
 @dataclass
 class Member:
+    """What a coordinator knows of one agent. A member with ranks is working, and one without is a spare."""
+
     status: Status
     heard_at: float
     arrived_at: float
     all_alive_at: float = float("-inf")
-    """The latest that it has reported. How long a status took to arrive is unknown, so `heard_at` will not do."""
+    """The latest `Status.all_alive_at` that it has reported. `heard_at` cannot stand in for it, because a status may
+    have been delayed for any length of time.
+    """
     answered_up_to: float = float("-inf")
-    """On the agent's clock. Statuses that were held up arrive together, and only the last earns a full lease."""
+    """The `sent_at` of the last status that was answered. It is on the agent's clock, because delayed statuses arrive
+    together and the last of them must be answered too.
+    """
     ranks: tuple[int, ...] = ()
     deprioritized: bool = False
-    """It is given ranks only if no other machine can take them."""
+    """Whether it gets ranks only if no other machine can take them."""
     replaced_at_commit: int = -1
-    """The latest commit when it last had to hand its ranks to a spare."""
+    """The step of the latest commit when a spare last took over from it."""
     leaves_after: int | None = None
-    """The save that an agent which was told to stop is waiting for."""
+    """For an agent that was told to stop, the step whose save it is waiting for."""
 
     @property
     def machine(self) -> Machine:
+        """The member as the commit log describes it."""
         return Machine(self.status.machine, self.status.copy_address or Address(), self.ranks)
 
     @property
@@ -36,45 +43,55 @@ class Member:
 
     @property
     def free_slots(self) -> int:
+        """How many more ranks it can take."""
         return 0 if self.status.leaving else self.status.slots - len(self.ranks)
 
 
 class Membership:
+    """The table of live agents, by name."""
+
     def __init__(self, rank_order: tuple[int, ...]) -> None:
-        """Ranks that should share a machine are adjacent in `rank_order`."""
+        """Starts with no agents. Ranks that should share a machine are adjacent in `rank_order`."""
         self.members: dict[str, Member] = {}
         self.last_ranks: dict[str, tuple[int, ...]] = {}
-        """The ranks that each machine had last, by the log."""
+        """The ranks that each machine ran last, according to the commit log."""
         self._rank_order = rank_order
         self._last_suspect: Member | None = None
 
     @property
     def working(self) -> list[Member]:
+        """The members that have ranks."""
         return [member for member in self.members.values() if member.ranks]
 
     @property
     def missing_slots(self) -> int:
+        """How many more workers the mesh needs than all members together can run."""
         slots = sum(len(member.ranks) + member.free_slots for member in self.members.values())
         return max(len(self._rank_order) - slots, 0)
 
     @property
     def log_length(self) -> int:
+        """The greatest length that any agent knows the commit log to have had."""
         return max((member.status.log_length for member in self.members.values()), default=0)
 
     @property
     def has_leader(self) -> bool:
+        """Whether any agent holds a lease from some coordinator."""
         return any(member.status.led for member in self.members.values())
 
     @property
     def is_mostly_leaderless(self) -> bool:
-        """Spares count too, since they could do the work, but not while a leader has the whole mesh."""
+        """Whether the agents without a leader could run more than half of the mesh.
+
+        Spares count, since they could do the work, but not while a leader has the whole mesh.
+        """
         statuses = [member.status for member in self.members.values()]
         led_ranks = sum(len(status.ranks) for status in statuses if status.led)
         slots = sum(status.slots for status in statuses if not status.led)
         return led_ranks < len(self._rank_order) < 2 * slots
 
     def hear(self, now: float, status: Status) -> Member | None:
-        """None for a status that has been overtaken."""
+        """Stores a status and returns its member, or returns None if a later status has overtaken it."""
         member = self.members.setdefault(status.agent, Member(status, now, now))
         if status.serial < member.status.serial:
             return None
@@ -82,12 +99,15 @@ class Membership:
         return member
 
     def discount_own_pause(self, now: float, seconds: float) -> None:
-        """The coordinator itself was not running for this long, so it cannot say that others were silent."""
+        """Takes a period in which the coordinator itself was not running off the agents' silence."""
         for member in self.members.values():
             member.heard_at = min(member.heard_at + seconds, now)
 
     def suspect(self, rank: int | None, is_recurring: bool) -> bool:
-        """A machine that is blamed twice running for a recurring fault loses its ranks. Returns whether it did."""
+        """Blames a rank for a failure, and returns whether its machine lost its ranks.
+
+        That happens when the same machine is blamed twice in a row for a recurring fault.
+        """
         member = next((member for member in self.working if rank in member.ranks), None)
         blamed_before, self._last_suspect = member is self._last_suspect, member
         if member is None or not (blamed_before and is_recurring):
@@ -106,12 +126,20 @@ class Membership:
         member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
 
     def _spares_for(self, member: Member, committed: int) -> list[Member]:
-        """A machine that was relieved counts again only after a later commit, so swapping cannot replace progress."""
+        """Returns the members that may take over from this one.
+
+        A machine that was replaced qualifies again only after a later commit, so that swapping cannot go on without
+        progress.
+        """
         others = (other for other in self.members.values() if other is not member and other.free_slots)
         return [other for other in others if not other.is_stuck and other.replaced_at_commit < committed]
 
     def assign(self) -> list[Member]:
-        """Ranks stay where they are loaded, or go where they were saved, or else to spares. Returns who gained."""
+        """Gives out the ranks that no member has, and returns the members that gained some.
+
+        A rank goes to the agent that still has a worker for it, or else to the machine that ran it last and so has its
+        shard, or else to any with a free slot. The last two wait until there are enough machines for the whole mesh.
+        """
         taken = {rank for member in self.working for rank in member.ranks}
         if len(taken) == len(self._rank_order):
             return []
@@ -132,7 +160,9 @@ class Membership:
         return list(gained.values())
 
     def endpoints(self, generation: int, program: str) -> tuple[Endpoint, ...] | None:
-        """By rank, if every rank has an idle worker whose agent has heard of `generation`."""
+        """Returns all workers' addresses by rank, if every rank has an idle worker whose agent has heard of
+        `generation`.
+        """
         endpoints: dict[int, Endpoint] = {}
         for member in self.working:
             status = member.status
@@ -146,25 +176,33 @@ class Membership:
         return tuple(endpoints[rank] for rank in range(len(endpoints)))
 
     def machines(self) -> tuple[Machine, ...]:
+        """Returns the working machines, in the order of their lowest ranks."""
         working = sorted(self.working, key=lambda member: min(member.ranks))
         return tuple(member.machine for member in working)
 
     def spares(self) -> tuple[Machine, ...]:
+        """Returns the machines without ranks that serve shards, since their disks may hold copies from earlier."""
         return tuple(one.machine for one in self.members.values() if not one.ranks and one.status.copy_address)
 
     def describe_shortage(self) -> str:
+        """Returns a message that says how many workers are missing and where to start them."""
         absent = sorted(self.last_ranks.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
         return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
 
     def may_hold_stale_duplicate(self, silence_s: float) -> bool:
-        """A machine can be back from a power cut before its last agent is given up. Twins outlast that wait."""
+        """Returns whether two working agents have the same machine name, and one of them may be dead.
+
+        A machine can return from a power cut before its previous agent has timed out. If both agents are still heard
+        after that timeout, they really are two, and `cannot_keep_copies` reports it.
+        """
         working = self.working
         if len({member.status.machine for member in working}) == len(working):
             return False
         return min(one.heard_at for one in working) < max(one.arrived_at for one in working) + silence_s
 
     def cannot_keep_copies(self, copies: int) -> str | None:
+        """Returns why the working machines cannot keep this many copies of each shard, or None if they can."""
         names = [member.status.machine for member in self.working]
         if len(set(names)) < len(names):
             return "Two agents have the same name, so their disks cannot be told apart. Give each its own --machine."
@@ -174,6 +212,7 @@ class Membership:
 
 
 def _preference(member: Member) -> tuple:
+    """Returns the key by which members are sorted when ranks are given out. The most suitable comes first."""
     # Numbers in names count as numbers, so that host2 comes before host10.
     name = re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.status.machine)
     return member.deprioritized, member.is_stuck, member.status.program is None, name, member.status.agent

@@ -1,10 +1,18 @@
-"""How far ahead workers may run, and where they save.
+"""Decides how far ahead workers may run, and which steps they save.
 
-Workers never wait for the coordinator between steps. They are granted a few steps at a time, together with the
-save points among them. Saving only copies the state, so no choice made here can change a bit of it.
+Workers never wait for the coordinator between steps. It grants them a sliding window of steps, together with the save
+points in it, and extends the window when half of it has been used. With a window of four steps and a commit every five:
 
-A step is granted only when every machine has its batch. So workers can always reach the last granted step, and a
-save placed there completes even if the data source has stalled or failed.
+    finished   run_until   saves
+           0           4   []
+           2           6   [5]
+           4           8   [5]
+           6          10   [10]     step 5 has been committed
+
+Saving only copies the state, so no choice made here can change a bit of it.
+
+A step is granted only when every machine has its batch. So workers can always reach the last granted step, and a save
+placed there completes even if the data source has stalled or failed.
 """
 
 import math
@@ -14,53 +22,65 @@ from meshcut.runtime.protocol.messages import Grant
 MIN_STEPS_AHEAD = 2
 MAX_STEPS_AHEAD = 256
 TIME_AHEAD_S = 0.25
+"""The window holds about this much work, within the limits on its number of steps."""
 MAX_OPEN_SAVES = 2
-"""Training waits, rather than fill the disk, when commits fall this far behind."""
+"""Training waits once this many saves are uncommitted, so that slow commits cannot fill the disk."""
 MAX_OPEN_QUICK_SAVES = 8
-"""Saves that are over within the time of one grant are small, and a grant may need to hold several."""
+"""The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
 
 
 class CheckpointInterval:
-    """What a run has measured of itself, over all its generations."""
+    """Chooses the time between saves and the window's size, from measurements that span all of a run's generations."""
 
     ASSUMED_UPTIME_S = 600.0
+    """The prior for the mean time between failures, which matters until the run has seen some."""
     SHORTEST_S = 1.0
 
     def __init__(self, now: float) -> None:
         self.cost_s = 0.005
+        """The time that the last save took from training."""
         self.duration_s = 0.0
-        """From the end of a step to its commit."""
+        """The time from the end of the last saved step to its commit."""
         self.step_s = 0.0
         self.failures = 0
         self._began_at = now
 
     def time_step(self, seconds: float) -> None:
+        """Adds a step's duration to the moving average."""
         self.step_s = 0.8 * self.step_s + 0.2 * seconds if self.step_s else seconds
 
     @property
     def steps_ahead(self) -> int:
+        """The number of steps in a full window."""
         steps = math.ceil(TIME_AHEAD_S / self.step_s) if self.step_s else 0
         return min(max(steps, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
 
     @property
     def max_open_saves(self) -> int:
+        """How many saves may be granted and not yet settled."""
         return MAX_OPEN_QUICK_SAVES if 0 < self.duration_s < TIME_AHEAD_S else MAX_OPEN_SAVES
 
     def interval_s(self, now: float) -> float:
-        """Young's rule, which balances the cost of saving against the work that a failure loses."""
+        """Returns the time between saves by Young's formula, which balances their cost against the work lost to
+        failures.
+        """
         between_failures_s = (now - self._began_at + self.ASSUMED_UPTIME_S / (1 + self.failures)) / (1 + self.failures)
         return max(math.sqrt(2 * self.cost_s * between_failures_s), 1.5 * self.duration_s, self.SHORTEST_S)
 
 
 class StepWindow:
-    """Lives for one generation."""
+    """The steps and saves that have been granted in one generation.
+
+    `every` is the user's commit interval in steps. If it is None, `interval` chooses the saves.
+    """
 
     def __init__(self, committed: int | None, last_step: int, every: int | None, interval: CheckpointInterval) -> None:
         self.finished = self.run_until = committed or 0
         self.settled = -1 if committed is None else committed
+        """The last step whose save has been committed or abandoned, or -1 if there is none."""
         self.last_step = last_step
         self.saves: list[int] = [0] if last_step == 0 else []
-        """Granted, and not settled yet."""
+        """The steps whose saves have been granted and have not been settled yet."""
         self._every = every
         self._interval = interval
         self._wanted: set[int] = set()
@@ -70,13 +90,15 @@ class StepWindow:
 
     @property
     def grant(self) -> Grant:
+        """The window as it is sent to the agents."""
         return Grant(self.run_until, tuple(self.saves), self.finished, self.settled)
 
     def save_at(self, step: int) -> None:
+        """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
         self._wanted.add(step)
 
     def save_soon(self) -> int:
-        """Saves the last step that was granted, which no worker can be past, and returns it."""
+        """Adds a save of the last granted step, which no worker can be past, and returns that step."""
         if self.run_until > self.settled and self.run_until not in self.saves:
             self.saves.append(self.run_until)
             self._last_save = self.run_until
@@ -91,19 +113,22 @@ class StepWindow:
         return True
 
     def ends_with(self, save: int | None) -> bool:
-        """Whether nothing has been granted beyond this save."""
+        """Returns whether this step is saved or being saved, and nothing has been granted beyond it."""
         return save == self.run_until and (save in self.saves or save == self.settled)
 
     def stop_soon(self) -> None:
+        """Makes the last granted step the run's last, and saves it."""
         self.last_step = self.save_soon()
 
     def finish(self, now: float, step: int) -> None:
+        """Notes that every worker has finished the steps up to this one."""
         if self._finished_at is not None:
             self._interval.time_step((now - self._finished_at) / (step - self.finished))
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
     def settle(self, now: float, step: int) -> None:
+        """Notes that this step's save has been committed or abandoned."""
         self._interval.duration_s = now - self._save_began_at.pop(step, now)
         self.saves.remove(step)
         self.settled = step

@@ -1,0 +1,27 @@
+"""The settings of a coordinator, which do not change while it runs."""
+
+import msgspec
+
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
+
+
+class CoordinatorConfig(msgspec.Struct, frozen=True):
+    """What a coordinator needs to know of the run."""
+
+    program: str
+    """The program's id, which agents compare with that of the one they have fetched."""
+    rank_order: tuple[int, ...]
+    """All ranks, ordered so that those which should share a machine are adjacent."""
+    last_step: int
+    commit_every: int | None = None
+    """The number of steps between commits, or None to choose it from the cost of saving."""
+    copies: int | None = None
+    """How many machines keep each shard, or None on a shared file system."""
+    index: int = 0
+    """This coordinator's position among the run's coordinators. Earlier ones take over sooner."""
+    num_coordinators: int = 1
+    timing: Timing = Timing()
+    stall_limit_s: float = STALL_LIMIT_S
+    stops_on_nan: bool = True
+    machine: str = ""
+    """The name of the machine that this coordinator runs on."""
