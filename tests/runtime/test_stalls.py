@@ -114,13 +114,13 @@ def test_training_works_with_standard_streams_closed(tmp_path, closing):
 
 BROKEN_CONTROL_THREAD = """
 import socket, time
-from meshcut import wire
+from meshcut import rpc
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.worker.agent_link import AgentLink
 
 AgentLink._send_heartbeat = lambda self: 1 / 0
 ours, theirs = socket.socketpair()
-AgentLink(theirs, ChildSetup("agent", wire.Secret.of(b"x" * 32), "native", slots=1))
+AgentLink(theirs, ChildSetup("agent", rpc.Secret.of(b"x" * 32), "native", slots=1))
 time.sleep(60)
 """
 

@@ -59,7 +59,7 @@ BUGS = {
     ),
     "an understated memory bound": Bug(
         "compiler/building.py",
-        {" + _held_by_training(executables)": ""},
+        {"target, _held_by_training(executables))": "target, 0)"},
         "heavy",
         ["kill-worker"],
         {"memory"},

@@ -127,6 +127,7 @@ class OwnThread:
 
 
 def is_paused(pid: int) -> bool:
+    """Returns whether a process's main thread has been stopped by a signal or a debugger."""
     try:
         return read_stat(f"/proc/{pid}/stat")[1][0] in PAUSED_STATES
     except OSError:
