@@ -11,7 +11,7 @@ from meshcut.rpc.address import Address
 from meshcut.rpc.channel import READ_AHEAD_BYTES, Channel
 from meshcut.rpc.frames import ChannelClosed
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import tune_for_low_latency
+from meshcut.rpc.tcp import limit_bytes_in_flight, tune_for_low_latency
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
@@ -75,6 +75,8 @@ class Server:
     async def _prove(self, sock: socket.socket) -> Channel:
         """Carries out the TLS handshake, in which the peer proves the secret."""
         tune_for_low_latency(sock)
+        if sock.getpeername()[0] != sock.getsockname()[0]:
+            limit_bytes_in_flight(sock)  # Servers send the bulk data: shards and the program.
         _notice_dead_peers(sock)
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)
         transport, protocol = await self._loop.connect_accepted_socket(

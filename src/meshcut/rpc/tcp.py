@@ -2,10 +2,27 @@
 
 import contextlib
 import socket
+import struct
 
 _TCP_THIN_LINEAR_TIMEOUTS = 16
 _TCP_RTO_MAX_MS = 44
 """This option caps the retransmission timeout, at one second or more. It exists from Linux 6.15."""
+_MIN_RTT_US = struct.Struct("=148xI")
+"""The field tcpi_min_rtt of Linux's `struct tcp_info`."""
+
+LIMITED_BUFFER_BYTES = 256 << 10
+FAST_LINK_BYTES_PER_S = 1.25e9
+
+
+def limit_bytes_in_flight(sock: socket.socket) -> None:
+    """Shrinks a connection's send buffer, provided that it can still carry 10 Gbit/s over the connection's round trip.
+
+    Linux lets each connection have 4 MB in flight. If a link turns slow, a few such windows fill its queue with many
+    seconds of data before any sender can notice, and heartbeats wait behind them.
+    """
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_US.size).ljust(_MIN_RTT_US.size, b"\xff")
+    if _MIN_RTT_US.unpack(info)[0] / 1e6 * FAST_LINK_BYTES_PER_S <= LIMITED_BUFFER_BYTES:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LIMITED_BUFFER_BYTES // 2)  # The kernel doubles it.
 
 
 def tune_for_low_latency(sock: socket.socket) -> None:

@@ -8,7 +8,8 @@ link with the data, and a machine that is only slow looks dead (journal/slow-lin
 So each process watches the kernel's statistics of its connections to each other host. Once a connection has come
 close to a timeout, and while the link stays overloaded, it caps the connections' pacing rate just below what they
 deliver. It raises the cap when the overload has passed, and then removes it. Pacing costs throughput, so loss that
-endangers no timeout is left to TCP.
+endangers no timeout is left to TCP. Pacing comes too late for what is in flight already, so a process with many
+connections also keeps their send buffers small.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from meshcut.rpc.tcp import LIMITED_BUFFER_BYTES, limit_bytes_in_flight
 from meshcut.runtime.os import processes
 
 logger = logging.getLogger(__name__)
@@ -32,7 +34,10 @@ MAX_QUEUE_S = 0.5
 NEAR_TIMEOUT_S = 1.0
 """A connection whose retransmissions have backed off this far is on its way to the five seconds that end a lease."""
 ALERT_PERIODS = 20
-"""For this many periods of traffic after such a near miss, overload lowers the cap."""
+"""Each such near miss adds this many periods of traffic to the time in which overload lowers the cap."""
+MAX_ALERT_PERIODS = 600
+MANY_CONNECTIONS = 6
+"""A process with this many connections to other hosts has enough in flight even if each has a small send buffer."""
 BULK_BYTES = 8 << 10
 """A connection that sends less in one period carries only control messages, and says little about the link."""
 MIN_BYTES_PER_S = 64 << 10
@@ -41,7 +46,7 @@ CALM_PERIODS = 20
 
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED = 2**64 - 1
-_TCP_INFO = struct.Struct("=2xB5xI56xI48xQ20xI16xQQ16xQQ")
+_TCP_INFO = struct.Struct("=2xBB4xI56xI48xQ20xI16xQQ16xQQ")
 """The fields of Linux's `struct tcp_info` that `_read_counters` names. The kernel only ever appends to it."""
 
 
@@ -56,7 +61,7 @@ class Traffic(NamedTuple):
     queue_s: float = 0.0
     """By how much the round trip now exceeds the shortest ever seen, on the worst connection."""
     is_near_timeout: bool = False
-    """Whether some connection is now losing the same segment again and again."""
+    """Whether some connection is now losing the same segment, or its keepalive probe, again and again."""
 
     def since(self, earlier: "Traffic") -> "Traffic":
         """Returns the traffic between an earlier reading of the same connection and this one."""
@@ -100,10 +105,12 @@ class RateCap:
 
     def update(self, traffic: Traffic) -> None:
         """Takes account of one period's traffic."""
-        if traffic.is_near_timeout or traffic.queue_s >= MAX_QUEUE_S:
-            self._alert_periods = ALERT_PERIODS
+        is_in_danger = traffic.is_near_timeout or traffic.queue_s >= MAX_QUEUE_S
+        self._alert_periods = max(self._alert_periods, ALERT_PERIODS if is_in_danger else 0)
         if traffic.delivered_bytes < BULK_BYTES or traffic.busy_s <= 0:
             return  # The link is idle or cut, and neither says how fast it is.
+        if is_in_danger and self.bytes_per_s:
+            self._alert_periods = min(self._alert_periods + ALERT_PERIODS, MAX_ALERT_PERIODS)
         if self._alert_periods and traffic.is_overload:
             self._decrease(traffic.delivered_bytes / traffic.busy_s)
         elif self.bytes_per_s:
@@ -134,6 +141,8 @@ class CongestionGuard:
         periods: dict[str, list[Traffic]] = defaultdict(list)
         for inode, host, connection in _connections():
             with contextlib.suppress(OSError):
+                if len(earlier) >= MANY_CONNECTIONS and _send_buffer_bytes(connection) > 2 * LIMITED_BUFFER_BYTES:
+                    limit_bytes_in_flight(connection)
                 self._counters[inode] = counters = _read_counters(connection)
                 period = counters.since(earlier.get(inode, Traffic()))
                 if period.sent_bytes >= BULK_BYTES or period.is_near_timeout:
@@ -168,10 +177,14 @@ def _connections() -> Iterator[tuple[int, str, socket.socket]]:
             yield inode, peer, connection
 
 
+def _send_buffer_bytes(connection: socket.socket) -> int:
+    return connection.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+
+
 def _read_counters(connection: socket.socket) -> Traffic:
     """Kernels before 4.19 do not count the bytes sent, so their connections look idle and are left alone."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
-    timeouts, rto_us, rtt_us, acked, min_rtt_us, busy_us, receiver_full_us, sent, resent = _TCP_INFO.unpack(info)
+    timeouts, probes, rto_us, rtt_us, acked, min_rtt_us, busy_us, blocked_us, sent, resent = _TCP_INFO.unpack(info)
     queue_s = max(rtt_us - min_rtt_us, 0) / 1e6
-    is_backing_off = timeouts >= 2 and rto_us >= NEAR_TIMEOUT_S * 1e6
-    return Traffic(sent, resent, acked, (busy_us - receiver_full_us) / 1e6, queue_s, is_backing_off)
+    is_near_timeout = (timeouts >= 2 and rto_us >= NEAR_TIMEOUT_S * 1e6) or probes >= 2
+    return Traffic(sent, resent, acked, (busy_us - blocked_us) / 1e6, queue_s, is_near_timeout)
