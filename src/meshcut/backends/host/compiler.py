@@ -8,6 +8,7 @@ would change the run's bits. Separate processes also let several functions compi
 import json
 import logging
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -24,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_S = 5.0
 """How long an idle compiler waits for more work before it is ended."""
+WITHOUT_TILING = "--xla_backend_extra_options=xla_cpu_disable_tiled_emitter"
 
 
 class Code(NamedTuple):
@@ -82,6 +84,8 @@ class Compiler:
             self._connection.send_bytes(bytecode)
             reply, serialized = json.loads(self._connection.recv_bytes()), self._connection.recv_bytes()
         except (EOFError, OSError):
+            if self._process.wait() == -signal.SIGFPE and WITHOUT_TILING not in self._environment["XLA_FLAGS"]:
+                return self._compile_without_tiling(bytecode, num_devices, handler_tables)
             raise MeshcutError(
                 f"XLA's compiler ended with status {self._process.wait()}. If the machine is short of memory, "
                 "free some and try again. Otherwise please report this with the job."
@@ -100,6 +104,18 @@ class Compiler:
         with self._idle_lock:
             self._idle.append(self)
             self._timer.start()
+
+    def _compile_without_tiling(self, bytecode: bytes, num_devices: int, handler_tables: Sequence[str]) -> Code:
+        """Works around jaxlib 0.12, whose tiled emitter divides by zero on an array of about 2**35 elements.
+
+        Such a program hardly ever fits, but it must compile for the refusal to say how much memory it needs.
+        """
+        flags = f"{self._environment['XLA_FLAGS']} {WITHOUT_TILING}"
+        other = Compiler.acquire(self._environment | {"XLA_FLAGS": flags})
+        try:
+            return other.compile(bytecode, num_devices, handler_tables)
+        finally:
+            other.release()
 
     def _end_if_idle(self) -> None:
         with self._idle_lock:
