@@ -31,3 +31,10 @@ The digests of matmuls, a convolution, sums and elementwise functions are the sa
 A postcondition that reuses a rewrite's pattern goes blind together with it. So the checks walk the module afresh, and the
 ones about scratch compare XLA's *output* with what was matched in its input. The test hides each of nine operations from
 the rewrites in turn, and expects the compile to stop. Rewrites that only save time have tests but no postcondition.
+
+## What jaxlib 0.12.2 does differently
+
+- Its tiled emitter divides by zero on an elementwise operation over 2^35 elements (2^33 compiles). A step that large should
+  be refused with its size, so the compile is repeated without that emitter when the process dies of SIGFPE.
+- It stores a device's slice of a closed-over table (50 MB in our test), which 0.10.2 fuses into its user. We suspect the
+  barrier that keeps dynamic slices apart. The bound counts the copy; removing it is open.

@@ -27,7 +27,7 @@ def closed_over(mesh):
     def init(key):
         return {"x": jnp.zeros(COLUMNS)}
 
-    return meshcut.Job(mesh, init, np.int32, step, {"x": P()}, evaluate=evaluate, eval_batch=np.int32)
+    return meshcut.Job(mesh, init, np.int32, step, {"x": P("d")}, evaluate=evaluate, eval_batch=np.int32)
 
 
 def sub_byte(mesh):

@@ -28,7 +28,8 @@ def run_within_bound(run_dir: Path, kind: str, *flags: str, steps: int = 3) -> t
 def test_a_closed_over_array_is_held_once(tmp_path, engine):
     result, metrics = run_within_bound(tmp_path, "closed_over", "--engine", engine, "--eval-every", "2")
     table = hungry_job.table()
-    assert table.nbytes < result["peak_bytes"] < 1.1 * table.nbytes
+    # The plan slices out this device's half of the table, which jaxlib 0.12 stores as a temporary.
+    assert table.nbytes < result["peak_bytes"] < 1.6 * table.nbytes
     assert result["process_bytes"] - result["peak_bytes"] < 220e6
     assert metrics[2] == {"first": table[0, 0] + table[1, 0]}
 
