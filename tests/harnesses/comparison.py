@@ -34,9 +34,10 @@ def assert_agree(
         assert_all_close(got[:keys], wanted[:keys], 0, details)
         got, wanted = (_with_ties_in_order(side, harness.params["dimension"]) for side in (got, wanted))
     rtol = None
-    if harness.group_name in ("eig", "eigh"):
+    if harness.group_name in ("eig", "eigh", "svd"):
         # Close eigenvalues magnify rounding in their vectors, so these get the full tolerance of docs/tolerances.md.
         rtol = 5e-4 if jnp.finfo(operands[0].dtype).bits == 32 else 1e-10
+    if harness.group_name in ("eig", "eigh"):
         pairs = zip(got, wanted, strict=True)
         got = [_in_phase_with(one, other) if one.ndim == operands[0].ndim else one for one, other in pairs]
     got, wanted = ([without_complex_infinities(array) for array in side] for side in (got, wanted))
