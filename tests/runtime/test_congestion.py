@@ -30,7 +30,7 @@ def test_one_near_miss_does_not_slow_a_lossy_link_for_good():
 
 def test_an_overflowing_or_a_long_queue_caps_the_rate_below_what_is_delivered():
     for overload in (period(MB, 0.3, 0.1, is_near_timeout=True), period(MB, 0.0, 2.0)):
-        assert MB / 2 < cap_after(overload, overload) < MB
+        assert MB / 2 < cap_after(overload) < MB
 
 
 def test_loss_that_sending_less_does_not_cure_costs_at_most_two_thirds_of_the_rate():

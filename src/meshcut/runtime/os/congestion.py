@@ -20,7 +20,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from meshcut.rpc.tcp import LIMITED_BUFFER_BYTES, limit_bytes_in_flight
+from meshcut.rpc.tcp import MIN_BUFFER_BYTES, limit_bytes_in_flight
 from meshcut.runtime.os import processes
 
 logger = logging.getLogger(__name__)
@@ -112,19 +112,20 @@ class RateCap:
         if is_in_danger and self.bytes_per_s:
             self._alert_periods = min(self._alert_periods + ALERT_PERIODS, MAX_ALERT_PERIODS)
         if self._alert_periods and traffic.is_overload:
-            self._decrease(traffic.delivered_bytes / traffic.busy_s)
+            # A long queue has to drain, whereas one that overflows only has to stop growing.
+            self._decrease(traffic.delivered_bytes / traffic.busy_s, 0.6 if traffic.queue_s >= MAX_QUEUE_S else 0.8)
         elif self.bytes_per_s:
             self._calm_periods += 1
             growth = 1 + 0.05 * self._calm_periods
             self.bytes_per_s = self.bytes_per_s * growth if self._calm_periods < CALM_PERIODS else None
         self._alert_periods = max(self._alert_periods - 1, 0)
 
-    def _decrease(self, goodput: float) -> None:
+    def _decrease(self, goodput: float, factor: float) -> None:
         self._calm_periods = 0
         # The floor follows only what the link itself allowed. If it followed the cap, random loss would drive it to 0.
         if self.bytes_per_s is None or goodput < self.bytes_per_s / 2:
             self._floor = max(goodput / 3, MIN_BYTES_PER_S)
-        self.bytes_per_s = max(0.8 * min(goodput, self.bytes_per_s or goodput), self._floor)
+        self.bytes_per_s = max(factor * min(goodput, self.bytes_per_s or goodput), self._floor)
 
 
 class CongestionGuard:
@@ -141,7 +142,7 @@ class CongestionGuard:
         periods: dict[str, list[Traffic]] = defaultdict(list)
         for inode, host, connection in _connections():
             with contextlib.suppress(OSError):
-                if len(earlier) >= MANY_CONNECTIONS and _send_buffer_bytes(connection) > 2 * LIMITED_BUFFER_BYTES:
+                if len(earlier) >= MANY_CONNECTIONS and _send_buffer_bytes(connection) > MIN_BUFFER_BYTES:
                     limit_bytes_in_flight(connection)
                 self._counters[inode] = counters = _read_counters(connection)
                 period = counters.since(earlier.get(inode, Traffic()))
