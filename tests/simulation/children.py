@@ -41,6 +41,7 @@ class ChildProcess(Process):
         self.saver_hangs = 0
         """While set, the thread that saves is stopped outside any disk call."""
         self.saver_hung_s = 0.0
+        self._saver_alive_at = self._checked_at = self.kernel.now
         self.progress_counter = 0
         self._computing = False
         self.later(0, self.tick)
@@ -52,7 +53,10 @@ class ChildProcess(Process):
     def tick(self) -> None:
         self.progress_counter += not (self.hangs or self._computing)
         self.saver_hung_s = self.saver_hung_s + self.world.timing.heartbeat_s if self.saver_hangs else 0.0
-        waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, self.disk_call_s
+        if not self.saver_hangs:
+            self._saver_alive_at, self._checked_at = self._checked_at, self.kernel.now
+        saver_silence_s = self.kernel.now - self._saver_alive_at
+        waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, saver_silence_s, self.disk_call_s
         self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits))
         self.later(self.world.timing.heartbeat_s, self.tick)
 

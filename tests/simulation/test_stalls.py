@@ -103,3 +103,8 @@ def test_a_standby_takes_over_from_a_leader_whose_log_is_stuck():
 def test_stalls_among_other_faults_break_no_promise(first_seed):
     for seed in range(first_seed, first_seed + 150):
         play_stall_seed(seed)
+
+
+@pytest.mark.parametrize("seed", [2718, 4112])
+def test_a_pause_of_the_process_does_not_add_to_the_timeout_of_a_hung_saving_thread(seed):
+    play_stall_seed(seed)

@@ -65,7 +65,8 @@ class WriterWatchdog:
         self._ticks = 0
         self._progress = -1
         self._cpu_s = self._hung_s = 0.0
-        self._checked_at = time.monotonic()
+        self._checked_at = self.confirmed_alive_at = time.monotonic()
+        """The latest time at which the thread was certainly not hung, as of the last call of `hung_s`."""
 
     def take(self, jobs: queue.SimpleQueue[T]) -> T:
         """Waits for the next job. The thread that calls this is the one that is watched."""
@@ -76,16 +77,19 @@ class WriterWatchdog:
                 return jobs.get(timeout=self._heartbeat_s / 2)
 
     def hung_s(self) -> float:
-        """Returns for how long the thread has been hung. Another thread calls this with each heartbeat."""
-        now = time.monotonic()
+        """Returns a lower bound on how long the thread has been hung. Another thread calls this with each heartbeat."""
+        now, last_checked_at = time.monotonic(), self._checked_at
         # A longer gap means that the whole process was paused, which the agent judges for itself.
         elapsed_s, self._checked_at = min(now - self._checked_at, 1.5 * self._heartbeat_s), now
         if self._thread is None:
+            self.confirmed_alive_at = now
             return 0.0
         progress, cpu_s = self._ticks + self._timer.calls_finished, self._thread.cpu_s()
         if progress != self._progress or cpu_s - self._cpu_s >= MIN_PROGRESS_CPU_S:
-            self._hung_s = 0.0
-        elif not self._is_excused(self._thread):
+            self._hung_s, self.confirmed_alive_at = 0.0, last_checked_at
+        elif self._is_excused(self._thread):
+            self.confirmed_alive_at = now
+        else:
             self._hung_s += elapsed_s
         self._progress, self._cpu_s = progress, cpu_s
         return self._hung_s

@@ -194,6 +194,6 @@ class AgentLink:
         progress_counter = self._progress_counter + (self.device.progress_counter() if self.device else 0)
         saver_hung_s = self.saver.hung_s() if self.saver else 0.0
         disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
-        self.tell(
-            Heartbeat(progress_counter, looked_at, waits.link_silence_s, waits.stuck_s, saver_hung_s, disk_call_s)
-        )
+        saver_silence_s = max(looked_at - self.saver.confirmed_alive_at, 0.0) if self.saver else 0.0
+        ages_s = waits.link_silence_s, waits.stuck_s, saver_hung_s, saver_silence_s, disk_call_s
+        self.tell(Heartbeat(progress_counter, looked_at, *ages_s))

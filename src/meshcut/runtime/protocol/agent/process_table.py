@@ -95,7 +95,7 @@ class Child:
                 max(self.confirmed_alive_at, self.heartbeat_at),
             )
         self.heard_at, self.heartbeat_at = now, beat.sent_at
-        self.all_confirmed_at = beat.sent_at - max(beat.link_silence_s, beat.saver_hung_s)
+        self.all_confirmed_at = beat.sent_at - max(beat.link_silence_s, beat.saver_silence_s)
 
     def finish(self, now: float, step: int) -> None:
         """Notes that the worker has finished a step."""
