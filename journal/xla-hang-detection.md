@@ -46,3 +46,9 @@ Two ideas failed. A client that never registers, and so sends no heartbeats, is 
 
 The campaign's heavy runs had not been made on this backend. They broke the bound by 20 MB before any of these changes,
 because glibc keeps freed arrays of up to 32 MiB. A fixed `M_MMAP_THRESHOLD` brought a typical worker from 255 to 223 MB.
+
+## A frozen main thread
+
+The campaign (seed 102) then found a run that never recovered from `hang-worker`. The frozen thread was the one that asks
+for a restart, and the agent saw Gloo's and gRPC's threads use processor time, so it never found the worker hung. The
+control thread now asks itself, two seconds after an abort.

@@ -92,6 +92,23 @@ def test_a_worker_whose_busiest_thread_freezes_while_its_heartbeats_go_on(tmp_pa
         assert run.result()["state_digest"] == on_jax["state_digest"]
 
 
+def test_a_worker_whose_main_thread_stays_frozen_is_replaced(tmp_path, slowly):
+    """That thread cannot ask for a restart, and Gloo's and gRPC's threads make the worker look alive to its agent."""
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        pid, libc, struck_at = run.pid("worker_started", rank=1), ctypes.CDLL(None), time.time()
+        if libc.ptrace(PTRACE_SEIZE, pid, 0, 0) != 0:
+            pytest.skip("this system does not let a test freeze one thread")
+        libc.ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+        try:
+            run.await_aborts(RANKS, struck_at)
+            eventually(lambda: run.events("resume", struck_at), patience_s=30)
+        finally:
+            os.kill(pid, signal.SIGKILL)
+            while os.WIFSTOPPED(os.waitpid(pid, WAIT_FOR_THREADS)[1]):
+                pass
+
+
 def test_a_thread_that_blocks_for_ever_inside_xla(tmp_path, slowly, hurry, on_jax):
     """It is neither paused nor in a collective: the handler of a signal puts it to sleep."""
     (tmp_path / "sitecustomize.py").write_text(

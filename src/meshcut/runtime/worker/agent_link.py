@@ -5,6 +5,7 @@ separate from the compute thread, so that a worker aborts on time even in the mi
 """
 
 import contextlib
+import math
 import os
 import select
 import socket
@@ -22,7 +23,17 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.os.congestion import CongestionGuard
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
-from meshcut.runtime.protocol.messages import Cause, Failed, Fault, FromChild, Heartbeat, Join, Load, ToWorker
+from meshcut.runtime.protocol.messages import (
+    Cause,
+    Failed,
+    Fault,
+    FromChild,
+    Heartbeat,
+    Join,
+    Load,
+    NeedsRestart,
+    ToWorker,
+)
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
 from meshcut.runtime.telemetry.events import append_lines, encode_event
 from meshcut.runtime.telemetry.timeline import Traced
@@ -33,6 +44,12 @@ T = TypeVar("T")
 
 BACKLOG_BYTES = 16 << 10
 """An unsent message that is larger than this holds up the next step."""
+RESTART_GRACE_S = 2.0
+"""If the device cannot survive an abort, the compute thread has this long to add its diagnosis and ask for a restart.
+
+After that the control thread asks. The agent would never find the compute thread hung, because the threads of the
+device's libraries go on using processor time.
+"""
 
 
 class GenerationOver(Exception):
@@ -58,6 +75,7 @@ class AgentLink:
         self._requests: list[Load | Join] = []
         self._unsent: deque[memoryview] = deque()
         self._progress_counter = 0
+        self._restart_at = math.inf
         self._congestion = CongestionGuard()
         start_helper("control", self._serve_agent)
 
@@ -133,6 +151,8 @@ class AgentLink:
                         self.tell(message)
                     case Halt(generation, reason) if self.device:
                         self.device.halt(generation, reason)
+                        if not self.device.survives_abort:
+                            self._restart_at = min(self._restart_at, time.monotonic() + RESTART_GRACE_S)
                     case Record(name, fields):
                         append_lines(self._setup.run_dir, encode_event(name, fields))
             if (lease := self.lease.current) is not before:
@@ -184,6 +204,8 @@ class AgentLink:
 
     def _send_heartbeat(self) -> None:
         self.apply(Tick())
+        if time.monotonic() >= self._restart_at:
+            self.tell(NeedsRestart())
         lease, waits, looked_at = self.lease.current, Waits(), time.monotonic()
         if lease and self.device:
             waits = self.device.sample_waits(lease.generation)

@@ -88,8 +88,8 @@ class Worker:
                 self._agent_link.wait(lambda: None)
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
-        rank, start = join.rank, join.start
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
+        rank, start = join.rank, join.start
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         with self._agent_link.blocking_io(), span("connect", start.step + 1):
