@@ -36,3 +36,9 @@ With no spare, replacing the worker's process was considered. It would meet the 
 the run waits and says so. A stuck commit log is the coordinator's version of the same fault, and a standby takes the lead.
 
 The hand-over goes back to the last commit, because the stuck machine cannot save. Moving a machine that is merely slow should save first.
+
+## A mistake that the simulator found
+
+The count of hung seconds leaves out pauses of the whole process, so that a pause alone is not taken for a hang. At first leases were
+limited by that same count. In 2 of 5,000 schedules a pause followed the hang and the abort came late, once after more than 10 s. As for
+the compute thread, there are now two figures: a lower bound for declaring the hang, and an upper bound for the leases (87b54f9).
