@@ -52,3 +52,16 @@ because glibc keeps freed arrays of up to 32 MiB. A fixed `M_MMAP_THRESHOLD` bro
 The campaign (seed 102) then found a run that never recovered from `hang-worker`. The frozen thread was the one that asks
 for a restart, and the agent saw Gloo's and gRPC's threads use processor time, so it never found the worker hung. The
 control thread now asks itself, two seconds after an abort.
+
+## The campaigns
+
+One round of every kind on the jax engine, always with seed 102, on an overloaded machine.
+
+| after | load | faults | outcome |
+|---|---|---|---|
+| checksums and the clock | 140 to 200 | 91 | 21 violations of the memory bound, in the heavy runs |
+| the link monitor and the allocator | 50 to 140 | 99 | the frozen main thread; and a false abort under `bloated-link`, before send buffers were bounded |
+| both of those fixes | 120 to 250 | 104 | one `slow` event came 11.3 s after `stalled-batch-past-limit` began; the worst abort took 8.43 s |
+
+That last violation is open. The event came 6 s after the workers began to wait, but that was 5.3 s after the fault,
+probably because they first used up the batches that had been made ahead.
