@@ -73,9 +73,9 @@ def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
 
 @settings(max_examples=60, deadline=None)
 @given(ARRAYS.flatmap(lambda arrays: st.tuples(schemas(arrays), schemas(arrays))), st.sampled_from([16, 64, 512]))
-def test_any_export_starts_a_run_of_any_sharding(tmp_path_factory, pair, slab_bytes):
+def test_any_export_starts_a_run_of_any_sharding(tmp_path_factory, pair, strip_bytes):
     old, new = pair
-    with mock.patch.object(weights, "SLAB_BYTES", slab_bytes), mock.patch.object(export, "WINDOW_BYTES", 200):
+    with mock.patch.object(weights, "STRIP_BYTES", strip_bytes), mock.patch.object(export, "WINDOW_BYTES", 200):
         assert_blocks_load(exported(tmp_path_factory.mktemp("run"), old), new, state_at(old, 1))
 
 

@@ -52,7 +52,7 @@ ARRAYS = st.lists(st.tuples(st.lists(st.integers(0, 11), max_size=3).map(tuple),
 @given(ARRAYS.flatmap(lambda arrays: st.tuples(schemas(arrays), schemas(arrays))))
 def test_any_sharding_is_saved_exactly_once_and_restored_under_any_other(pair):
     old, new = pair
-    with mock.patch.object(schema, "MIN_PORTION_BYTES", 16), mock.patch.object(shard_file, "SLAB_BYTES", 64):
+    with mock.patch.object(schema, "MIN_PORTION_BYTES", 16), mock.patch.object(shard_file, "STRIP_BYTES", 64):
         for array in old.leaves:
             times = np.zeros(array.shape, int)
             for piece in filter(None, (old.piece(array, rank) for rank in range(old.mesh.size))):

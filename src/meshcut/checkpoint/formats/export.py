@@ -42,7 +42,7 @@ def _is_run_directory(directory: Path) -> bool:
 
 def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
     """Yields a leaf in row-major order, as boxes of at most `WINDOW_BYTES` with their data."""
-    for box in boxes.slabs(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
+    for box in boxes.strips(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
         window = np.empty(boxes.extents(box), leaf.dtype)
         reader.read(leaf.name, box, window)
         yield box, window

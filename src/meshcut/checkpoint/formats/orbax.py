@@ -20,7 +20,7 @@ import numpy as np
 
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.shards.shard_file import SLAB_BYTES
+from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import BlockingChannel, ChannelClosed
 from meshcut.sharding import Box
@@ -75,9 +75,9 @@ class OrbaxArray(NamedTuple):
     def read(self, box: Box, out: np.ndarray) -> None:
         """Reads a box into the front of `out`, converting it to the dtype of `out`."""
         self.helper.send((self.name, box))
-        for slab in _slabs(box, self.dtype):
+        for strip in _strips(box, self.dtype):
             data = np.frombuffer(_answer(self.helper), self.dtype)
-            boxes.view(out, box, slab)[...] = data.reshape(boxes.extents(slab))
+            boxes.view(out, box, strip)[...] = data.reshape(boxes.extents(strip))
 
 
 @contextlib.contextmanager
@@ -97,7 +97,7 @@ def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
 
 
 def serve() -> None:
-    """Runs the helper process. It sends the `Catalogue`, and then answers each (name, box) with the box's slabs.
+    """Runs the helper process. It sends the `Catalogue`, and then answers each (name, box) with the box's strips.
 
     It reports an error as a list that holds the message.
     """
@@ -113,8 +113,8 @@ def serve() -> None:
             while True:
                 name, box = channel.receive()
                 block = arrays[name][tuple(slice(*span) for span in box)].read().result()
-                for slab in _slabs(box, block.dtype.name):
-                    channel.send(boxes.raw_bytes(boxes.view(block, box, slab)))
+                for strip in _strips(box, block.dtype.name):
+                    channel.send(boxes.raw_bytes(boxes.view(block, box, strip)))
         except Exception as error:  # Orbax raises errors of many types for a checkpoint that it cannot parse.
             channel.send([f"Cannot read the Orbax checkpoint {directory}: {str(error).partition(' [source')[0]}."])
 
@@ -135,8 +135,8 @@ def _answer(helper: BlockingChannel) -> Any:
     return answer
 
 
-def _slabs(box: Box, dtype: str) -> Iterator[Box]:
-    return boxes.slabs(box, SLAB_BYTES // np.dtype(dtype).itemsize)
+def _strips(box: Box, dtype: str) -> Iterator[Box]:
+    return boxes.strips(box, STRIP_BYTES // np.dtype(dtype).itemsize)
 
 
 def _require_orbax() -> None:

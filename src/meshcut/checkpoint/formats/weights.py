@@ -16,7 +16,7 @@ from meshcut.checkpoint.formats.orbax import OrbaxArray, open_orbax
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import LeafLike
-from meshcut.checkpoint.shards.shard_file import SLAB_BYTES
+from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput
 from meshcut.sharding import Box
 
@@ -125,7 +125,7 @@ class FileArray(NamedTuple):
         if not boxes.volume(box):
             return
         itemsize = np.dtype(self.dtype).itemsize
-        whole, max_elements = boxes.whole(self.shape), SLAB_BYTES // max(itemsize, out.itemsize)
+        whole, max_elements = boxes.whole(self.shape), STRIP_BYTES // max(itemsize, out.itemsize)
         exact = next((dim + 1 for dim in range(len(box)) if boxes.volume(whole[dim + 1 :]) <= max_elements), 0)
         for rows in _contiguous((*box[:exact], *whole[exact:]), exact, max_elements):
             scratch = np.empty(boxes.extents(rows), self.dtype)
@@ -140,10 +140,10 @@ class FileArray(NamedTuple):
 
 
 def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
-    """Cuts a box that spans whole dimensions from `exact` on into slabs that are each contiguous in the file."""
+    """Cuts a box that spans whole dimensions from `exact` on into strips that are each contiguous in the file."""
     outer = max(exact - 1, 0)
-    for index in boxes.slabs(box[:outer], 1):
-        yield from boxes.slabs((*index, *box[outer:]), max_elements)
+    for index in boxes.strips(box[:outer], 1):
+        yield from boxes.strips((*index, *box[outer:]), max_elements)
 
 
 def _arrays_in(path: Path) -> dict[str, FileArray]:

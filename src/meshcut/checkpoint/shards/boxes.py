@@ -48,7 +48,7 @@ def raw_bytes(array: np.ndarray) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
-def slabs(box: Box, max_elements: int) -> Iterator[Box]:
+def strips(box: Box, max_elements: int) -> Iterator[Box]:
     """Cuts a box into smaller boxes, of at most `max_elements` each, that follow one another in row-major order.
 
     A 5 x 4 box is cut into rows 0:2, 2:4 and 4:5 if the limit is 8, and each row is cut in two if the limit is 2.

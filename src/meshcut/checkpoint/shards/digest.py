@@ -53,7 +53,7 @@ def _weighted_sum(words: np.ndarray, box: Box) -> int:
     """Returns the sum of the words, each multiplied by the weights of its indices in the whole leaf."""
     total, (first, last) = 0, box[-1]
     for start in range(first, last, MAX_WEIGHTS):
-        for rows in boxes.slabs(box[:-1], MAX_WEIGHTS):
+        for rows in boxes.strips(box[:-1], MAX_WEIGHTS):
             part = (*rows, (start, min(start + MAX_WEIGHTS, last)))
             sums = boxes.view(words, box, part)
             for dim in reversed(range(len(part))):

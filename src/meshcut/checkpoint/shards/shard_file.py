@@ -1,11 +1,11 @@
 """The format of a shard: a safetensors file with one tensor for each piece that a rank saves.
 
-Each piece is cut into slabs of at most 256 KiB, and the checksums form a two-level Merkle tree. So any slab can be read
-and verified without the rest of the file.
+Each piece is cut into strips of at most 256 KiB, and the checksums form a two-level Merkle tree. So any strip can be
+read and verified without the rest of the file.
 
     commit record   holds the checksum of the header, which is "the shard's checksum"
-    header          holds the checksum of every slab, in its metadata
-    data            is the slabs, one after another
+    header          holds the checksum of every strip, in its metadata
+    data            is the strips, one after another
 """
 
 import math
@@ -22,8 +22,8 @@ from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import Piece
 from meshcut.sharding import Box
 
-SLAB_BYTES = 1 << 18
-SCRATCH_BYTES = 4 * SLAB_BYTES
+STRIP_BYTES = 1 << 18
+SCRATCH_BYTES = 4 * STRIP_BYTES
 """The most array data that saving or restoring holds beside the caller's buffers."""
 NO_FILE = 0
 """The checksum that is committed for a rank that has nothing to save, and so writes no file."""
@@ -48,8 +48,8 @@ def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, 
     """Returns a shard's checksum, and an iterator over its bytes that reads from `arrays` as it goes."""
 
     def data(piece: Piece, array: np.ndarray) -> Iterator[memoryview]:
-        for slab in boxes.slabs(piece.box, SLAB_BYTES // piece.leaf.itemsize):
-            yield boxes.raw_bytes(boxes.view(array, piece.box, slab))
+        for strip in boxes.strips(piece.box, STRIP_BYTES // piece.leaf.itemsize):
+            yield boxes.raw_bytes(boxes.view(array, piece.box, strip))
 
     def content() -> Iterator[Bytes]:
         yield header
@@ -87,27 +87,27 @@ class ShardFile:
         """Copies the elements of the piece that lie in `box` into `out`, an array that holds `box`."""
         if piece.name not in self._tensors:
             raise BadCopy(f"lacks {piece.name}")
-        slabs = list(self._slabs(piece.name, piece.box, piece.leaf.itemsize))
+        strips = list(self._strips(piece.name, piece.box, piece.leaf.itemsize))
         if boxes.overlap(piece.box, box) == piece.box and boxes.view(out, box, piece.box).flags.c_contiguous:
-            self._read_adjacent(slabs, boxes.raw_bytes(boxes.view(out, box, piece.box)))
+            self._read_adjacent(strips, boxes.raw_bytes(boxes.view(out, box, piece.box)))
             return
-        for slab in slabs:
-            if (shared := boxes.overlap(slab.box, box)) is not None:
-                scratch = np.empty(boxes.extents(slab.box), piece.leaf.dtype)
-                self._read_adjacent([slab], boxes.raw_bytes(scratch))
-                boxes.view(out, box, shared)[...] = boxes.view(scratch, slab.box, shared)
+        for strip in strips:
+            if (shared := boxes.overlap(strip.box, box)) is not None:
+                scratch = np.empty(boxes.extents(strip.box), piece.leaf.dtype)
+                self._read_adjacent([strip], boxes.raw_bytes(scratch))
+                boxes.view(out, box, shared)[...] = boxes.view(scratch, strip.box, shared)
 
-    def content(self, batch_bytes: int = SLAB_BYTES) -> Iterator[Bytes]:
+    def content(self, batch_bytes: int = STRIP_BYTES) -> Iterator[Bytes]:
         """Yields the whole file in batches, each of which is verified first."""
         yield _read_header(self._source, self._size, self._checksum)
-        batch: list[_Slab] = []
+        batch: list[_Strip] = []
         for name, tensor in self._tensors.items():
             start, stop = tensor.data_offsets
-            for slab in self._slabs(name, boxes.whole(tensor.shape), (stop - start) // math.prod(tensor.shape)):
-                if batch and slab.stop - batch[0].start > batch_bytes:
+            for strip in self._strips(name, boxes.whole(tensor.shape), (stop - start) // math.prod(tensor.shape)):
+                if batch and strip.stop - batch[0].start > batch_bytes:
                     yield self._read_adjacent(batch)
                     batch = []
-                batch.append(slab)
+                batch.append(strip)
         yield self._read_adjacent(batch)
 
     def verify(self) -> None:
@@ -115,32 +115,34 @@ class ShardFile:
         for _ in self.content():
             pass
 
-    def _slabs(self, name: str, box: Box, itemsize: int) -> Iterator["_Slab"]:
+    def _strips(self, name: str, box: Box, itemsize: int) -> Iterator["_Strip"]:
         start = self._data_start + self._tensors[name].data_offsets[0]
-        for index, slab in enumerate(boxes.slabs(box, SLAB_BYTES // itemsize)):
-            stop = start + boxes.volume(slab) * itemsize
-            yield _Slab(name, slab, start, stop, self._checksums[name][index * _HEX_DIGITS : (index + 1) * _HEX_DIGITS])
+        for index, strip in enumerate(boxes.strips(box, STRIP_BYTES // itemsize)):
+            stop = start + boxes.volume(strip) * itemsize
+            yield _Strip(
+                name, strip, start, stop, self._checksums[name][index * _HEX_DIGITS : (index + 1) * _HEX_DIGITS]
+            )
             start = stop
 
-    def _read_adjacent(self, slabs: Sequence["_Slab"], out: memoryview | None = None) -> memoryview:
-        """Reads and verifies slabs that follow one another in the file, with one call to the source."""
-        base = slabs[0].start
-        out = out or memoryview(bytearray(slabs[-1].stop - base))
+    def _read_adjacent(self, strips: Sequence["_Strip"], out: memoryview | None = None) -> memoryview:
+        """Reads and verifies strips that follow one another in the file, with one call to the source."""
+        base = strips[0].start
+        out = out or memoryview(bytearray(strips[-1].stop - base))
         self._source.read_into(base, out)
-        for slab in slabs:
-            if xxhash.xxh3_64_hexdigest(out[slab.start - base : slab.stop - base]) != slab.checksum:
-                raise BadCopy(f"fails its checksum in {slab.tensor}")
+        for strip in strips:
+            if xxhash.xxh3_64_hexdigest(out[strip.start - base : strip.stop - base]) != strip.checksum:
+                raise BadCopy(f"fails its checksum in {strip.tensor}")
         return out
 
 
-class _Slab(NamedTuple):
+class _Strip(NamedTuple):
     """The part of a tensor that one checksum covers."""
 
     tensor: str
     box: Box
     start: int
     stop: int
-    """The offset in the file at which the slab ends, as `start` is the one at which it begins."""
+    """The offset in the file at which the strip ends, as `start` is the one at which it begins."""
     checksum: str
 
 
@@ -162,8 +164,8 @@ def _read_header(source: Source, size: int, checksum: int) -> bytearray:
 
 def _begins_with_header(source: Source, length: int, checksum: int) -> bool:
     """Verifies a long header in small parts, so that a damaged length cannot break a worker's memory bound."""
-    running, scratch = xxhash.xxh3_64(), memoryview(bytearray(SLAB_BYTES))
-    for start in range(0, length, SLAB_BYTES):
+    running, scratch = xxhash.xxh3_64(), memoryview(bytearray(STRIP_BYTES))
+    for start in range(0, length, STRIP_BYTES):
         source.read_into(start, part := scratch[: length - start])
         running.update(part)
     return _as_checksum(running.intdigest()) == checksum
