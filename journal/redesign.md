@@ -52,3 +52,33 @@ the backend.
 The old program-level estimate counted a barrier's operands and results twice, so the new one is lower. Bucketing's slack is a
 fraction of it, and the tiny decoder went from 14 collectives to 15. Raising the fraction from 5% to 6% restored that, and took
 `long_context` from 15 to 14.
+
+## An independent reader
+
+Does the code explain itself? An independent reader, who knew JAX, GSPMD and Raft but not Meshcut, drew twenty modules of over 40
+lines at random. They explained each in three sentences from its own text and the glossary, and only then checked the explanations
+against the callers. By their own marking, 16 were right, 4 partly right and none wrong. Nearly every module still had a word or a
+sentence that had to be guessed.
+
+| Module | What was misread |
+|---|---|
+| `passes/base.py` | They took every module beside it for a `Pass`. Several are functions that `Simplify` calls. |
+| `runtime/services/event_loop.py` | They took the congestion guard to lengthen timeouts. It paces TCP senders. |
+| `planner/strategies.py` | They thought that the solver calls `is_valid`. Propagation and the replay of a plan do. |
+| `sharding/collective_plan.py` | They thought that its byte counts drive the planner's search. They go to reports and the traffic analysis. |
+
+The misreadings were about a module's place among its neighbours, and not about its algorithm. The guesses were mostly terms used
+before their definition ("followed", "cut", "site") and sentences cut too short ("A device keeps where its two blocks meet").
+Most of those are rewritten, and the glossary gained graph, region, overlap, site, term, trip and window.
+
+From the documents alone, they then wrote two sharding rules, one of which communicates, and a pass. The code was right the first
+time, but the guide's one-line check failed twice in a script: it needs the checkout on the path, and 12 virtual devices. They also
+had to guess what `DeviceGroup.all_gather` returns and how a constant looks in the graph. The guides now say all four.
+
+"Slab" had two meanings. It now belongs to streams, and the checkpoint's is a *strip* ("chunk" was taken, by replication and by
+Zarr). "Portion" now belongs to checkpoints alone. "Piece", "slot", "node", "port" and "sweep" each still have a second meaning.
+The glossary gives both, which falls short of one meaning for each word.
+
+A script found no public class or module-level function without a docstring, and 120 public methods, mostly one-line properties
+and implementations of a documented protocol. Thirteen whose names do not explain them got one. Five docstrings that began in
+mid-sentence were rewritten.

@@ -2,7 +2,8 @@
 //
 // XLA allocates its arena of temporaries afresh for every call. With malloc, either the pages are returned and faulted
 // in again every step, or they are kept and the heap fragments. This pool maps each large block by itself and keeps
-// freed blocks for reuse, under one rule: all that it holds is never more than was once in use at the same time.
+// freed blocks for reuse, as long as the used and the cached ones together stay within the peak of those in use.
+// A block here is one allocation, and not a device's part of an array.
 #pragma once
 
 #include <cstddef>

@@ -1,3 +1,4 @@
+// Implements a worker's connections for one generation. generation.h describes how the classes fit together.
 #include "generation.h"
 
 #include <pthread.h>
@@ -19,9 +20,10 @@ Generation::Generation(GenerationOptions options, std::shared_ptr<const MessageP
     : options_(options),
       plans_(std::move(plans)),
       status_(std::move(status)),
-      foreground_({options.identity, options.rank, false, options.spin_ns}, std::move(foreground), abort_flag_,
-                  *status_),
-      background_({options.identity, options.rank, true, 0}, std::move(background), abort_flag_, *status_) {
+      foreground_({options.identity, options.rank, /*background=*/false, options.spin_ns}, std::move(foreground),
+                  abort_flag_, *status_),
+      background_({options.identity, options.rank, /*background=*/true, /*spin_ns=*/0}, std::move(background),
+                  abort_flag_, *status_) {
   auto is_remote = [](const auto& entry) { return !entry.second->is_shared_memory(); };
   if (std::ranges::any_of(foreground_.channels(), is_remote) ||
       std::ranges::any_of(background_.channels(), is_remote)) {
@@ -138,7 +140,7 @@ void Generation::run_background() {
 }
 
 // Aborts the generation when a link has been silent for too long. Silence is counted in ticks and not by the clock, so
-// that a pause of this process itself is blamed on nobody.
+// that a pause of this process itself is blamed on nobody. An idle link is not silent, because TCP keepalives count.
 void Generation::watch_links() {
   pthread_setname_np(pthread_self(), "mc-net-watch");
   struct Link {

@@ -14,6 +14,7 @@ namespace meshcut {
 
 // The timing of one collective, for traces.
 struct CollectiveSpan {
+  // The number of the collective's call in the program's text, as in Call::site.
   uint32_t site;
   bool background;
   int64_t start_ns, end_ns, waited_ns;
@@ -53,6 +54,7 @@ class SpanLog {
 
 // The lease and the counters, which Python sets and reads while collectives run.
 struct Status {
+  // When the lease ends, on the clock of now_ns() and of Python's time.monotonic().
   std::atomic<int64_t> lease_end_ns = std::numeric_limits<int64_t>::max();
   std::atomic<uint64_t> sent_bytes = 0;
   // This grows while a queue waits, which tells a waiting thread from a frozen one.

@@ -24,7 +24,8 @@ class Emitter(Protocol):
 
     token: Any
 
-    def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool) -> None: ...
+    def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool) -> None:
+        """Emits one instruction, and adds its results to `blocks`. Its transfers are needed only if `when` holds."""
 
 
 class _PartialBody:

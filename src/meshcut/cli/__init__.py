@@ -66,7 +66,7 @@ def _with_verbose_flag(command: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _shorten_own_warnings() -> None:
-    """Shows Meshcut's own warnings without the line that raised them, because they name the user's line instead."""
+    """Shows Meshcut's own warnings without Python's file and line, because their text names the user's own line."""
     standard = warnings.formatwarning
 
     def format_warning(message: Any, category: type[Warning], *place: Any, **more: Any) -> str:

@@ -66,6 +66,7 @@ class PlannedFunction(Candidate):
 
     @property
     def state_shardings(self) -> list[Sharding]:
+        """The sharding of each leaf of the state that the function carries from call to call."""
         return [param.sharding for param in self.program.main.params[: self.function.carried]]
 
     @property

@@ -29,7 +29,7 @@ WELL_USED = 0.9
 LEAST_GAIN = 0.01
 """The fraction of the step's time that other rewrites must promise to save, to be worth that second build."""
 HOPELESS = 2
-"""No error of the estimate could hide a fit for a variant whose `least_bytes` is this many times the cap."""
+"""A function cannot fit, however wrong the estimate is, if it needs this many times the cap when split perfectly."""
 MARGINS = (0.03, 0.04, 0.16, 0.36, 1.0)
 """How far to stay below the corrected budget, after none, one, two or more builds have exceeded the cap."""
 
@@ -44,7 +44,10 @@ class _Round(NamedTuple):
 
 
 def search(root: Variant, builder: Builder, cap_bytes: int | None) -> Built:
-    """Returns the fastest build that fits the cap, or the smallest that was found if none does."""
+    """Returns the fastest build that fits the cap, or the smallest that was found if none does.
+
+    `root` is the function as it was written, before any rewrite.
+    """
 
     def build(candidate: Candidate) -> _Round:
         built = builder.build(candidate)
@@ -73,7 +76,7 @@ def _next_budget(rounds: list[_Round], cap_bytes: int) -> float | None:
     if latest.peak_bytes <= cap_bytes:
         if len(rounds) > 1 or latest.peak_bytes > WELL_USED * cap_bytes:
             return None
-    elif misses < len(rounds) or misses == len(MARGINS):
+    elif misses < len(rounds) or misses == len(MARGINS):  # An earlier round did fit, or no margin is left to try.
         return None
     return latest.candidate.estimated_bytes * cap_bytes / latest.peak_bytes * (1 - MARGINS[misses])
 
@@ -89,7 +92,8 @@ def _is_worth_building(candidate: Candidate, latest: _Round, cap_bytes: int) -> 
 def _last_resorts(smallest: Candidate, root: Variant, cap_bytes: int) -> Iterator[Candidate]:
     """Yields the plans to try before refusing, because the estimate is blind to what may make them fit.
 
-    Overlap holds extra copies. And if the estimate is misleading, the plan that ignores memory may be the smallest.
+    One is the smallest plan without overlapping transfers with arithmetic, since that holds extra copies of arrays. The
+    other is the plan that ignores memory, which may be the smallest if the estimate is misleading.
     """
     if smallest.overlaps:
         yield replace(smallest, overlaps=False)

@@ -55,6 +55,7 @@ class Variant:
 
     @cached_property
     def problem(self) -> Problem:
+        """The planning problem for this variant's graph, once its reshard points are added."""
         return Problem(run_passes(self.graph, [AddReshardPoints()]), self.boundary, self.mesh)
 
     @cached_property
@@ -72,6 +73,7 @@ class Variant:
 
     @cached_property
     def solutions(self) -> MemoryBudgetSearch:
+        """The search that solves the problem for any memory budget."""
         return MemoryBudgetSearch(Solver(self.problem, self.target), self.effort)
 
     def fits(self, budget_bytes: float) -> bool:

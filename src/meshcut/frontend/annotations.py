@@ -98,7 +98,10 @@ def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
 
 
 def axes_named_by(job: Job) -> list[str]:
-    """Returns the mesh axes that the job's partition rules name, starting with those of the batch."""
+    """Returns the mesh axes that the job's partition rules name.
+
+    The batch's come first, because the search for a mesh starts by giving every device to the first axis.
+    """
     shardings = (*job.batch_rules.values(), *job.state_rules.values())
     specs = [Spec.parse(sharding, _HIGHEST_RANK, "a rule") for sharding in shardings if sharding is not None]
     return list(dict.fromkeys(axis for spec in specs for axis in spec.axes))

@@ -186,7 +186,7 @@ class _Importer:
         return constrained(results, "out_shardings")
 
     def constrain(self, value: Value, sharding: Any, source: Source) -> Value:
-        """Adds a constraint, if `sharding` is one that binds the plan."""
+        """Adds a constraint, unless the `ConstraintPolicy` says that this `sharding` is to be ignored."""
         if not self.constraints.binds(sharding):
             return value
         spec = Spec.parse(sharding, value.rank, f"the constraint at {source}")

@@ -117,19 +117,23 @@ class Scan(Loop):
 
     @property
     def consts(self) -> list[Const]:
+        """The operands that are the same in every trip, each with its parameter in the body."""
         return list(map(Const, self.split_operands(self.operands)[0], self.body.params))
 
     @property
     def carries(self) -> list[Carry]:
+        """The values that each trip passes to the next."""
         initial, params = self.split_operands(self.operands)[1], self.split_operands(self.body.params)[1]
         return list(map(Carry, initial, params, self.body.results, self.results))
 
     @property
     def inputs(self) -> list[Input]:
+        """The stacked operands, of which each trip reads one row."""
         return list(map(Input, self.split_operands(self.operands)[2], self.split_operands(self.body.params)[2]))
 
     @property
     def outputs(self) -> list[Output]:
+        """The stacked results, of which each trip writes one row."""
         return list(map(Output, self.split_results(self.body.results)[1], self.split_results(self.results)[1]))
 
     def rewire(
@@ -162,6 +166,7 @@ class While(Loop):
 
     @property
     def test(self) -> Region:
+        """The region that decides whether to make another trip."""
         return self.regions[0]
 
     @property

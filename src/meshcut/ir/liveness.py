@@ -46,7 +46,8 @@ class Dialect(Protocol):
     Code has `params` and `results`. An operation has `operands` and `results`, and each of those arrays has a `type`.
     """
 
-    def operations(self, code: Any) -> Sequence[Any]: ...
+    def operations(self, code: Any) -> Sequence[Any]:
+        """Returns the operations of a function or of a nested body, in the order in which they run."""
 
     def nested(self, op: Any) -> Sequence[Any]:
         """Returns the code inside a loop or a branch."""
@@ -54,7 +55,8 @@ class Dialect(Protocol):
     def loop(self, op: Any) -> Loop | None:
         """Returns the loop that tells consts, carries and rows apart, if `op` is one."""
 
-    def storage(self, op: Any) -> Storage: ...
+    def storage(self, op: Any) -> Storage:
+        """Returns where the operation's results are kept."""
 
 
 class Liveness:

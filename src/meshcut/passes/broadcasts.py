@@ -1,7 +1,7 @@
 """Repeats each broadcast and iota just before each of its users, even inside loops.
 
 These operations cost nothing once XLA has fused them into a user. If several users shared one, it would have a single
-sharding, and might have to be stored or sent at its full size.
+sharding, and might have to be stored or sent at its full size. This is one step of `Simplify`.
 """
 
 from dataclasses import replace
@@ -37,7 +37,10 @@ def sink_broadcasts(region: Region) -> None:
 
 
 def _sink_into_loop(loop: Loop, producers: dict[Value, Op]) -> None:
-    """Replaces each const that is a broadcast by the array that it broadcasts, or by nothing if there is none."""
+    """Moves into the loop each broadcast or iota that makes one of its loop-invariant operands.
+
+    The loop then takes the smaller array that was broadcast. For an iota or a broadcast constant it takes nothing.
+    """
     for position in reversed(range(loop.num_consts)):
         while producer := producers.get(loop.operands[position]):
             needed = [operand for operand in producer.operands if operand.constant is None]

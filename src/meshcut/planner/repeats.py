@@ -9,7 +9,8 @@ from collections.abc import Hashable, Iterable
 from meshcut.planner.problem import Node, Problem
 
 SOLVED_SEPARATELY_UP_TO = 3000
-"""A problem with at most this many nodes is left alone. It is quick to solve, and merging removes choices."""
+"""A problem with at most this many nodes is left alone. It is quick to solve anyway, and giving all nodes of
+a kind the same strategy removes choices."""
 
 RADIUS = 8
 """How many edges away two nodes' surroundings must agree."""
@@ -19,6 +20,7 @@ def representatives(problem: Problem) -> list[int]:
     """Returns, for each node, the first node of its kind."""
     if len(problem.nodes) <= SOLVED_SEPARATELY_UP_TO:
         return list(range(len(problem.nodes)))
+    # Each entry is (the node's own port, the neighbour's port, the neighbour).
     neighbours: list[list[tuple[int, int, int]]] = [[] for _ in problem.nodes]
     for edge in problem.edges:
         # Scalars, such as a gradient's norm, touch every layer and say nothing about shardings.

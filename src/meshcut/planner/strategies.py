@@ -14,7 +14,12 @@ from meshcut.sharding import Mesh, SubAxes, num_shards
 
 
 def is_valid(rule: Rule, strategy: Strategy) -> bool:
-    """Returns whether no sub-axis is used twice, no split is forbidden, and compound dimensions fill up in order."""
+    """Returns whether the rule allows the strategy. Propagation and the replay of a plan file both ask.
+
+    No sub-axis may be used twice, and no factor may be split into a number of shards that its rule prices at infinity.
+    In a compound dimension, a factor may be split only if the more major ones are split completely. For example, when
+    [4, 6] is reshaped to [24], splitting the 6 gives contiguous blocks of the 24 only once the 4 has four shards.
+    """
     sub_axes = [sub_axis for slot in strategy for sub_axis in slot]
     if len(set(sub_axes)) < len(sub_axes) or len(strategy) != len(rule.factors) + len(rule.linear):
         return False
@@ -30,7 +35,10 @@ def is_valid(rule: Rule, strategy: Strategy) -> bool:
 
 
 def random_strategy(rule: Rule, required: Sequence[SubAxes | None], mesh: Mesh, rng: random.Random) -> Strategy:
-    """Draws a valid strategy that has the `required` sub-axes in every slot where those are not None."""
+    """Draws a valid strategy that has the `required` sub-axes in every slot where those are not None.
+
+    Tests use it to check that any strategy gives the right answer. Some sub-axes are left unused, to cover replication.
+    """
     strategy = tuple(sub_axes or () for sub_axes in required)
     free_slots = [slot for slot, sub_axes in enumerate(required) if sub_axes is None]
     for sub_axis in rng.sample(mesh.sub_axes, len(mesh.sub_axes)):

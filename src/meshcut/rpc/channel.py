@@ -1,4 +1,7 @@
-"""A channel is one end of a connection that carries typed messages. This one runs on an asyncio loop."""
+"""A channel is one end of a connection that carries typed messages. This one runs on an asyncio loop.
+
+blocking.py has the same for code that runs on a plain thread.
+"""
 
 import asyncio
 import socket

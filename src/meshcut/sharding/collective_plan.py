@@ -16,6 +16,11 @@ Every transfer then takes the same three phases, each of zero or more rounds:
 
 An all-to-all is an exchange alone. An all-reduce over 64 devices reduces among 8, exchanges among 8, and broadcasts
 among 8 twice. Rounds change only the path, and add no bytes. Padding belongs to no piece.
+
+A *term* is one device's addend of a partial sum. When replicas along a sub-axis want the same data, each receives a
+different part and then broadcasts it. The sub-axis is *followed* if each piece goes to the replica that has its
+sender's coordinate, as in an all-gather. It is *cut* if each piece is divided equally among the replicas, as in an
+all-reduce. A *window* is the range of a dimension that a device wants: its destination block, with any halo.
 """
 
 import math
@@ -34,7 +39,7 @@ from meshcut.target import Target
 Ints = NDArray[np.int64]
 
 SMALL_RADIX, LARGE_RADIX = 8, 16
-"""The most devices that meet in one round. Small messages are not worth many connections."""
+"""The most devices that meet in one round. Small messages use fewer, since each peer has a fixed cost."""
 LARGE_MESSAGE_ELEMENTS = 1 << 14
 """The size from which a message counts as large."""
 
@@ -50,7 +55,7 @@ class Phases:
     broadcast: tuple[SubAxes, ...]
     """The sub-axes of each round of the broadcast phase."""
     cut: frozenset[SubAxis] = frozenset()
-    """The broadcast's sub-axes along which each piece is cut into equal portions, one for each replica to receive."""
+    """The broadcast's sub-axes along which each piece is cut into equal parts, one for each replica to receive."""
 
     @property
     def broadcast_sub_axes(self) -> SubAxes:
@@ -135,9 +140,9 @@ def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]
 
     dividing = tuple(sub_axis for sub_axis in phases.broadcast_sub_axes if sub_axis in phases.cut)
     size = extent.prod(axis=1)
-    portion = ceil_div(size, num_shards(dividing))
-    first = block_index(dividing, receiver) * portion
-    count = np.minimum(portion, size - first)
+    part = ceil_div(size, num_shards(dividing))
+    first = block_index(dividing, receiver) * part
+    count = np.minimum(part, size - first)
     return Pieces(receiver, _balanced_senders(transfer, receiver, sender), table[..., 2], extent, first, count)[
         count > 0
     ]
@@ -147,7 +152,7 @@ def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]
 def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> Ints:
     """Returns how many elements each device sends to others. The CPU backend's transport sends exactly this."""
     if _is_even_all_to_all(transfer):
-        # A device keeps where its two blocks meet.
+        # A device sends all of its source block, except the part that is also in its destination block.
         kept = math.prod(map(min, transfer.source_shape, transfer.destination_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
     phases = phases_of(transfer, mesh, target)
@@ -254,7 +259,7 @@ def _replica_sub_axes(transfer: Transfer) -> tuple[list[SubAxis], list[SubAxis]]
     Such replicas should each receive a share of the data, and then broadcast it. In an all-gather that happens by
     itself if each piece is received by the replica that already holds it: the receiver *follows* the sender. That
     shares the work only if the wanted window spans blocks from every coordinate of the sub-axis. Otherwise each piece
-    is *cut* into equal portions, unless it is too small for that to matter.
+    is *cut* into equal parts, unless it is too small for that to matter.
     """
     split = transfer.destination.split_sub_axes
     followed: list[SubAxis] = []

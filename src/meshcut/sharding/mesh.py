@@ -122,6 +122,7 @@ class Mesh:
 
     @property
     def size(self) -> int:
+        """The number of devices."""
         return math.prod(size for _, size in self.axes)
 
     @property

@@ -71,6 +71,7 @@ class Compute:
 
     @property
     def buckets(self) -> list[list[TypedTransfer]]:
+        """The transfers of each slab, which travel as one collective."""
         """The transfers, grouped into the collectives that carry them."""
         return [[transfer] for transfer in self.transfers]
 

@@ -41,6 +41,7 @@ class Code(NamedTuple):
     opcodes: dict[str, int]
     """How often each HLO opcode, such as "kSort", occurs."""
     unfused_instructions: int
+    """How many of the instructions are outside fusions. The bound on a worker's memory charges more for these."""
 
 
 class Compiler:

@@ -22,7 +22,7 @@ from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import decomposition, rule
 from meshcut.target import Work, WorkKind
 
-# A signal is cut up only if it is long, and there are too few signals to go round a large mesh.
+# A signal is cut up only if it is long, and there are too few signals to give each device of a large mesh one.
 _LONG_SIGNAL = 1 << 16
 _FEW_SIGNALS = 512
 
@@ -39,8 +39,8 @@ def fft(op: Op) -> Rule:
 def _in_row_major_order(context: ShardContext, block: jax.Array) -> jax.Array:
     """Transforms a block that XLA must keep in row-major order in memory, as its CPU kernel requires.
 
-    XLA otherwise lets another operation's order, such as LAPACK's, spread to the transform, which then fails at run
-    time. No order can spread through a one-dimensional array.
+    XLA's layout assignment otherwise propagates another operation's layout, such as LAPACK's column-major one, to the
+    transform, which then fails at run time. A one-dimensional array has only one layout, so it stops the propagation.
     """
 
     def isolated(x: jax.Array) -> jax.Array:
@@ -58,6 +58,7 @@ def shorter_transforms(op: Op) -> Callable[..., Any] | None:
     (length,) = lengths
     if length < _LONG_SIGNAL or math.prod(op.operands[0].shape[:-1]) >= _FEW_SIGNALS:
         return None
+    # View the signal as a matrix that is as nearly square as possible.
     rows = next(rows for rows in range(math.isqrt(length), 0, -1) if length % rows == 0)
     return partial(_long_transform, kind, rows, length) if rows > 1 else None
 
@@ -70,7 +71,8 @@ def _along(x: jax.Array, kind: FftType, axis: int) -> jax.Array:
 def _axis_by_axis(kind: FftType, lengths: tuple[int, ...], x: jax.Array) -> jax.Array:
     """Transforms one axis at a time.
 
-    Only the last axis can be real, so it goes first forwards and last in an inverse.
+    In a real transform only the last axis is transformed between real and complex numbers. So a forward transform
+    begins with that axis, and an inverse one ends with it.
     """
     forward = kind in (FftType.FFT, FftType.RFFT)
     if lengths and forward:

@@ -116,10 +116,11 @@ class _Pool:
 
     async def load(self, bundle: Bundle) -> None:
         if not all(worker.can_reconnect for worker in self._listening):
-            self._end_all()
+            self._end_all()  # These workers cannot load a second bundle, so new ones replace them.
         size, had = bundle.mesh.size, len(self._children)
         for child in itertools.islice(self._ids, max(size - had, 0)):
             self._children.append((child, await rpc.adopt(self._forks.fork(child, "caller"), Reply)))
+        # A new worker is sent no request, because it speaks first, to say where it listens.
         self._listening += await self._exchange(dict.fromkeys(range(had, size)))
         self._file.replace(msgspec.msgpack.encode(bundle))
         generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
@@ -151,6 +152,7 @@ class _Pool:
         finally:
             for task in (*tasks, watching):
                 task.cancel()
+            # Retrieve any exception, or asyncio would log that nobody did.
             replies.add_done_callback(lambda done: done.cancelled() or done.exception())
 
     async def _ask(self, rank: int, request: Request | None) -> Reply:
@@ -168,7 +170,7 @@ class _Pool:
         return reply
 
     async def _watch_for_pauses(self, ranks: list[int]) -> list[Any]:
-        """Raises once a worker has been stopped for as long as a training run would tolerate."""
+        """Raises once a worker has been paused, as by SIGSTOP, for as long as a training run would tolerate."""
         paused_since: dict[int, float] = {}
         while True:
             await asyncio.sleep(1.0)

@@ -55,7 +55,7 @@ class Training:
     from_step: int | None = None
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
-    """Which of CHANGES may differ from what the run has recorded."""
+    """The members of CHANGES that may differ from what the run has recorded."""
     tracing: Tracing | None = None
     """Which steps to record a timeline of, and what to do with it."""
     step_deadline_s: float | UnsetType = UNSET
@@ -111,7 +111,7 @@ class Cluster:
     etcd: Etcd | None = None
     """The etcd cluster that holds the commit log, if the machines share no file system."""
     copies: int | UnsetType = UNSET
-    """With etcd: how many machines keep each shard. By default as the run had it, or else 2."""
+    """The number of machines that keep each shard, with etcd. The default is the run's earlier value, or else 2."""
 
     @property
     def has_standbys(self) -> bool:

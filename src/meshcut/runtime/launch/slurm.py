@@ -1,7 +1,7 @@
 """Writes a run's Slurm batch script, and talks to Slurm's commands.
 
 Slurm only queues and places the run. Detecting faults and recovering stay with Meshcut, which does it in seconds
-where Slurm takes minutes. The script's one command is `slurm_job`.
+where Slurm takes minutes. The script only runs slurm_job.py, which starts Meshcut on every node.
 """
 
 import contextlib
@@ -39,10 +39,12 @@ class Request:
     """The plan's bound on one worker's resident memory."""
     secret_file: Path
     spares: int | None = None
+    """How many spare machines to ask for. By default it is one for every `MACHINES_PER_SPARE`, or part of that."""
     cpus_per_worker: int = 1
     warning_s: int = 120
     """How long before the time limit Slurm should send SIGTERM, so that the run can commit."""
     has_shared_directory: bool = True
+    """Whether all nodes see the same `run_dir`. With etcd, each may have its own."""
     sbatch_options: Sequence[str] = ()
 
     @property

@@ -247,7 +247,7 @@ class Assignment(Message, frozen=True):
     fault: Fault | None = None
     """The fault that ended the last generation that ran."""
     retained: Retained | None = None
-    """Which saves must be kept. The agent may delete the others from its disk."""
+    """The saves that must be kept. The agent may delete the others from its disk."""
     abandoned: Save | None = None
     """A save that failed, whose files can be deleted at once."""
     may_leave: bool = False

@@ -1,4 +1,7 @@
-"""The asyncio loop that drives a protocol state machine, and the connection helpers that both services use."""
+"""Drives a protocol state machine from asyncio, for the agent's and the coordinator's services.
+
+The state machines do no I/O. A service turns what happens into events, and carries out the effects that come back.
+"""
 
 import asyncio
 import contextlib
@@ -27,9 +30,7 @@ LAST_REDIAL_S = 0.5
 
 
 class EventLoop:
-    """The base class of a service. It feeds events to a state machine one at a time, and carries out its effects in
-    order.
-    """
+    """The base class of a service. It feeds a state machine one event at a time, and performs its effects in order."""
 
     def __init__(self, handle: Callable[[float, Any], list[Effect]]) -> None:
         self.done: asyncio.Future[Done] = asyncio.get_running_loop().create_future()
@@ -38,8 +39,9 @@ class EventLoop:
         self._tasks: set[asyncio.Task] = set()
 
     def perform(self, effect: Effect) -> None:
-        """Carries out one effect. It must not block, so slow work is started as a task that feeds an event when it is
-        done.
+        """Carries out one effect.
+
+        It must not block, so slow work is started as a task that feeds an event when it is done.
         """
         raise NotImplementedError
 
@@ -81,9 +83,11 @@ class EventLoop:
         while True:
             self.feed(Tick())
             await asyncio.sleep(TICK_S)
-            await asyncio.sleep(0)  # After a stall, what arrived meanwhile is handled before anyone is judged.
+            # If this process stalled, handle the heartbeats that arrived meanwhile before a tick checks any timeout.
+            await asyncio.sleep(0)
 
     async def _guard_against_congestion(self) -> None:
+        """Slows this process's TCP senders while they overload a link, so that heartbeats still get through."""
         guard = CongestionGuard()
         while True:
             await asyncio.sleep(Timing().heartbeat_s)
@@ -95,7 +99,10 @@ class EventLoop:
 
 
 async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -> AsyncIterator[rpc.Channel]:
-    """Yields a connection to the address, and a new one each time the caller asks again. It redials with backoff."""
+    """Yields a connection to the address, and a new one each time the caller asks again. It redials with backoff.
+
+    `incoming` is the type of the messages that the connection will receive.
+    """
     delay_s, warned = FIRST_REDIAL_S, False
     while True:
         try:

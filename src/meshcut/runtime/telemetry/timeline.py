@@ -32,7 +32,10 @@ class Span(NamedTuple):
     """An interval that a worker spent on one activity, timed by its machine's monotonic clock."""
 
     kind: Kind
-    """The activity. A "call" runs a compiled function, and a "transfer" is a collective in the background."""
+    """The activity. A "call" runs a compiled function, and a "transfer" is a collective in the background.
+
+    A "wait" is for the lease to allow the next step or save.
+    """
     step: int
     start_s: float
     end_s: float
@@ -61,7 +64,8 @@ class TracedAt(msgspec.Struct):
     offset_s: float
     """What to add to that machine's clock to get the coordinator's.
 
-    It is too large by the delay of the quickest message so far.
+    It is the least difference so far between when a status arrived and when it was sent. So it is too large by that
+    message's delay, and an agent's latest record has the best figure.
     """
 
 

@@ -27,7 +27,7 @@ PROBES_BEFORE_CLOSING = 127
 
 
 class Silence(NamedTuple):
-    """For how long nothing has come from a peer's machine."""
+    """The time for which nothing has come from a peer's machine."""
 
     seconds: float
     peer: int

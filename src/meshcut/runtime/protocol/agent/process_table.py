@@ -55,7 +55,7 @@ class Child:
     all_confirmed_at: float = float("-inf")
     """The latest time at which its links to other workers and its saving thread were certainly alive."""
     heartbeat_at: float = float("-inf")
-    """When it sent its latest heartbeat. `heard_at` is when the agent read that."""
+    """The time at which the process sent its latest heartbeat. `heard_at` is when the agent read that."""
     due_at: float = float("inf")
     """The deadline for finishing loading, or for becoming idle after an abort."""
     state: State = State.FORKING
