@@ -5,12 +5,13 @@ So supporting a new release means checking one file. docs/jax-versions.md has th
 
 import inspect
 import logging
-from collections.abc import Callable, Mapping
-from functools import cache, partial
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import fields, replace
+from functools import cache, lru_cache, partial
 from typing import Any
 
 import jax
-from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn
+from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, Literal, Var, jaxpr_as_fun
 from jax.sharding import AbstractMesh, AxisType
 
 from meshcut.errors import MeshcutError
@@ -18,10 +19,12 @@ from meshcut.errors import MeshcutError
 try:
     from jax._src import config, lib
     from jax._src.core import internal_mutable_array_effect
+    from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
     from jax._src.interpreters import mlir
     from jax._src.interpreters.partial_eval import lower_jaxpr2
     from jax._src.lax import lax as lax_core
     from jax._src.lax.scaled_dot import _scaled_dot_impl
+    from jax._src.literals import TypedNdArray
     from jax._src.random import core as random_core
     from jax._src.random import philox4x32, prng
     from jax._src.random import threefry2x32 as threefry
@@ -64,6 +67,9 @@ jaxlib_core, xla_client, lapack = lib._jax, lib.xla_client, lib.lapack
 LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
 """Whether XLA's CPU loader can crash on a program with over a thousand kernels."""
 
+INFERRED_SHARDINGS = ("sharding", "out_sharding")
+"""The parameters in which primitives record the sharding of their whole result."""
+
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
 
@@ -82,11 +88,64 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
         return traced.lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
 
 
-def with_equations(code: ClosedJaxpr | Jaxpr, equations: list[JaxprEqn]) -> ClosedJaxpr | Jaxpr:
-    """Returns a jaxpr with other equations and the same constants. From JAX 0.11 on, the two classes are one."""
-    if isinstance(code, Jaxpr):
-        return code.replace(eqns=equations)
-    return ClosedJaxpr(code.jaxpr.replace(eqns=equations), code.consts)
+def map_equations(code: Any, change: Callable[[JaxprEqn], JaxprEqn]) -> Any:
+    """Returns a jaxpr with `change` applied to each equation, those inside other equations' parameters included."""
+    if isinstance(code, ClosedJaxpr | Jaxpr):
+        equations = [change(each.replace(params=map_equations(each.params, change))) for each in code.eqns]
+        if isinstance(code, Jaxpr):  # From JAX 0.11 on, the two classes are one.
+            return code.replace(eqns=equations)
+        return ClosedJaxpr(code.jaxpr.replace(eqns=equations), code.consts)
+    if type(code) is dict:
+        return {key: map_equations(value, change) for key, value in code.items()}
+    return tuple(map_equations(each, change) for each in code) if type(code) is tuple else code
+
+
+def without_meshes(params: Any) -> Any:
+    """Returns an equation's parameters as if the jaxprs among them had been traced with no mesh in context.
+
+    Types and equations remember the mesh that they were traced under, and JAX refuses to run them under another.
+    """
+    if isinstance(params, Jaxpr | ClosedJaxpr):
+        return _jaxpr_without_meshes(params)
+    if isinstance(params, jax.core.ShapedArray):
+        return jax.core.ShapedArray(params.shape, params.dtype, params.weak_type, memory_space=params.memory_space)
+    if isinstance(params, TypedNdArray):  # The value of a literal.
+        return TypedNdArray(params, without_meshes(params.aval))
+    if hasattr(params, "inner_aval"):  # The type of a ref.
+        return params.update(inner_aval=without_meshes(params.inner_aval))
+    if type(params).__name__ in ("GridMapping", "BlockMapping"):
+        return replace(params, **{each.name: without_meshes(getattr(params, each.name)) for each in fields(params)})
+    if type(params) is dict:
+        return {key: None if key in INFERRED_SHARDINGS else without_meshes(value) for key, value in params.items()}
+    return tuple(map(without_meshes, params)) if type(params) is tuple else params
+
+
+@lru_cache(maxsize=256)  # Operations that shared a jaxpr still do, which lets them share a rule.
+def _jaxpr_without_meshes(code: Any) -> Any:
+    if not isinstance(code, Jaxpr):
+        return ClosedJaxpr(_jaxpr_without_meshes(code.jaxpr), code.consts)
+    new_var = cache(lambda var: type(var)(without_meshes(var.aval)))
+
+    def atoms(old: Sequence[Any]) -> list[Any]:
+        return [
+            Literal(without_meshes(x.val), without_meshes(x.aval)) if isinstance(x, Literal) else new_var(x)
+            for x in old
+        ]
+
+    def effects(old: Any) -> set[Any]:
+        return {
+            each.replace(new_var(each.input)) if isinstance(getattr(each, "input", 0), Var) else each for each in old
+        }
+
+    def equation(old: JaxprEqn) -> JaxprEqn:
+        with old.ctx.manager, jax.sharding.use_abstract_mesh(abstract_mesh({})):
+            context = type(old.ctx)()
+        ends: Any = {"invars": atoms(old.invars), "outvars": atoms(old.outvars), "effects": effects(old.effects)}
+        return old.replace(params=without_meshes(old.params), ctx=context, **ends)
+
+    ends = {name: atoms(getattr(code, name)) for name in ("constvars", "invars", "outvars")}
+    consts: Any = {"consts": code.consts} if isinstance(code, ClosedJaxpr) else {}
+    return code.replace(eqns=list(map(equation, code.eqns)), effects=effects(code.effects), **ends, **consts)
 
 
 def compute_type(equation: JaxprEqn) -> str | None:
@@ -125,3 +184,74 @@ def to_plain_jaxpr(closed: ClosedJaxpr) -> ClosedJaxpr:
     if closed.jaxpr.is_high:
         closed = lower_jaxpr2(closed)
     return discharge_state(closed) if internal_mutable_array_effect in closed.effects else closed
+
+
+def declared_sharding_rule(params: Mapping[str, Any]) -> Any:
+    """Returns a `custom_partitioning`'s `SdyShardingRule`. The user may give a function of MLIR types for it."""
+    declared, call = params["sharding_rule"], params["call"]
+    if not callable(declared):
+        return declared
+    with mlir.make_ir_context(), mlir.ir.Location.unknown():
+        types = [
+            [mlir.ir.RankedTensorType.get(aval.shape, mlir.dtype_to_ir_type(aval.dtype)) for aval in avals]
+            for avals in (call.in_avals, call.out_avals)
+        ]
+        declared = declared(*params["static_args"], abstract_mesh({}), *types)
+    declared, options = declared if isinstance(declared, tuple | list) else (declared, {})
+    return str_to_sdy_sharding_rule(declared, **options) if isinstance(declared, str) else declared
+
+
+def on_arrays(function: Callable[..., Any], avals: Sequence[Any]) -> Callable[..., list[jax.Array]]:
+    """Traces a function of refs, and returns one that takes arrays for them. Their final values follow its results."""
+    return jaxpr_as_fun(discharge_state(jax.make_jaxpr(function)(*avals)))
+
+
+def resized_pallas_call(
+    params: Mapping[str, Any], grid: Sequence[Any], shapes: Sequence[tuple[int, ...]]
+) -> dict[str, Any]:
+    """Returns a `pallas_call`'s parameters for another grid, and other shapes of its inputs and outputs.
+
+    A size of the grid that is not an integer is dynamic, and the caller passes it as an operand.
+    """
+    from jax._src.pallas.core import dynamic_grid_dim
+
+    mapping = params["grid_mapping"]
+    blocks = tuple(
+        replace(block, array_aval=jax.core.ShapedArray(shape, block.array_aval.dtype))
+        for block, shape in zip(mapping.block_mappings, shapes, strict=True)
+    )
+    grid = tuple(size if isinstance(size, int) else dynamic_grid_dim for size in grid)
+    out_avals = tuple(block.array_aval for block in blocks[mapping.num_inputs :])
+    return {**params, "grid_mapping": mapping.replace(grid=grid, block_mappings=blocks), "out_avals": out_avals}
+
+
+def with_more_tables(
+    params: Mapping[str, Any],
+    tables: Sequence[jax.Array],
+    kernel: Callable[..., Any],
+    index_maps: Sequence[Callable[..., Any]],
+) -> dict[str, Any]:
+    """Returns a `pallas_call`'s parameters with more operands for scalar prefetch, after those that it has.
+
+    The new kernel and index maps take flat arguments, and are traced here.
+    """
+    from jax.experimental.pallas import tpu
+
+    mapping, count = params["grid_mapping"], params["grid_mapping"].num_index_operands
+    added = [tpu.SMEM(table.shape, table.dtype).get_ref_aval() for table in tables]
+    index_avals = (*mapping.index_map_avals, *added)
+    ref_avals = [var.aval for var in params["jaxpr"].invars]
+    with mapping.trace_env():
+        body = jax.make_jaxpr(kernel)(*ref_avals[:count], *added, *ref_avals[count:]).jaxpr
+        blocks = tuple(
+            replace(block, index_map_jaxpr=jax.make_jaxpr(index_map)(*index_avals))
+            for block, index_map in zip(mapping.block_mappings, index_maps, strict=True)
+        )
+    mapping = mapping.replace(
+        block_mappings=blocks,
+        num_index_operands=count + len(added),
+        index_map_avals=index_avals,
+        index_map_tree=jax.tree.structure((index_avals, {})),
+    )
+    aliases = tuple((operand + len(added), output) for operand, output in params["input_output_aliases"])
+    return {**params, "jaxpr": body, "grid_mapping": mapping, "input_output_aliases": aliases}

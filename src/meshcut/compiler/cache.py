@@ -34,6 +34,8 @@ def key_for(*inputs: object) -> str:
 
 def can_hold(graph: Region) -> bool:
     """Returns False if the graph uses a user's own primitive or rule, whose code could change unnoticed."""
+    if any(op.name == "custom_partitioning" for op in graph.walk()):
+        return False
     makers = (RULES.get(op.name) for op in graph.walk() if op.primitive)
     return all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers)
 

@@ -43,6 +43,8 @@ def describe_params(op: Op) -> str:
 def _describe_param(value: Any) -> str:
     if isinstance(value, frozenset | set):
         return str(sorted(value))
+    if blocks := getattr(value, "block_mappings", None):  # A Pallas kernel's grid prints without its index maps.
+        value = (value, [str(block.index_map_jaxpr) for block in blocks])
     return _ADDRESS.sub("", " ".join(str(value).split()))
 
 

@@ -7,13 +7,14 @@ The planner and the partitioner read only rules, and know no primitive by name. 
     registry.py    finds the rule or the decomposition for an operation
     fallbacks.py   decompositions that depend on an operation's types or definition, and not on its name
     helpers/       geometry and communication that several rules share
+    pallas/        the analysis and the rewriting of Pallas kernels
     ops/           the rules for JAX's primitives
 """
 
 from meshcut.rules import ops  # noqa: F401  (registers them)
 from meshcut.rules.context import ShardContext, ShardInfo, identity
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
-from meshcut.rules.registry import decomposition, decomposition_for, replicated, rule, rule_for
+from meshcut.rules.registry import decomposition, decomposition_for, remedy_for, replicated, rule, rule_for
 
 __all__ = [
     "Dim",
@@ -27,6 +28,7 @@ __all__ = [
     "decomposition_for",
     "identity",
     "parallel",
+    "remedy_for",
     "replicated",
     "rule",
     "rule_for",

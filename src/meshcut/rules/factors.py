@@ -98,6 +98,11 @@ class Rule:
     Padding in the operands may hold anything. If this is None, padding along reduced factors is replaced by the
     identity of `reduce_op`, and the primitive itself is applied to the blocks.
     """
+    why_whole: str = ""
+    """Set by a rule that found no way to split the operation, which then counts as having no rule.
+
+    It is a sentence that says what to do about it. The rule still supplies `lower`, for arrays that are small enough.
+    """
 
     @staticmethod
     def einsum(op: Op, signature: str, **fields: Any) -> "Rule":

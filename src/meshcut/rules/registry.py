@@ -63,7 +63,8 @@ def rule_for(op: Op) -> Rule | None:
 
     A large operation without a rule is an error, because replicating it silently could exhaust memory or the network.
     """
-    if op.name in RULES and (found := RULES[op.name](op)):
+    found = _own_rule(op)
+    if found and not found.why_whole:
         _validate(op, found)
         return replace(found, linear=()) if found.linear and any(map(_has_narrow_range, op.operands)) else found
     largest = max((*op.operands, *op.results), key=lambda value: value.type.bytes)
@@ -71,14 +72,26 @@ def rule_for(op: Op) -> Rule | None:
         raise BadInput(
             f'{op.source} uses "{op.name}", which Meshcut has no rule for, on {largest.type} '
             f"({largest.type.bytes / 1e6:,.1f} MB). Only arrays under 1 MiB may be copied to every device.\n"
-            "Write it with other operations, or register a rule with @meshcut.rule (docs/adding-a-rule.md)."
+            + remedy_for(op)
         )
     return None
 
 
+def remedy_for(op: Op) -> str:
+    """Says what the user can do about an operation that `rule_for` finds no rule for."""
+    if (found := _own_rule(op)) and found.why_whole:
+        return found.why_whole
+    return "Write it with other operations, or register a rule with @meshcut.rule (docs/adding-a-rule.md)."
+
+
 def replicated(op: Op) -> Rule:
     """Returns a rule that splits nothing, so that every device runs the whole operation."""
-    return Rule([[None] * value.rank for value in op.operands], [[None] * value.rank for value in op.results])
+    operands, results = ([[None] * value.rank for value in values] for values in (op.operands, op.results))
+    return Rule(operands, results, lower=found.lower if (found := _own_rule(op)) and found.why_whole else None)
+
+
+def _own_rule(op: Op) -> Rule | None:
+    return RULES[op.name](op) if op.name in RULES else None
 
 
 def _has_narrow_range(value: Value) -> bool:

@@ -18,6 +18,7 @@ from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_de
 from meshcut.compiler import Compiled, Options, compile_job
 from meshcut.errors import BadInput
 from meshcut.frontend import Job
+from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 
 STATE_COPIES = 4
@@ -59,7 +60,12 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
     compiled = compile_job(job, options)
     _require_enough_memory(compiled.bundle)
     with (_on_virtual_devices if virtual else _on_workers)(compiled) as call:
-        return CheckResult(compiled.bundle, compare_run(job, compiled.bundle, call, steps, seed))
+        return CheckResult(compiled.bundle, compare_run(job, compiled.bundle, call, steps, seed), _warnings(compiled))
+
+
+def _warnings(compiled: Compiled) -> list[str]:
+    """Returns a sentence for each operation that passes only because the model is scaled down."""
+    return unsplit_warnings(op for planned in compiled.functions.values() for op in planned.problem.unsplit)
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ import numpy as np
 from jax.extend.core import Jaxpr, jaxprs_in_params
 from jax.sharding import Mesh
 
-from meshcut.api.checking.variants import without_constraints
+from meshcut.api.checking.variants import for_one_cpu
 from meshcut.frontend import user_code
 
 logger = logging.getLogger(__name__)
@@ -32,7 +32,8 @@ class Reference:
 
     1. The function as it is.
     2. Under a mesh with the job's axes and a single device, which a bare `PartitionSpec` needs.
-    3. With the constraints taken out of its jaxpr, for those on a mesh of devices that this machine lacks.
+    3. With the constraints taken out of its jaxpr, for those on a mesh of devices that this machine lacks, and with
+       its Pallas kernels in interpret mode, the only one that runs on a CPU.
     """
 
     def __init__(self, function: Callable[..., Any], name: str, axes: list[str]):
@@ -42,7 +43,7 @@ class Reference:
         self._ways: list[tuple[Any, Callable[[], AbstractContextManager]]] = [
             (jit(function), nullcontext),
             (jit(function), lambda: jax.set_mesh(one_device)),
-            (jit(without_constraints(function)), nullcontext),
+            (jit(for_one_cpu(function)), nullcontext),
         ]
 
     def __call__(self, *arguments: Any) -> Any:

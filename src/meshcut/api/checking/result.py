@@ -1,7 +1,7 @@
 """The result of a check: a verdict on every leaf, and a summary of them."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any
 
@@ -17,6 +17,8 @@ class CheckResult:
     """The compiled job that was checked."""
     comparisons: list[Comparison]
     """One comparison for each leaf of the state and each metric, after each call."""
+    warnings: Sequence[str] = ()
+    """What passes at this size, but will be refused at a larger one."""
 
     @property
     def failures(self) -> list[Comparison]:
@@ -39,7 +41,7 @@ class CheckResult:
                 f"Failed: on {mesh}, {len(self.failures)} of {total} comparisons disagree with one device.",
                 "docs/tolerances.md says what is allowed, and how to find the cause.",
             ]
-        return "\n".join([*lines, *self._notes()])
+        return "\n".join([*lines, *self._notes(), *(f"Warning: {each}" for each in self.warnings)])
 
     def _notes(self) -> Iterator[str]:
         """Yields a sentence for each thing that makes the verdict weaker than it sounds."""
@@ -61,7 +63,7 @@ class CheckResult:
             | {"allowed": each.allowed, "passed": each.passed}
             for each in self.comparisons
         ]
-        return self.bundle.figures | {"passed": self.passed, "leaves": leaves}
+        return self.bundle.figures | {"passed": self.passed, "leaves": leaves, "warnings": list(self.warnings)}
 
 
 def _name_leaves(comparisons: list[Comparison]) -> str:

@@ -6,20 +6,21 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 from jax import lax
-from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, jaxpr_as_fun
+from jax.extend.core import JaxprEqn, jaxpr_as_fun
 from jax.extend.core.primitives import copy_p
 
-from meshcut.jax_compat import with_equations
+from meshcut.jax_compat import map_equations
+from meshcut.rules.pallas.interpreting import interpreted
 
 _SUMS = {"reduce_sum", "reduce_window_sum", "cumsum", "scatter-add"}
 
 
-def without_constraints(function: Callable[..., Any]) -> Callable[..., Any]:
-    """Returns the function with a plain copy in place of each sharding constraint."""
+def for_one_cpu(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns the function with a plain copy in place of each sharding constraint, and its kernels interpreted."""
 
     def replace(equation: JaxprEqn) -> JaxprEqn:
         is_constraint = equation.primitive.name == "sharding_constraint"
-        return equation.replace(primitive=copy_p, params={}) if is_constraint else equation
+        return equation.replace(primitive=copy_p, params={}) if is_constraint else interpreted(equation)
 
     return _rewritten(function, replace)
 
@@ -53,17 +54,9 @@ def _in_float32(equation: JaxprEqn, operands: tuple[jax.Array, ...]) -> jax.Arra
 
 
 def _rewritten(function: Callable[..., Any], replace: Callable[[JaxprEqn], JaxprEqn]) -> Callable[..., Any]:
-    def rewrite(code: Any) -> Any:
-        """Rewrites a jaxpr, or the jaxprs inside an equation's parameters."""
-        if isinstance(code, ClosedJaxpr | Jaxpr):
-            return with_equations(code, [replace(each.replace(params=rewrite(each.params))) for each in code.eqns])
-        if type(code) is dict:
-            return {key: rewrite(value) for key, value in code.items()}
-        return tuple(map(rewrite, code)) if type(code) is tuple else code
-
     def call(*arguments: Any) -> Any:
         jaxpr, shapes = jax.make_jaxpr(function, return_shape=True)(*arguments)
-        results = jaxpr_as_fun(rewrite(jaxpr))(*jax.tree.leaves(arguments))
+        results = jaxpr_as_fun(map_equations(jaxpr, replace))(*jax.tree.leaves(arguments))
         return jax.tree.unflatten(jax.tree.structure(shapes), results)
 
     return call

@@ -1,12 +1,15 @@
 """Warns about annotations that cost much traffic or memory. The savings are found by planning again without them."""
 
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from meshcut.ir import Op
 from meshcut.planner.explain.explanation import Explanation, required_sub_axes
 from meshcut.planner.explain.traffic import reshard_bytes
 from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
 from meshcut.planner.problem import Node
+from meshcut.rules import remedy_for
 from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_bytes
 
@@ -28,10 +31,17 @@ class Alternative:
 
 def warnings(plan: Explanation) -> list[str]:
     """Returns sentences about costly annotations, large replicated arrays, and operations that have no rule."""
-    unsplit = [
-        f'"{op.name}" at {op.source} has no rule, so every device does all of it.' for op in plan.problem.unsplit
-    ]
-    return [*_costly_annotations(plan), *_replicated_arrays(plan), *dict.fromkeys(unsplit)]
+    return [*_costly_annotations(plan), *_replicated_arrays(plan), *unsplit_warnings(plan.problem.unsplit)]
+
+
+def unsplit_warnings(ops: Iterable[Op]) -> list[str]:
+    """Warns of operations that have no rule. They are accepted only while small, so a larger model will be refused."""
+    sentences = (
+        f'"{op.name}" at {op.source} has no rule, so every device does all of it. It will be refused at any size where '
+        f"one of its arrays reaches 1 MiB. {remedy_for(op)}"
+        for op in ops
+    )
+    return list(dict.fromkeys(sentences))
 
 
 def alternatives(plan: Explanation, annotations: list[str], budget_bytes: float | None) -> list[Alternative]:

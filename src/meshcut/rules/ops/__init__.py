@@ -3,6 +3,7 @@
 from meshcut.rules.ops import (  # noqa: F401
     convolution,
     cumulative,
+    custom_partitioning,
     dynamic_slice,
     elementwise,
     fourier,
@@ -10,6 +11,7 @@ from meshcut.rules.ops import (  # noqa: F401
     linalg,
     matmul,
     movement,
+    pallas,
     pooling,
     ragged,
     random,

@@ -15,7 +15,6 @@ _BODIES = {
     "composite": jax_compat.COMPOSITE_BODY,
     "linear_call": "callee",
     "remat_opt": "fwd_jaxpr",
-    "custom_partitioning": "call",
 }
 """For each wrapper, the name of the parameter that holds its jaxpr."""
 

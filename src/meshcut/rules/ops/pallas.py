@@ -1,0 +1,103 @@
+"""Defines the rule for `pallas_call`. The analysis behind it is in rules/pallas/."""
+
+import math
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+from jax.extend.core import Jaxpr, jaxprs_in_params
+
+from meshcut.ir import Op
+from meshcut.rules.context import ShardContext
+from meshcut.rules.factors import Dim, Factor, Rule
+from meshcut.rules.pallas.interpreting import interpreted_on_cpu
+from meshcut.rules.pallas.kernel import Kernel
+from meshcut.rules.pallas.local_call import Share, local_call
+from meshcut.rules.pallas.splits import Split, splits_of
+from meshcut.rules.registry import rule
+from meshcut.sharding import ReduceOp, block_index, ceil_div, num_shards
+from meshcut.target import Work
+
+_REMEDY = (
+    "The kernel's block specs show no grid axis whose steps are independent. Give it one, such as the batch, or mark "
+    'one "parallel" in its dimension_semantics, or wrap it in custom_partitioning (docs/libraries.md).'
+)
+
+
+@rule("pallas_call")
+def pallas_call(op: Op) -> Rule:
+    """Gives a kernel one factor for each grid axis that can be split. Every shard is a whole number of blocks."""
+    kernel = Kernel(op.params)
+    is_summable = all(result.type.is_summable for result in op.results)
+    splits = [split for split in splits_of(kernel) if is_summable or not split.accumulation]
+    factors = [_factor(kernel, split) for split in splits]
+    first_input = len(op.operands) - kernel.mapping.num_inputs
+    dims: list[list[Dim]] = [[None] * value.rank for value in (*op.operands, *op.results)]
+    for split, factor in zip(splits, factors, strict=True):
+        for array, dim in split.dims.items():
+            dims[first_input + array][dim] = factor
+
+    def lower(context: ShardContext, *blocks: jax.Array) -> Any:
+        shares = []
+        for split, factor in zip(splits, factors, strict=True):
+            if sub_axes := context.sub_axes(factor):
+                count = ceil_div(split.num_blocks, num_shards(sub_axes))
+                shares.append(Share(split, block_index(sub_axes, context.device) * count, count))
+        operands = [_with_safe_padding(context, index, block) for index, block in enumerate(blocks)]
+        shapes = [context.result(index).block_shape for index in range(len(op.results))]
+        operands, params = local_call(kernel, shares, operands, shapes)
+        return interpreted_on_cpu(lambda *arrays: op.primitive.bind(*arrays, **params), *operands)
+
+    reduce_op = ReduceOp.SUM if any(split.accumulation for split in splits) else None
+    return Rule(
+        dims[: len(op.operands)],
+        dims[len(op.operands) :],
+        reduce_op,
+        work=_work(op),
+        lower=lower,
+        why_whole="" if splits else _REMEDY,
+    )
+
+
+def _work(op: Op) -> Work:
+    """Returns the kernel's own estimate of its flops, or else counts its matmuls. Its results count in any case."""
+    kernel, estimate = Kernel(op.params), op.params["cost_estimate"]
+    steps = math.prod(size for size in kernel.mapping.grid if isinstance(size, int))
+    flops = estimate.flops if estimate else steps * _matmul_flops(kernel.jaxpr)
+    return Work(max(flops, sum(result.type.size for result in op.results)))
+
+
+def _factor(kernel: Kernel, split: Split) -> Factor:
+    """Returns a factor that forbids any split whose shards would cut through a block."""
+    sizes = [
+        (kernel.mapping.block_mappings[array].array_aval.shape[dim], kernel.block_size(array, dim) or 1)
+        for array, dim in split.dims.items()
+    ]
+    if all(block == 1 for _, block in sizes):
+        return Factor(split.num_blocks)
+
+    def forbids_partial_blocks(shards: int) -> float:
+        count = ceil_div(split.num_blocks, shards)
+        return 0 if shards == 1 or all(ceil_div(size, shards) == count * block for size, block in sizes) else math.inf
+
+    return Factor(split.num_blocks, forbids_partial_blocks)
+
+
+def _with_safe_padding(context: ShardContext, index: int, block: jax.Array) -> jax.Array:
+    """Zeroes the padding of an integer operand, which the kernel might use as a length or a loop's bound."""
+    is_integer = jnp.issubdtype(block.dtype, jnp.integer)
+    return context.operand(index).mask(block, range(block.ndim), 0) if is_integer else block
+
+
+def _matmul_flops(jaxpr: Jaxpr) -> int:
+    """Counts the flops of one grid step. Only the longest branch counts, and a loop of unknown length counts once."""
+    total = 0
+    for equation in jaxpr.eqns:
+        if equation.primitive.name == "dot_general":
+            lhs: Any = equation.invars[0].aval
+            result: Any = equation.outvars[0].aval
+            (contracted, _), _ = equation.params["dimension_numbers"]
+            total += 2 * result.size * math.prod(lhs.shape[dim] for dim in contracted)
+        inner = max(map(_matmul_flops, jaxprs_in_params(equation.params)), default=0)
+        total += inner * (equation.params["length"] if equation.primitive.name == "scan" else 1)
+    return total

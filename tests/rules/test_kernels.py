@@ -1,0 +1,198 @@
+"""Pallas kernels and `custom_partitioning` functions are split only where that gives one device's answer."""
+
+from functools import partial
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.experimental import pallas as pl
+from jax.experimental.custom_partitioning import custom_partitioning
+from jax.experimental.pallas import tpu as pltpu
+from jax.experimental.pallas.ops.gpu.attention import BlockSizes, mha
+from jax.experimental.pallas.ops.tpu import megablox
+from jax.experimental.pallas.ops.tpu import splash_attention as splash
+from jax.sharding import Mesh
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut.api.checking.variants import for_one_cpu
+from meshcut.frontend.trace import trace_function
+from tests.support import partitioned
+
+MESH = {"a": 3, "b": 2}
+ONE_DEVICE = Mesh(jax.devices()[:1], ["x"])
+
+
+def normal(*shape):
+    return np.random.default_rng(shape).normal(size=shape).astype(np.float32)
+
+
+def by_rows(kernel, x, index_map=lambda i: (i, 0), **options):
+    spec = pl.BlockSpec((2, x.shape[1]), index_map)
+    shape = jax.ShapeDtypeStruct(x.shape, x.dtype)
+    out_spec = pl.BlockSpec((2, x.shape[1]), lambda i: (i, 0))
+    return pl.pallas_call(kernel, shape, grid=(len(x) // 2,), in_specs=[spec], out_specs=out_spec, **options)(x)
+
+
+def double(x, out):
+    out[...] = 2 * x[...]
+
+
+def add_position(x, out):
+    out[...] = x[...] + pl.program_id(0) * 100 + pl.num_programs(0)
+
+
+def running_total(x, out, total):
+    @pl.when(pl.program_id(0) == 0)
+    def _():
+        total[...] = jnp.zeros_like(total)
+
+    total[...] += x[...]
+    out[...] = total[...]
+
+
+def cumulative(x):
+    return by_rows(running_total, x, scratch_shapes=[pltpu.VMEM((2, x.shape[1]), x.dtype)])
+
+
+def matmul(x, y, update=jnp.add, start=0.0, finish=lambda total: total):
+    def kernel(x, y, out, total):
+        @pl.when(pl.program_id(2) == 0)
+        def _():
+            total[...] = jnp.full_like(total, start)
+
+        total[...] = update(total[...], x[...] @ y[...])
+
+        @pl.when(pl.program_id(2) == pl.num_programs(2) - 1)
+        def _():
+            out[...] = finish(total[...])
+
+    return pl.pallas_call(
+        kernel,
+        jax.ShapeDtypeStruct((len(x), y.shape[1]), x.dtype),
+        grid=(len(x) // 2, y.shape[1] // 2, len(y) // 2),
+        in_specs=[pl.BlockSpec((2, 2), lambda i, j, k: (i, k)), pl.BlockSpec((2, 2), lambda i, j, k: (k, j))],
+        out_specs=pl.BlockSpec((2, 2), lambda i, j, k: (i, j)),
+        scratch_shapes=[pltpu.VMEM((2, 2), x.dtype)],
+    )(x, y)
+
+
+def rows_and_their_sum(x):
+    def kernel(x, rows, total):
+        @pl.when(pl.program_id(0) == 0)
+        def _():
+            total[...] = jnp.zeros_like(total)
+
+        rows[...] = jnp.sin(x[...])
+        total[...] += jnp.cos(x[...])
+
+    rows, first = pl.BlockSpec((2, 4), lambda i: (i, 0)), pl.BlockSpec((2, 4), lambda i: (0, 0))
+    shapes = [jax.ShapeDtypeStruct(shape, x.dtype) for shape in (x.shape, (2, 4))]
+    return pl.pallas_call(kernel, shapes, grid=(len(x) // 2,), in_specs=[rows], out_specs=[rows, first])(x)
+
+
+def gradients(function):
+    return lambda *arrays: jax.grad(lambda *each: jnp.sum(jnp.sin(function(*each))), range(len(arrays)))(*arrays)
+
+
+def grouped_matmul(x, weights):
+    return megablox.gmm(x, weights, jnp.array([13, 0, 30, 5]), jnp.float32, (8, 128, 128))
+
+
+def splash_attention(q, k, v):
+    mask = splash.MultiHeadMask([splash.CausalMask((256, 256))] * 2)
+    return jax.vmap(splash.make_splash_mha_single_device(mask))(q, k, v)
+
+
+def in_shard_map(function):
+    return jax.shard_map(function, mesh=ONE_DEVICE, in_specs=P("x"), out_specs=P("x"), check_vma=False)
+
+
+@custom_partitioning
+def declared(x):
+    def kernel(x, out):
+        out[...] = jnp.cumsum(x[...], axis=-1)
+
+    return pl.pallas_call(kernel, jax.ShapeDtypeStruct(x.shape, x.dtype))(x)
+
+
+def partition_by_rows(mesh, arguments, result):
+    sharding = jax.NamedSharding(mesh, P(*arguments[0].sharding.spec[:-1], None))
+    return mesh, declared.fun, sharding, (sharding,)
+
+
+declared.def_partition(partition_by_rows, sharding_rule="... i -> ... i")
+
+MATRICES = [normal(12, 24), normal(24, 12)]
+CASES = {
+    "rows": (partial(by_rows, double), [normal(12, 4)], [[6]]),
+    "in place": (partial(by_rows, double, input_output_aliases={0: 0}), [normal(12, 4)], [[6]]),
+    "program id": (partial(by_rows, add_position), [normal(12, 4)], [[6]]),
+    "reversed input": (partial(by_rows, double, index_map=lambda i: (5 - i, 0)), [normal(12, 4)], [[6]]),
+    "vmap of a carry": (jax.vmap(cumulative), [normal(7, 12, 4)], [[7]]),
+    "matmul": (matmul, MATRICES, [[6, 6, 12]]),
+    "maximum over k": (partial(matmul, update=jnp.maximum), MATRICES, [[6, 6]]),
+    "decay over k": (partial(matmul, update=lambda total, term: total / 2 + term), MATRICES, [[6, 6]]),
+    "start at one": (partial(matmul, start=1.0), MATRICES, [[6, 6]]),
+    "activation": (partial(matmul, finish=jnp.tanh), MATRICES, [[6, 6]]),
+    "split and summed outputs": (rows_and_their_sum, [normal(12, 4)], [[6]]),
+    "flash": (
+        gradients(partial(mha, segment_ids=None, causal=True, block_sizes=BlockSizes(*[16] * 6))),
+        [normal(5, 32, 3, 16) * scale for scale in (1, 0.5, -1)],
+        [[3, 5], [2, 3, 5], [3, 5]],
+    ),
+    "splash": (
+        gradients(in_shard_map(splash_attention)),
+        [normal(3, 2, 256, 128) * scale for scale in (0.1, 0.2, -1)],
+        None,
+    ),
+    "megablox": (
+        gradients(jax.shard_map(grouped_matmul, mesh=ONE_DEVICE, in_specs=P(), out_specs=P(), check_vma=False)),
+        [normal(48, 128) / 10, normal(4, 128, 256)],
+        [[2, 6], [1, 6], [2, 6]],
+    ),
+    "custom_partitioning": (declared, [normal(6, 2, 4)], [[2, 6]]),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_kernel_gives_one_devices_answer_however_it_is_split(name):
+    function, arguments, factor_sizes = CASES[name]
+    problem = partitioned.problem_of(function, arguments, MESH)
+    rules = [node.rule for node in problem.nodes if node.op and node.op.name in ("pallas_call", "custom_partitioning")]
+    assert rules and all(rule.factors for rule in rules)
+    assert factor_sizes in (None, [sorted(factor.size for factor in rule.factors) for rule in rules])
+    expected = jax.tree.leaves(jax.jit(for_one_cpu(function))(*arguments))
+    for seed in range(2 if len(rules) > 1 else 4):
+        results = partitioned.run_poisoned(partitioned.forced_program(problem, seed), arguments)
+        for result, wanted in zip(results, expected, strict=True):
+            np.testing.assert_allclose(result, wanted, rtol=1e-4, atol=1e-4, equal_nan=False)
+
+
+def test_a_kernel_that_carries_state_is_flagged_when_small_and_refused_when_large():
+    def job(rows):
+        def step(state, x):
+            return state + cumulative(x).sum(0), {}
+
+        return meshcut.Job(MESH, lambda key: jnp.zeros(4), lambda step: normal(rows, 4), step)
+
+    result = meshcut.check(job(12), virtual=True)
+    assert result.passed and "will be refused" in str(result) and "test_kernels.py:" in result.warnings[0]
+    with pytest.raises(meshcut.BadInput, match="no grid axis whose steps are independent"):
+        meshcut.plan(job(1 << 16))
+
+
+def test_kernels_that_differ_only_in_an_index_map_are_different_programs():
+    functions = [partial(by_rows, double, index_map=each) for each in (lambda i: (i, 0), lambda i: (5 - i, 0))]
+    assert len({trace_function(each, [normal(12, 4)], MESH, None, None).fingerprint for each in functions}) == 2
+
+
+def test_a_grouped_matmul_stays_a_kernel_when_it_is_lowered_for_a_tpu():
+    def function(x, weights, sizes):
+        return gradients(lambda *arrays: megablox.gmm(*arrays, sizes, jnp.float32, (128, 128, 128)))(x, weights)
+
+    shapes = [jax.ShapeDtypeStruct(shape, np.float32) for shape in [(1 << 16, 256), (4, 256, 256)]]
+    plan = meshcut.jit(function, {"a": 8}, (P("a"), None, None)).plan(*shapes, np.zeros(4, np.int32))
+    assert plan.stablehlo("tpu").count("tpu_custom_call") == 3
+    assert plan.sent_bytes < 4 * shapes[1].size * 4, "only the weights and their gradient should move"
