@@ -4,9 +4,10 @@
     trace.py              traces a job's functions. Start here; it calls the modules below
     jaxprs.py             makes a function's jaxpr from the types of its arguments
     from_jaxpr.py         converts a jaxpr to a graph, helped by constants, trip_counts, batched_while and placement
-    annotations.py        attaches the user's shardings to arguments and results
+    manual_axes.py        says what a shard_map and its collectives mean on one device
+    annotations.py        attaches the user's shardings to arguments and results, flax_metadata.py those of Flax
     retracing.py          refuses a job whose program would change, helped by signatures and equivalence
-    sources.py            finds the user's line behind an equation, and user_code.py the line behind an exception
+    sources.py            finds the line of model code behind an equation, and user_code.py the line behind an exception
 
 Only the job and its loading are exported here, because batch loaders need them and none of the compiler.
 """

@@ -16,6 +16,7 @@ import jax
 from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.frontend.flax_metadata import rule_pairs, specs_from_metadata
 from meshcut.frontend.jaxprs import type_of
 from meshcut.frontend.job import Job, named_leaves
 from meshcut.ir import ArrayType, Spec
@@ -70,6 +71,19 @@ def by_rules(tree: Any, rules: Mapping[str, Any], field: str, allow_unused: bool
     return [annotate(name, leaf) for name, leaf in leaves.items()]
 
 
+def of_state(job: Job, state: Any, use_metadata: bool) -> list[AnnotatedLeaf]:
+    """Annotates the state by the job's rules and, where none matches, by Flax's partitioning metadata."""
+    specs = specs_from_metadata(state, job.logical_axis_rules, job.mesh) if use_metadata else {}
+
+    def with_metadata(leaf: AnnotatedLeaf) -> AnnotatedLeaf:
+        if leaf.name not in specs or any(re.search(pattern, leaf.name) for pattern in job.state_rules):
+            return leaf
+        origin = f'the Flax metadata of "{leaf.name}"'
+        return leaf._replace(spec=Spec.parse(specs[leaf.name], leaf.type.rank, origin), origin=origin)
+
+    return [with_metadata(leaf) for leaf in by_rules(state, job.state_rules, "state_rules")]
+
+
 def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
     """Annotates the leaves from a pytree prefix of `tree`, where one sharding applies to all of the subtree below it.
 
@@ -104,7 +118,8 @@ def axes_named_by(job: Job) -> list[str]:
     """
     shardings = (*job.batch_rules.values(), *job.state_rules.values())
     specs = [Spec.parse(sharding, _HIGHEST_RANK, "a rule") for sharding in shardings if sharding is not None]
-    return list(dict.fromkeys(axis for spec in specs for axis in spec.axes))
+    groups = [*(spec.axes for spec in specs), *(axes for _, axes in rule_pairs(job.logical_axis_rules))]
+    return list(dict.fromkeys(axis for axes in groups for axis in axes))
 
 
 def _matches_any(pattern: str, names: list[str], field: str) -> bool:

@@ -4,6 +4,7 @@ Most equations become an `Op` with the same primitive and parameters. The rest a
 have few cases to handle:
 
 - Calls (`jit`, `custom_vjp`, `jax.checkpoint` and so on) are inlined, since differentiation is already done.
+- So is a `shard_map` on one device, whose collectives become plain operations.
 - `scan`, `while` and `cond` become the typed operations of ir/control_flow.py.
 - Every way to ask for a sharding becomes a `Constrain`, unless placement.py finds that it means nothing.
 - Primitives that return their operand unchanged are dropped.
@@ -16,18 +17,26 @@ from typing import Any
 
 import jax
 import numpy as np
-from jax.extend.core import ClosedJaxpr, Jaxpr, Literal
+from jax.extend.core import ClosedJaxpr, Jaxpr, Literal, jaxprs_in_params
 
 from meshcut.errors import BadInput
 from meshcut.frontend.batched_while import with_scalar_test
 from meshcut.frontend.constants import ConstantFolder
+from meshcut.frontend.manual_axes import on_one_device, require_one_device
 from meshcut.frontend.placement import ConstraintPolicy, ignored_request, platform_branch
 from meshcut.frontend.sources import source_of
 from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
-from meshcut.jax_compat import compute_type, scan_arity, to_plain_jaxpr, warn_if_untested
+from meshcut.jax_compat import (
+    INFERRED_SHARDINGS,
+    compute_type,
+    scan_arity,
+    to_plain_jaxpr,
+    warn_if_untested,
+    without_meshes,
+)
 
 Decomposer = Callable[[Op], Callable[..., Any] | None]
 """Returns a JAX function that computes an operation from simpler ones, or None to keep the operation as it is."""
@@ -160,7 +169,7 @@ class _Importer:
         if op.name in STRUCTURED:
             return STRUCTURED[op.name](self, op)
         _refuse_if_unsupported(op)
-        if function := self.decomposer(op):
+        if function := on_one_device(op) or self.decomposer(op):
             return self.decompose(function, op)
         self.folder.fold(op)
         self.ops.append(op)
@@ -213,6 +222,10 @@ class _Importer:
             operands = [behind_barrier.get(operand, operand) for operand in operands]
         return self.inline(op.params["jaxpr"], operands, op.source)
 
+    def add_shard_map(self, op: Op) -> list[Value]:
+        require_one_device(op)
+        return self.inline(op.params["jaxpr"], op.operands, op.source)
+
     def add_scan(self, op: Op) -> list[Value]:
         params = {key: op.params[key] for key in ("length", "reverse")}
         params["num_consts"], params["num_carry"] = scan_arity(op.params)
@@ -262,6 +275,7 @@ STRUCTURED: dict[str, Callable[[_Importer, Op], list[Value]]] = {
     "scan": _Importer.add_scan,
     "while": _Importer.add_while,
     "cond": _Importer.add_cond,
+    "shard_map": _Importer.add_shard_map,
     "remat2": _Importer.add_checkpoint,
     "optimization_barrier": _Importer.add_optimization_barrier,
     "platform_index": _Importer.add_platform_index,
@@ -275,11 +289,6 @@ def _refuse_if_unsupported(op: Op) -> None:
         raise BadInput(
             f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
             "Return the value as a metric, or do this work in the job's batch function."
-        )
-    if op.name == "shard_map":
-        raise BadInput(
-            f"{op.source} uses shard_map, which is code for each of several devices.\n"
-            "Write it for whole arrays on one device, and Meshcut adds the collectives."
         )
 
 
@@ -296,7 +305,16 @@ def _params_without_shardings(equation: Any) -> dict[str, Any]:
     """Returns an equation's parameters with JAX's inferred result sharding set to None.
 
     That sharding describes the whole array, and would be wrong once the primitive is applied to one device's shard.
+    For the same reason, a jaxpr that stays in the graph, such as a kernel, forgets the mesh that it was traced under.
     """
     if equation.primitive.name in CONSTRAINTS:
         return equation.params
-    return {key: None if key in ("sharding", "out_sharding") else value for key, value in equation.params.items()}
+    name, params = equation.primitive.name, equation.params
+    if name not in CALLS and name not in STRUCTURED and any(map(_is_under_mesh, jaxprs_in_params(params))):
+        return without_meshes(params)
+    return {key: None if key in INFERRED_SHARDINGS else value for key, value in params.items()}
+
+
+def _is_under_mesh(jaxpr: Jaxpr) -> bool:
+    avals = [getattr(var.aval, "inner_aval", var.aval) for var in jaxpr.invars]
+    return any(hasattr(aval, "sharding") and not aval.sharding.mesh.empty for aval in avals)

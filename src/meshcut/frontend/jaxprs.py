@@ -48,8 +48,13 @@ def make_jaxpr(function: Callable[..., Any], arguments: Sequence[Any], mesh: Map
             return Trace(name, arguments, *trace(*arguments))
         except (RuntimeError, ValueError) as error:
             logger.debug("Tracing %s again under a mesh, after: %s", name, error)
-            with jax.sharding.use_abstract_mesh(abstract_mesh(mesh)):
-                return Trace(name, arguments, *trace(*arguments))
+            try:
+                with jax.sharding.use_abstract_mesh(abstract_mesh(mesh)):
+                    return Trace(name, arguments, *trace(*arguments))
+            except Exception:
+                if "mesh" in str(error).lower():
+                    raise
+            raise  # The function never asked for a mesh, so the first error is the one to report.
 
 
 def shape_of(leaf: Any) -> jax.ShapeDtypeStruct:

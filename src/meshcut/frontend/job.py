@@ -1,6 +1,6 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from numbers import Real
 from typing import Any
@@ -11,6 +11,9 @@ from jax.sharding import PartitionSpec
 from meshcut.errors import BadInput
 
 _REQUIRED = ("init", "batch", "step")
+
+AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
+"""Maps each of Flax's logical axis names to a mesh axis, to several, or to None."""
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,10 @@ class Job:
     """Takes the state and a batch, and returns metrics without changing the state."""
     eval_batch: Callable[[int], Any] | None = None
     """Makes the batch for `evaluate` from the number of the step that it follows."""
+    batch_shapes: Any = None
+    """A batch as a pytree of `jax.ShapeDtypeStruct`s. With it, planning does not have to call `batch(0)`."""
+    logical_axis_rules: AxisRules = ()
+    """Maps the logical axis names in Flax's partitioning metadata to mesh axes, such as `{"mlp": "model"}`."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -55,6 +62,8 @@ class Job:
         for name, wanted in (("memory_per_device", "a number of bytes"), ("rtol", "a number such as 1e-4")):
             if (value := getattr(self, name)) is not None and not (isinstance(value, Real) and float(value) >= 0):
                 raise BadInput(f"The job's `{name}` is {value!r}. Give {wanted}, or None.")
+        if not isinstance(self.logical_axis_rules, Mapping) and not all(map(_is_pair, self.logical_axis_rules)):
+            raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
 
@@ -70,6 +79,10 @@ class Job:
             name: value for name, value in given.items() if value is not None or name in _REQUIRED
         }
         return Job(dict(mesh), **optional)
+
+
+def _is_pair(rule: Any) -> bool:
+    return isinstance(rule, tuple | list) and len(rule) == 2
 
 
 def leaf_name(path: Any) -> str:

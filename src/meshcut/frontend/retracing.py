@@ -89,6 +89,7 @@ def with_checked_batches(job: Job) -> Job:
 class _CheckedBatches:
     """A job's batch function, which compares the signature of each batch with that of batch 0.
 
+    If the job declares `batch_shapes`, the step was compiled for those, so they take the place of batch 0.
     `name` is the batch function's name in the job, and `consumer` that of the function which takes its batches.
     Batches with other leaves, shapes or dtypes pass through. Whoever copies them into buffers reports those.
     """
@@ -96,7 +97,8 @@ class _CheckedBatches:
     def __init__(self, job: Job, consumer: str, name: str):
         self._job, self._consumer, self._name = job, consumer, name
         self._make: Callable[[int], Any] = getattr(job, name)
-        self._has_first, self._first = False, None
+        declared = job.batch_shapes if name == "batch" else None
+        self._has_first, self._first = declared is not None, jax.tree.map(shape_of, declared)
         self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)
 
     def __call__(self, step: int) -> Any:

@@ -10,7 +10,7 @@ import jax
 import numpy as np
 
 from meshcut.errors import BadInput, IgnoredAnnotation
-from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, replicated
+from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, of_state, replicated
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
@@ -42,10 +42,10 @@ def trace_job(job: Job, ignore_constraints: bool = False) -> dict[str, TracedFun
     from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
     init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
     state = init.result
-    state_leaves = by_rules(state, job.state_rules, "state_rules")
+    state_leaves = of_state(job, state, use_metadata=not ignore_constraints)
     functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves)}
 
-    batch = _batch_shapes(job.batch, "batch")
+    batch = _batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")

@@ -5,15 +5,17 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.frontend.sources import is_user_file
+from meshcut.frontend.sources import is_model_file
+from meshcut.ir.graph import installed_path
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
+_MOST_FRAMES = 3
 
 
 @contextmanager
 def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.jit on one device.") -> Iterator[None]:
-    """Raises any exception in the block again as BadInput, with the user's last three frames and the `remedy`.
+    """Raises any exception in the block again as BadInput, with the last frames of model code and the `remedy`.
 
     `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
     """
@@ -22,11 +24,20 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     except MeshcutError:
         raise
     except (Exception, SystemExit) as error:
-        frames = [frame for frame in traceback.extract_tb(error.__traceback__) if is_user_file(frame.filename)]
-        frames = [frame for frame in frames if not frame.filename.endswith(".pyx")]  # Cython gives no full paths.
-        places = [f"  {frame.filename}:{frame.lineno}, in {frame.name}:  {frame.line}" for frame in frames[-3:]]
+        places = _places(error)
         if isinstance(error, SyntaxError):
             places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
         reason = str(error).strip().splitlines()[:_MOST_LINES]
         lines = [f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]
         raise BadInput("\n".join(filter(None, [*lines, remedy]))) from error
+
+
+def _places(error: BaseException) -> list[str]:
+    """Describes the user's own last frames, and the last frames of the installed libraries that those called."""
+    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if is_model_file(frame.filename)]
+    own = [index for index, frame in enumerate(frames) if not installed_path(frame.filename)][-_MOST_FRAMES:]
+    in_libraries = range(own[-1] + 1 if own else 0, len(frames))[-_MOST_FRAMES:]
+    return [
+        f"  {installed_path(frame.filename) or frame.filename}:{frame.lineno}, in {frame.name}:  {frame.line}"
+        for frame in (frames[index] for index in (*own, *in_libraries))
+    ]

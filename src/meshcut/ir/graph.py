@@ -16,6 +16,7 @@ operations that Meshcut adds are subclasses of `Op`, in control_flow.py.
 import enum
 import math
 import os
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -26,6 +27,7 @@ import numpy as np
 
 from meshcut.sharding import Sharding
 
+_INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}
 
 
@@ -101,7 +103,7 @@ class Phase(enum.Enum):
 
 
 class Source(NamedTuple):
-    """Where an operation came from: a line of the user's code, and whether differentiation derived it from there."""
+    """Where an operation came from: a line of model code, and whether differentiation derived it from there."""
 
     file: str = ""
     line: int = 0
@@ -112,7 +114,16 @@ class Source(NamedTuple):
         return self.phase is Phase.BACKWARD
 
     def __str__(self) -> str:
-        return f"{os.path.basename(self.file)}:{self.line}" if self.file else "(no source line)"
+        """Writes "model.py:7" for the user's own file, and "maxtext/layers/moe.py:1328" for an installed one."""
+        if not self.file:
+            return "(no source line)"
+        return f"{installed_path(self.file) or os.path.basename(self.file)}:{self.line}"
+
+
+def installed_path(path: str) -> str:
+    """Returns a file's path below the folder that packages are installed in, or "" if it is not installed."""
+    found = _INSTALLED.match(path)
+    return found[1] if found else ""
 
 
 @dataclass(eq=False, slots=True)
