@@ -174,6 +174,22 @@ def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
 
 
+def test_saving_memory_in_init_or_evaluate_never_causes_a_refusal():
+    """Splitting their temporaries takes message buffers, which count against the step too."""
+
+    def init(key):
+        return jax.random.normal(key, (3000, 3000))
+
+    def step(x, batch):
+        return x + batch, x + 1
+
+    job = meshcut.Job({"d": 2}, init, np.float32, step, {"": P()}, evaluate=lambda x, _: x + 1, eval_batch=np.float32)
+    uncapped = compile_job(job, FRESH)
+    capped = dataclasses.replace(FRESH, memory=uncapped.peak_bytes)
+    assert compile_job(job, capped).peak_bytes <= uncapped.peak_bytes
+    assert compile_job(job, dataclasses.replace(capped, replay=uncapped.plan_file)).peak_bytes <= uncapped.peak_bytes
+
+
 def test_a_job_with_no_batch_may_keep_its_rule_for_one():
     job = meshcut.Job(MESH, lambda _: jnp.ones(8), lambda _: None, lambda x, _: (x + 1, {}), {}, {"": P("data")})
     assert len(trace_job(job)["step"].inputs) == 1

@@ -105,3 +105,10 @@ def test_a_run_ends_rather_than_switch_to_other_data(tmp_path, editable_run):
     replace_loader()
     assert "batch(0) has other values" in run.refusal(exit_code=1)
     assert run.events("step")[-1]["step"] == run.events("commit")[-1]["step"] == 5
+
+
+def test_allowing_another_mesh_does_not_excuse_a_forgotten_setting_that_changes_the_data(tmp_path):
+    with train_on(tmp_path, "none", "--set", "first=100", steps=2) as run:
+        run.result()
+    with train_on(tmp_path, "none", "--mesh", "data=3", "--allow-change", "mesh", steps=4) as run:
+        assert "--set first=100" in run.refusal()

@@ -4,7 +4,7 @@ import hashlib
 import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
@@ -41,6 +41,13 @@ class Builder:
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
         return self.build_planned({main_name(self.traced): candidate.lower()})
+
+    def without_cap(self) -> "Builder":
+        """Returns a builder whose auxiliary functions ignore the cap.
+
+        Saving memory in one can cost message buffers, which all functions share, and so raise the step's peak.
+        """
+        return replace(self, cap_bytes=None)
 
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""

@@ -78,7 +78,10 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
     platform.warm_up(numerics, len(functions))
     builder = Builder(functions, options.engine, numerics, cap_bytes)
     if options.replay is not None:
-        built = builder.build_planned(PlanFile.decode(options.replay).replay(functions, mesh))
+        planned = PlanFile.decode(options.replay).replay(functions, mesh)
+        built = builder.build_planned(planned)
+        if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
+            built = builder.without_cap().build_planned(planned)  # As the search does before it gives up.
     else:
         as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target)
         root = with_inner_axis(starting_point(as_written, options))

@@ -10,7 +10,6 @@ Most jobs need one round. This is the only place where the compiler tries anythi
 """
 
 import logging
-from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -49,7 +48,7 @@ def search(root: Variant, builder: Builder, cap_bytes: int | None) -> Built:
     `root` is the function as it was written, before any rewrite.
     """
 
-    def build(candidate: Candidate) -> _Round:
+    def build(candidate: Candidate, builder: Builder = builder) -> _Round:
         built = builder.build(candidate)
         sizes = map(describe_bytes, (candidate.estimated_bytes, built.bundle.peak_bytes))
         logger.info("built a plan with %d rewrites: estimated at %s, needs %s", len(candidate.rewrites), *sizes)
@@ -66,7 +65,12 @@ def search(root: Variant, builder: Builder, cap_bytes: int | None) -> Built:
         rounds.append(build(candidate))
         budget_bytes = _next_budget(rounds, cap_bytes)
     if all(each.peak_bytes > cap_bytes for each in rounds):
-        rounds += map(build, _last_resorts(rounds[-1].candidate, root, cap_bytes))
+        # The estimate is blind to what may yet make the job fit. Overlap holds extra copies, and where the estimate
+        # misleads, the plan that ignores memory may be the smallest.
+        if (smallest := rounds[-1].candidate).overlaps:
+            rounds.append(build(replace(smallest, overlaps=False)))
+        if root.least_bytes < HOPELESS * cap_bytes:
+            rounds.append(build(best_candidate(root, None), builder.without_cap()))
     return min(rounds, key=lambda each: (max(each.peak_bytes, cap_bytes), each.built.bundle.predicted_step_s)).built
 
 
@@ -87,15 +91,3 @@ def _is_worth_building(candidate: Candidate, latest: _Round, cap_bytes: int) -> 
         least_gain = LEAST_GAIN if candidate.rewrites != latest.candidate.rewrites else 0
         return candidate.predicted_s < (1 - least_gain) * latest.candidate.predicted_s
     return candidate.estimated_bytes < latest.candidate.estimated_bytes
-
-
-def _last_resorts(smallest: Candidate, root: Variant, cap_bytes: int) -> Iterator[Candidate]:
-    """Yields the plans to try before refusing, because the estimate is blind to what may make them fit.
-
-    One is the smallest plan without overlapping transfers with arithmetic, since that holds extra copies of arrays. The
-    other is the plan that ignores memory, which may be the smallest if the estimate is misleading.
-    """
-    if smallest.overlaps:
-        yield replace(smallest, overlaps=False)
-    if root.least_bytes < HOPELESS * cap_bytes:
-        yield best_candidate(root, None)

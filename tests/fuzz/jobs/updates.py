@@ -84,7 +84,10 @@ def updates_for(shape: tuple[int, ...], dtype: str) -> list[str]:
     if not shape or 0 in shape:
         return list(ANY_SHAPE)
     has_arithmetic = is_float(dtype) or is_integer(dtype)
-    return [*ANY_SHAPE, *ALONG_AN_AXIS, *(2 * list(ARITHMETIC) if has_arithmetic else ())]
+    names = [*ANY_SHAPE, *ALONG_AN_AXIS, *(2 * list(ARITHMETIC) if has_arithmetic else ())]
+    if dtype in ("int2", "uint2"):  # XLA crashes when it concatenates these, on one device too.
+        return ["gather" if name in ("roll", "while", "shift_in") else name for name in names]
+    return names
 
 
 def apply_update(name: str, x: jax.Array, given: Operands) -> jax.Array:

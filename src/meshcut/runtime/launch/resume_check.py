@@ -77,13 +77,18 @@ class ResumeCheck:
             changes = {name: text for name, text in changes.items() if name not in _REPLACED_BY_A_NEW_VERSION}
             if "state" in changes:
                 changes["program"] = "the state has other leaves"
+        left_out: set[str] = set()
         if before := self._recorded.invocation:
+            left_out = before.settings.keys() - self._training.settings.keys()
             if samples_differ(before.data_sample, sample, bundle.batch):
                 settings = "".join(f" --set {key}={value}" for key, value in before.settings.items())
                 changes["data"] = "batch(0) has other values" + (f" than it had with{settings}" if settings else "")
             else:
                 sample = before.data_sample
         self._refuse(changes)
+        if left_out and "data" in changes:
+            # A new mesh or program may well change the batch, but a forgotten --set is the likelier cause.
+            self._refuse({"data": changes["data"]})
         return sample
 
     def _refuse_other_version(self) -> None:
