@@ -25,6 +25,8 @@ class PlanOptions(TypedDict, total=False):
     """The hardware that the plan is priced for. By default it has typical figures for CPU machines."""
     as_written: bool
     """Whether to forbid recomputation and every other rewrite. A step that does not fit without them is refused."""
+    microbatches: int | None
+    """Runs the batch as this many microbatches, with the same result. By default they are a last resort for memory."""
     engine: str
     """Which backend runs the program: "native", which is the default, or "jax"."""
     ignore_constraints: bool
@@ -56,6 +58,7 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
         "memory": parse_cap(given.get("memory", "job")),
         "target": _target(given),
         "as_written": given.get("as_written", False),
+        "microbatches": given.get("microbatches"),
         "ignore_constraints": given.get("ignore_constraints", False),
         "replay": given.get("replay"),
     }

@@ -37,6 +37,9 @@ class PlanFlags:
     ] = None
     links: Annotated[Path | None, _flag("--links", "A JSON file that describes the machines' links.")] = None
     as_written: Annotated[bool, _flag("--as-written", "Never recompute, loop over pieces or pipeline.")] = False
+    microbatches: Annotated[
+        int | None, _flag("--microbatches", "Run the batch as this many microbatches, with the same result.")
+    ] = None
     engine: Annotated[str, _flag("--engine", "native or jax.")] = "native"
     ignore_constraints: Annotated[
         bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
@@ -78,6 +81,7 @@ class PlanFlags:
             workers_per_machine=self.workers_per_machine,
             target=read_links(self.links) if self.links else None,
             as_written=self.as_written,
+            microbatches=self.microbatches,
             engine=self.engine,
             ignore_constraints=self.ignore_constraints,
             replay=read_file(self.replay, "--plan"),

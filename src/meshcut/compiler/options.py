@@ -23,6 +23,8 @@ class Options:
     cache: bool = True
     as_written: bool = False
     """Whether to forbid every rewrite, such as recomputation. A step that does not fit without them is then refused."""
+    microbatches: int | None = None
+    """The number of microbatches to force. None leaves it to the search, which uses them only as a last resort."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own."""

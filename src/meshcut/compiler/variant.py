@@ -29,6 +29,10 @@ class Variant:
     rewrites: tuple[Rewrite, ...] = ()
     may_rewrite: bool = True
     """Whether the search may try further rewrites."""
+    may_microbatch: bool = True
+    """Whether microbatches may be among them."""
+    parent: "Variant | None" = None
+    """The variant before the last rewrite."""
     _children: dict[Rewrite, "Variant"] = field(default_factory=dict)
 
     @staticmethod
@@ -46,11 +50,16 @@ class Variant:
         """Returns the same variant, with no further rewrites allowed."""
         return replace(self, may_rewrite=False, _children={})
 
+    def in_one_batch(self) -> "Variant":
+        """Returns the same variant, with microbatches forbidden."""
+        return replace(self, may_microbatch=False, _children={})
+
     def then(self, rewrite: Rewrite) -> "Variant":
         """Returns the variant that results from one more rewrite."""
         if rewrite not in self._children:
             graph = run_passes(self.graph, [rewrite])
-            self._children[rewrite] = replace(self, graph=graph, rewrites=(*self.rewrites, rewrite), _children={})
+            rewrites = (*self.rewrites, rewrite)
+            self._children[rewrite] = replace(self, graph=graph, rewrites=rewrites, parent=self, _children={})
         return self._children[rewrite]
 
     @cached_property

@@ -26,6 +26,8 @@ class TracedFunction:
     """How many leading outputs are fed back as the leading inputs, as a step's state is. They keep their shardings."""
     warnings: tuple[str, ...] = ()
     """A sentence for each request of the user's that Meshcut ignores, such as offloading to host memory."""
+    batch_leaves: int = 0
+    """How many trailing inputs are the batch. For a plain function, they are the leaves of its last argument."""
 
     def boundary(self, mesh: Mesh) -> Boundary:
         """Returns the constraints on the inputs and outputs, as the planner takes them."""

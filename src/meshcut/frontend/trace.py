@@ -49,14 +49,14 @@ def trace_job(job: Job, ignore_constraints: bool = False) -> dict[str, TracedFun
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), carried=len(state_leaves))
+    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
 
     evaluate = None
     if job.evaluate and job.eval_batch:
         batch = _batch_shapes(job.eval_batch, "eval_batch")
         evaluate = make_jaxpr(job.evaluate, [state, batch], job.mesh, "evaluate")
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
-        functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result))
+        functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
 
     require_one_program(job, step, evaluate)
     return functions
@@ -76,7 +76,7 @@ def trace_function(
     in_shardings = tuple(in_shardings) if isinstance(in_shardings, list) else in_shardings
     inputs = by_prefix(shapes, in_shardings, "in_shardings")
     constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
-    return _to_graph(constraints, trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"))
+    return _to_graph(constraints, trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"), shapes[-1:])
 
 
 def _to_graph(
@@ -84,6 +84,7 @@ def _to_graph(
     trace: Trace,
     inputs: list[AnnotatedLeaf],
     outputs: list[AnnotatedLeaf],
+    batch: Any = (),
     carried: int = 0,
 ) -> TracedFunction:
     """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
@@ -96,7 +97,8 @@ def _to_graph(
         param.name = leaf.name
     graph = run_passes(graph, [Simplify()])
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
-    return TracedFunction(graph, fingerprint(graph), inputs, outputs, trace.result, carried, messages)
+    batch_leaves = len(jax.tree.leaves(batch))
+    return TracedFunction(graph, fingerprint(graph), inputs, outputs, trace.result, carried, messages, batch_leaves)
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:

@@ -11,17 +11,21 @@ CONTRIBUTING.md shows how to add a pass.
 
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_passes
 from meshcut.passes.keep_activations import KeepActivations
+from meshcut.passes.loop_over_pieces import LoopOverPieces
+from meshcut.passes.microbatches import Microbatch
 from meshcut.passes.remat_scans import RematerializeScans
 from meshcut.passes.remat_segments import RematerializeSegments
 from meshcut.passes.reshard_points import AddReshardPoints
 from meshcut.passes.simplify import Simplify
 
-Rewrite = KeepActivations | RematerializeScans | RematerializeSegments
+Rewrite = KeepActivations | LoopOverPieces | Microbatch | RematerializeScans | RematerializeSegments
 """The passes that a plan file may name."""
 
 __all__ = [
     "AddReshardPoints",
     "KeepActivations",
+    "LoopOverPieces",
+    "Microbatch",
     "Pass",
     "PassDoesNotApply",
     "RematerializeScans",

@@ -8,12 +8,14 @@ from collections.abc import Callable, Iterable, Iterator
 
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals.keep_activations import propose_keeping_activations
+from meshcut.compiler.proposals.loops import propose_loops
+from meshcut.compiler.proposals.microbatches import propose_microbatches, with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import Variant
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
-MEMORY_SAVERS: tuple[Proposer, ...] = (propose_remat,)
+MEMORY_SAVERS: tuple[Proposer, ...] = (propose_remat, propose_loops)
 """The proposers of rewrites that save memory at some cost in time."""
 
 NOTABLE_SLOWDOWN = 1.05
@@ -22,7 +24,8 @@ NOTABLE_SLOWDOWN = 1.05
 
 def starting_point(as_written: Variant, options: Options) -> Variant:
     """Returns the variant from which the search starts: the function after the rewrites that the user forces."""
-    return as_written.frozen() if options.as_written else as_written
+    start = as_written if options.microbatches is None else with_microbatches(as_written, options.microbatches)
+    return start.frozen() if options.as_written else start
 
 
 def proposals(variant: Variant, budget_bytes: float | None) -> Iterator[Variant]:
@@ -34,6 +37,7 @@ def proposals(variant: Variant, budget_bytes: float | None) -> Iterator[Variant]
         return
     if not variant.fits(budget_bytes):
         yield from _memory_savers(variant, budget_bytes)
+        yield from propose_microbatches(variant, budget_bytes)  # These come last, since each sends the weights again.
         return
     yield from propose_keeping_activations(variant, budget_bytes)
     solutions = variant.solutions

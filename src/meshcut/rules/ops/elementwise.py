@@ -26,6 +26,8 @@ _LOGIC = (
 _AFTER_JAX_0_10 = (
     "acospi asinpi atan2pi atanpi cospi exp2m1 fma fmuladd log2 log2p1 one_minus_square polynomial sinpi tanpi"
 )
+ROUND_TERMS = "round_terms"
+"""The name of a narrowing cast that a pass has added after a sum, and that may be applied to each device's term."""
 _LARGEST_SCALE = 2
 """The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
 
@@ -94,6 +96,17 @@ def convert(op: Op) -> Rule:
     floats = jnp.issubdtype(old, jnp.floating) and jnp.issubdtype(new, jnp.floating)
     adds_precision = floats and new.itemsize > old.itemsize and jnp.finfo(new).maxexp == jnp.finfo(old).maxexp
     return elementwise(op, [[0]] if old == new or adds_precision else [])
+
+
+@rule(ROUND_TERMS)
+def round_terms(op: Op) -> Rule:
+    """Splits the cast that narrows the float32 accumulator of a loop over pieces (passes/pieces/loops.py).
+
+    The sum was narrow as the user wrote it, so its terms would have been rounded had there been no loop. They may be
+    here too, if no range is lost, and the all-reduce then sends half as much.
+    """
+    keeps_range = jnp.finfo(op.results[0].dtype).maxexp == jnp.finfo(op.operands[0].dtype).maxexp
+    return elementwise(op, [[0]] if keeps_range else [])
 
 
 @rule("bitcast_convert_type")

@@ -1,0 +1,130 @@
+"""Decides which large temporaries to compute in pieces, along which dimension, and in how many trips.
+
+Removing one peak of memory gains nothing while another stands, so a single proposal covers them all. It is based on
+the memory that an even split over the mesh would need, which costs no run of the solver.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshcut.compiler.variant import Variant
+from meshcut.ir import Value
+from meshcut.passes import LoopOverPieces
+from meshcut.passes.loop_over_pieces import Temporary, members_around
+from meshcut.passes.pieces import Site, Sites, Split
+from meshcut.planner import Problem
+from meshcut.planner.buffers import liveness_of
+
+GOAL = 0.7
+"""The fraction of the budget to aim for. The rest is for gathered weights, and for what the mesh splits unevenly."""
+LEAST_CUT = 0.8
+"""The goal is also at most this fraction of the present peak, which has already proved to be too much."""
+NEGLIGIBLE = 0.02
+"""An array that takes less than this fraction of the budget is not worth a loop."""
+LEAST_ROOM = 0.05
+"""Pieces may always take this fraction of the budget. Making them smaller would only add trips."""
+MOST_REPEATED = 1.0
+"""The most arithmetic that a loop may repeat, as a multiple of the arithmetic of the operations in it."""
+
+
+@dataclass(frozen=True)
+class _Loop:
+    """One way to loop over a temporary, with its estimated effects."""
+
+    value: Value
+    dim: int
+    split: Split
+    held: np.ndarray
+    """The bytes on a device, at each program point, of the arrays that would only ever exist as pieces."""
+    repeated: float
+    """The arithmetic that would be done again, as a multiple of the arithmetic of the operations in the loop."""
+
+
+def propose_loops(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
+    """Yields a variant that loops over the largest temporaries, until what is left would fit with room to spare."""
+    if temporaries := _Chooser(variant, budget_bytes).choose():
+        yield variant.then(LoopOverPieces(temporaries))
+
+
+class _Chooser:
+    def __init__(self, variant: Variant, budget_bytes: float):
+        self.variant, self.budget_bytes = variant, budget_bytes
+        self.liveness = liveness_of(Problem(variant.graph, variant.boundary, variant.mesh))
+        snapshot_bytes = sum(map(self._bytes, variant.graph.params[: variant.boundary.carried]))
+        self.profile = self.liveness.profile(self._bytes) + snapshot_bytes
+        """The memory at each program point, without the arrays of the loops chosen so far."""
+        self.goal_bytes = min(GOAL * budget_bytes, LEAST_CUT * self.profile.max())
+        self.regions = list(variant.graph.walk_regions())
+        self.places = {
+            op.results[0]: (number, position)
+            for number, region in enumerate(self.regions)
+            for position, op in enumerate(region.ops)
+            if op.primitive
+        }
+        self._sites: dict[int, Sites] = {}
+
+    def choose(self) -> tuple[Temporary, ...]:
+        peak_bytes = self.profile.max()
+        loops: list[_Loop] = []
+        seen: set[Value] = set()
+        taken: set[Site] = set()
+        for value, (first, last) in sorted(self.liveness.buffers.items(), key=lambda pair: -pair[0].type.bytes):
+            if self._bytes(value) < NEGLIGIBLE * self.budget_bytes:
+                break
+            if value in seen or value not in self.places or self.profile[first : last + 1].max() <= self.goal_bytes:
+                continue
+            sites = self._sites_around(value)
+            members = members_around(sites, value)
+            seen.update(each for site in members for each in site.results if each.type.size == value.type.size)
+            if taken.isdisjoint(members) and (loop := self._best_loop(sites, members, value)):
+                loops.append(loop)
+                taken.update(members)
+                self.profile = self.profile - loop.held
+        if self.profile.max() > peak_bytes - NEGLIGIBLE * max(peak_bytes, self.budget_bytes):
+            return ()
+        return tuple(Temporary(*self.places[loop.value], loop.dim, self._trips(loop)) for loop in loops)
+
+    def _bytes(self, value: Value) -> float:
+        return value.type.bytes / self.variant.mesh.size
+
+    def _sites_around(self, value: Value) -> Sites:
+        number = self.places[value][0]
+        if number not in self._sites:
+            self._sites[number] = Sites(self.regions[number], opens=False)
+        return self._sites[number]
+
+    def _best_loop(self, sites: Sites, members: dict[Site, None], value: Value) -> _Loop | None:
+        """Prefers the least repeated arithmetic, and then the longest dimension, which leaves most to split."""
+        found = [self._loop(sites, members, value, dim) for dim, size in enumerate(value.shape) if size > 1]
+        most_bytes = max((loop.held.max() for loop in found), default=0)
+        useful = [
+            loop
+            for loop in found
+            if loop.held.max() >= max(self._bytes(value), most_bytes / 2) * 0.999 and loop.repeated <= MOST_REPEATED
+        ]
+        return min(useful, key=lambda loop: (round(loop.repeated, 2), -value.shape[loop.dim]), default=None)
+
+    def _loop(self, sites: Sites, members: dict[Site, None], value: Value, dim: int) -> _Loop:
+        split = Split(sites, _next_divisor(value.shape[dim], 2), [(value, dim)], members)
+        inner = split.made.keys() - split.closing.keys()
+        held = self.liveness.profile(lambda each: self._bytes(each) if each in inner else 0)
+        rules = {site: sites.rule(site) for site in split.piecewise}
+        work_s = {site: self.variant.target.seconds(rule.work) for site, rule in rules.items() if rule}
+        runs = (site for level in split.levels for site in split.sites_for(split.closed_by(level), level))
+        once_s = math.fsum(work_s.values())
+        repeated = math.fsum(work_s.get(site, 0) for site in runs) / once_s - 1 if once_s else 0
+        return _Loop(value, dim, split, held, repeated)
+
+    def _trips(self, loop: _Loop) -> int:
+        """Returns the fewest trips whose pieces fit beside everything else."""
+        room_bytes = np.maximum(self.goal_bytes - self.profile, LEAST_ROOM * self.budget_bytes)
+        size = loop.value.shape[loop.dim]
+        return _next_divisor(size, min(max(math.ceil((loop.held / room_bytes).max()), 2), size))
+
+
+def _next_divisor(size: int, least: int) -> int:
+    """Returns the first number from `least` on that divides `size`, or `least` itself if none is near."""
+    return next((trips for trips in range(least, 2 * least + 1) if size % trips == 0), least)

@@ -1,0 +1,43 @@
+"""Splits a step's batch into microbatches, without changing what the step computes.
+
+Accumulating gradients by hand is right only for a loss that is a mean over examples. This pass cuts the batch in the
+differentiated graph, where every sum over the batch can be seen. A token count, a router's load or a batch's statistics
+is completed by an earlier loop before anything uses it (see pieces/split.py), so any loss comes out as on one device.
+"""
+
+from meshcut.ir import Region
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.pieces import Sites, Split, write_loops
+from meshcut.passes.simplify import Simplify
+
+
+class Microbatch(Pass, frozen=True):
+    """Runs everything that depends on the batch in `count` trips of a loop."""
+
+    count: int
+    batch: tuple[tuple[int, int], ...]
+    """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
+
+    def apply(self, graph: Region) -> None:
+        write_loops(self._split(graph))
+        Simplify().apply(graph)
+
+    def describe(self, graph: Region) -> str:
+        split = self._split(graph)
+        text = f"run the batch as {self.count} microbatches"
+        if earlier := [value for level in split.levels[:-1] for value in split.closed_by(level)]:
+            places = list(dict.fromkeys(str(split.sites.producers[value].op.source) for value in earlier))
+            listed = ", ".join(places[:3]) + (" and elsewhere" if places[3:] else "")
+            text += f", in {len(split.levels)} passes, because the step needs sums over the whole batch at {listed}"
+        return text
+
+    def _split(self, graph: Region) -> Split:
+        sizes = {(index, dim): size for index, each in enumerate(graph.params) for dim, size in enumerate(each.shape)}
+        if not self.batch or not sizes.keys() >= set(self.batch):
+            raise PassDoesNotApply("the batch has no dimension of examples")
+        if not 2 <= self.count <= (examples := min(sizes[each] for each in self.batch)):
+            raise PassDoesNotApply(f"the batch has {examples} examples")
+        split = Split(Sites(graph, opens=True), self.count, [(graph.params[index], dim) for index, dim in self.batch])
+        if not split.closing:
+            raise PassDoesNotApply("none of its operations can work on part of the batch")
+        return split

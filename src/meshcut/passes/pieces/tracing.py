@@ -1,0 +1,70 @@
+"""Turns a few lines of JAX into operations, for a pass that must add arithmetic of its own to a graph."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import jax
+import numpy as np
+from jax.extend.core import ClosedJaxpr, Literal
+
+from meshcut.ir import ArrayType, Op, Region, Source, Value
+from meshcut.ir.graph import renamed
+from meshcut.jax_compat import to_plain_jaxpr
+from meshcut.rules import decomposition_for
+from meshcut.rules.registry import RULES
+
+
+def trace(function: Callable[..., Any], types: Sequence[ArrayType]) -> Region:
+    """Returns straight-line JAX code as a region. Raises NotImplementedError for a primitive that has no rule."""
+    region = Region([Value(each) for each in types], [], [])
+    region.results = _add_call(function, region.params, region.ops)
+    return region
+
+
+def inline(code: Region, operands: Sequence[Value], source: Source, ops: list[Op]) -> list[Value]:
+    """Appends to `ops` a copy of `code` that reads `operands` and is attributed to `source`. Returns its results."""
+    renaming = dict(zip(code.params, operands, strict=True))
+    for op in code.ops:
+        ops.append(op.clone(renaming))
+        ops[-1].source = source
+    return renamed(code.results, renaming)
+
+
+def constant(array: Any) -> Value:
+    """Returns a value that holds a NumPy array or scalar."""
+    array = np.asarray(array)
+    return Value(ArrayType(array.shape, array.dtype), constant=array)
+
+
+def _add_call(function: Callable[..., Any], operands: Sequence[Value], ops: list[Op]) -> list[Value]:
+    arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in operands]
+    return _add_jaxpr(to_plain_jaxpr(jax.make_jaxpr(function)(*arguments)), operands, ops)
+
+
+def _add_jaxpr(closed: ClosedJaxpr, operands: Sequence[Value], ops: list[Op]) -> list[Value]:
+    values = dict(zip(closed.jaxpr.invars, operands, strict=True))
+    values.update(zip(closed.jaxpr.constvars, map(constant, closed.consts), strict=True))
+
+    def read(atom: Any) -> Value:
+        return constant(np.asarray(atom.val).astype(_type(atom).dtype)) if isinstance(atom, Literal) else values[atom]
+
+    for equation in closed.jaxpr.eqns:
+        results = [Value(_type(var)) for var in equation.outvars]
+        params = {key: None if key in ("sharding", "out_sharding") else each for key, each in equation.params.items()}
+        op = Op(
+            equation.primitive.name, list(map(read, equation.invars)), results, params, primitive=equation.primitive
+        )
+        if op.name == "jit":
+            results = _add_jaxpr(equation.params["jaxpr"], op.operands, ops)
+        elif op.name not in RULES:
+            raise NotImplementedError(op.name)
+        elif simpler := decomposition_for(op):
+            results = _add_call(simpler, op.operands, ops)
+        else:
+            ops.append(op)
+        values.update(zip(equation.outvars, results, strict=True))
+    return list(map(read, closed.jaxpr.outvars))
+
+
+def _type(atom: Any) -> ArrayType:
+    return ArrayType(tuple(map(int, atom.aval.shape)), atom.aval.dtype)
