@@ -33,5 +33,6 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
-    root = starting_point(auxiliary_variant(name, function, step), Options(as_written=not step.may_rewrite))
+    options = Options(as_written=not step.may_rewrite)
+    root = starting_point(auxiliary_variant(name, function, step), options, cap_bytes)
     return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

@@ -84,7 +84,7 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
             built = builder.without_cap().build_planned(planned)  # As the search does before it gives up.
     else:
         as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target)
-        root = with_inner_axis(starting_point(as_written, options))
+        root = with_inner_axis(starting_point(as_written, options, cap_bytes))
         built = search(root, builder, cap_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
         raise refusal(built, cap_bytes)

@@ -80,6 +80,6 @@ def _neighbours(mesh: Mesh) -> Iterator[Mesh]:
 
 def _score(step: TracedFunction, mesh: Mesh, options: Options, cap_bytes: int | None) -> tuple[float, float]:
     """Returns a key that puts meshes which fit first, and then the faster ones."""
-    root = starting_point(Variant.as_written(step, mesh, options.target, QUICK), options)
+    root = starting_point(Variant.as_written(step, mesh, options.target, QUICK), options, cap_bytes)
     candidate = best_candidate(root, cap_bytes)
     return max(candidate.estimated_bytes, cap_bytes) if cap_bytes else 0, candidate.predicted_s

@@ -16,21 +16,26 @@ from meshcut.passes.microbatches import Microbatch
 from meshcut.passes.remat_scans import RematerializeScans
 from meshcut.passes.remat_segments import RematerializeSegments
 from meshcut.passes.reshard_points import AddReshardPoints
+from meshcut.passes.rollup import MergeRowSlices, RollUp
 from meshcut.passes.simplify import Simplify
 
-Rewrite = KeepActivations | LoopOverPieces | Microbatch | RematerializeScans | RematerializeSegments
+Rewrite = (
+    KeepActivations | LoopOverPieces | MergeRowSlices | Microbatch | RematerializeScans | RematerializeSegments | RollUp
+)
 """The passes that a plan file may name."""
 
 __all__ = [
     "AddReshardPoints",
     "KeepActivations",
     "LoopOverPieces",
+    "MergeRowSlices",
     "Microbatch",
     "Pass",
     "PassDoesNotApply",
     "RematerializeScans",
     "RematerializeSegments",
     "Rewrite",
+    "RollUp",
     "Simplify",
     "graph_after_each",
     "run_passes",

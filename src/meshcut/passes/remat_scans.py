@@ -82,7 +82,9 @@ def find_scan_pairs(graph: Region) -> Iterator[ScanPair]:
                 if stack in stacked_by:
                     forward, value = stacked_by[stack]
                     saved.setdefault(forward, {})[row] = value
-            pairs = (_pair(forward, backward, rows) for forward, rows in saved.items())
+            # Gradients that flow on into an optimizer's loop are not activations.
+            sources = [each for each in saved if backward.source.is_backward or not each.source.is_backward]
+            pairs = (_pair(forward, backward, saved[forward]) for forward in sources)
             yield from (pair for pair in pairs if pair.dropped)
 
 

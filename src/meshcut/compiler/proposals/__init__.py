@@ -11,6 +11,7 @@ from meshcut.compiler.proposals.keep_activations import propose_keeping_activati
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import propose_microbatches, with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
+from meshcut.compiler.proposals.rollup import rolled_up
 from meshcut.compiler.variant import Variant
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
@@ -22,9 +23,11 @@ NOTABLE_SLOWDOWN = 1.05
 """A variant that fits, but only by being this much slower than it could be, may do better with a memory saver."""
 
 
-def starting_point(as_written: Variant, options: Options) -> Variant:
-    """Returns the variant from which the search starts: the function after the rewrites that the user forces."""
-    start = as_written if options.microbatches is None else with_microbatches(as_written, options.microbatches)
+def starting_point(as_written: Variant, options: Options, cap_bytes: int | None = None) -> Variant:
+    """Returns the variant from which the search starts: with its layers rolled up, and the rewrites the user forces."""
+    start = as_written if options.as_written else rolled_up(as_written, cap_bytes)
+    if options.microbatches is not None:
+        start = with_microbatches(start, options.microbatches)
     return start.frozen() if options.as_written else start
 
 

@@ -1,0 +1,103 @@
+"""Decides whether to roll repeated layers up into scans. This happens once, before the search, since it speeds that up.
+
+Rolling up is not free. The state keeps its separate leaves, so each step copies them into stacks and out again. Where
+that would cost noticeable time or memory, the optimizer is left unrolled, or else the whole function.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from meshcut.compiler.variant import Variant
+from meshcut.ir import Region, Value
+from meshcut.ir.control_flow import trips_of
+from meshcut.passes import MergeRowSlices, RollUp
+from meshcut.passes.rollup import find_tables
+from meshcut.planner.memory_budget import QUICK
+from meshcut.sharding import SubAxes
+
+LEAST_OPERATIONS = 2000
+"""A smaller function plans in a few seconds as it is, and unrolled code gives the planner and XLA more freedom."""
+LEAST_REMOVED = 200
+"""How many operations rolling up one family of layers must remove."""
+LEAST_COLUMNS_PER_COPY = 2
+"""The loops' bodies must have this many operations for each stack that is copied, or the copies are all they gain."""
+MOST_TIME = 0.02
+"""The most time that the copies may take, as a fraction of the function's arithmetic."""
+NEGLIGIBLE_S = 1e-3
+"""Copies that take less than this are always allowed."""
+MOST_MEMORY = 0.15
+"""The most memory that the copies may take, as a fraction of the cap."""
+
+
+class _Copies(NamedTuple):
+    """The `stack` and `unstack` operations of a graph."""
+
+    operations: int
+    held_bytes: int
+    moved_bytes: int
+
+
+def rolled_up(variant: Variant, cap_bytes: int | None) -> Variant:
+    """Returns the variant with each family of repeated layers rolled up, as far as that pays."""
+    if sum(1 for _ in variant.graph.walk()) < LEAST_OPERATIONS:
+        return variant
+    if MergeRowSlices.applies_to(variant.graph):
+        variant = variant.then(MergeRowSlices())
+    before = _copies_in(variant.graph)
+    while True:
+        affordable = (each for each in _alternatives(variant) if _is_affordable(each, before, cap_bytes))
+        if (rolled := next(affordable, None)) is None:
+            return variant
+        variant = rolled
+
+
+def _alternatives(variant: Variant) -> Iterator[Variant]:
+    """Yields ways to roll up one more family of layers."""
+    graph, copies = variant.graph, _copies_in(variant.graph)
+    for number, region in enumerate(graph.walk_regions()):
+        for loops in find_tables(region, _annotations(variant)) if len(region.ops) > LEAST_REMOVED else ():
+            columns = [column for loop in loops for column in loop.columns]
+            if sum(len(column) - 1 for column in columns) < LEAST_REMOVED:
+                continue
+            rolled = variant.then(RollUp(number, loops))
+            if len(columns) >= LEAST_COLUMNS_PER_COPY * (_copies_in(rolled.graph).operations - copies.operations):
+                yield rolled
+
+
+def _annotations(variant: Variant) -> dict[Value, tuple[SubAxes | None, ...]]:
+    """Returns the sharding that each argument and result is constrained to."""
+    graph, boundary = variant.graph, variant.boundary
+    leaves = zip([*graph.results, *graph.params], [*boundary.outputs, *boundary.inputs], strict=True)
+    return {leaf: constraint.dims for leaf, constraint in leaves}
+
+
+def _is_affordable(rolled: Variant, before: _Copies, cap_bytes: int | None) -> bool:
+    after, share = _copies_in(rolled.graph), _device_share(rolled)
+    if cap_bytes is not None and share * (after.held_bytes - before.held_bytes) > MOST_MEMORY * cap_bytes:
+        return False
+    seconds = 2 * share * (after.moved_bytes - before.moved_bytes) / rolled.target.memory_bytes_per_s
+    # `init` and `evaluate` are searched quickly because they run seldom, and so their copies take no notable time.
+    runs_seldom = rolled.effort is QUICK and not rolled.boundary.carried
+    return runs_seldom or seconds <= NEGLIGIBLE_S or seconds <= MOST_TIME * rolled.work_s
+
+
+def _device_share(variant: Variant) -> float:
+    """Estimates the fraction of a leaf that one device holds. A leaf left to the planner can be split over them all."""
+    total_bytes = block_bytes = 0.0
+    for leaf, dims in _annotations(variant).items():
+        splits = [math.inf if dim is None else math.prod(sub_axis.size for sub_axis in dim) for dim in dims]
+        total_bytes += leaf.type.bytes
+        block_bytes += leaf.type.bytes / min(math.prod(splits), variant.mesh.size)
+    return block_bytes / total_bytes if total_bytes else 1
+
+
+def _copies_in(region: Region) -> _Copies:
+    found = [_Copies(0, 0, 0)]
+    for op in region.ops:
+        if op.name in ("stack", "unstack"):
+            size = sum(result.type.bytes for result in op.results)
+            found.append(_Copies(1, size, size))
+        for inner in map(_copies_in, op.regions):
+            found.append(inner._replace(moved_bytes=trips_of(op) * inner.moved_bytes))
+    return _Copies(*map(sum, zip(*found, strict=True)))

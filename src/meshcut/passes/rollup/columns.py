@@ -1,0 +1,98 @@
+"""Matches each operation with its counterpart in the next layer, and so sorts the operations into columns.
+
+A run gives the first matches. The rest follow from the data flow: if two operations match, so do their operands and
+their results, and if two values match, so do their producers and their users. This reaches the backward pass and the
+optimizer whatever the order of their code, and never mixes two weights that merely have the same shape.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Hashable, Iterator, Mapping
+from typing import Generic, TypeVar
+
+from meshcut.ir import Region, Value
+from meshcut.passes.rollup.kinds import kind_of
+from meshcut.passes.rollup.runs import Run
+
+T = TypeVar("T")
+
+
+class IndexedRegion:
+    """A region with the lookup tables that the search needs. Operations are known by their positions."""
+
+    def __init__(self, region: Region, annotations: Mapping[Value, Hashable]):
+        self.ops = region.ops
+        self.producers = {result: position for position, op in enumerate(self.ops) for result in op.results}
+        numbers: dict[Hashable, int] = {}
+        self.labels: list[int] = []
+        """Operations may match only if they have the same label. Leaves with unlike annotations are never stacked."""
+        self.users: dict[Value, dict[tuple[int, int], list[int]]] = defaultdict(dict)
+        """The users of each value, by their label and by which operand it is."""
+        for position, op in enumerate(self.ops):
+            key = (kind_of(op), op.source.is_backward, *map(annotations.get, (*op.operands, *op.results)))
+            label = numbers.setdefault(key, len(numbers))
+            self.labels.append(label)
+            for port, operand in enumerate(op.operands):
+                self.users[operand].setdefault((label, port), []).append(position)
+
+
+class Chains(Generic[T]):
+    """Items linked into chains, in which each has at most one successor and one predecessor."""
+
+    def __init__(self) -> None:
+        self.successors: dict[T, T] = {}
+        self._followers: set[T] = set()
+
+    def link(self, item: T, successor: T) -> bool:
+        """Links two items unless an earlier link is in the way, and returns whether it did."""
+        if item == successor or item in self.successors or successor in self._followers:
+            return False
+        self.successors[item] = successor
+        self._followers.add(successor)
+        return True
+
+    def __iter__(self) -> Iterator[list[T]]:
+        for first in self.successors:
+            if first not in self._followers:
+                chain = [first]
+                while chain[-1] in self.successors:
+                    chain.append(self.successors[chain[-1]])
+                yield chain
+
+
+class Matching:
+    """The chains of corresponding operations, and of corresponding values, that follow from one run."""
+
+    def __init__(self, region: IndexedRegion, run: Run):
+        self._region = region
+        self.ops, self.values = Chains[int](), Chains[Value]()
+        self._pending: deque[tuple[Value, Value]] = deque()
+        for position in range(run.start, run.stop - run.period):
+            self._match_ops(position, position + run.period)
+        while self._pending:
+            self._follow(*self._pending.popleft())
+
+    def _match_ops(self, position: int, other: int) -> None:
+        if self.ops.link(position, other):
+            op, successor = self._region.ops[position], self._region.ops[other]
+            for pair in zip((*op.results, *op.operands), (*successor.results, *successor.operands), strict=True):
+                if pair[0].constant is None and pair[1].constant is None and self.values.link(*pair):
+                    self._pending.append(pair)
+
+    def _follow(self, value: Value, successor: Value) -> None:
+        region = self._region
+        producer, other = region.producers.get(value), region.producers.get(successor)
+        if producer is not None and other is not None and region.labels[producer] == region.labels[other]:
+            self._match_ops(producer, other)
+        for use, users in region.users[value].items():
+            others = region.users[successor].get(use, ())
+            for user, other in zip(users, others, strict=True) if len(users) == len(others) else ():
+                if user not in self.ops.successors and self._scalars_agree(user, other):
+                    self._match_ops(user, other)
+
+    def _scalars_agree(self, position: int, other: int) -> bool:
+        """Stops the matching at a running total, such as a gradient's norm, which has its own order of layers."""
+        pairs = zip(self._region.ops[position].operands, self._region.ops[other].operands, strict=True)
+        return all(
+            value.rank or value.constant is not None or successor in (value, self.values.successors.get(value))
+            for value, successor in pairs
+        )

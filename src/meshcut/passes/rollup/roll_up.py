@@ -1,0 +1,226 @@
+"""The pass that replaces a table of repeated operations by scans.
+
+    x1 = f(x0, w0)                       w = stack(w0, w1, w2)
+    x2 = f(x1, w1)                       x3, xs = scan(x0, w) { f(x, w), x }
+    x3 = f(x2, w2)               ->      d0, dw = scan(d3, xs, w, reverse) { g(d, x, w) }
+    d2, dw2 = g(d3, x2, w2)              dw0, dw1, dw2 = unstack(dw)
+    d1, dw1 = g(d2, x1, w1)
+    d0, dw0 = g(d1, x0, w0)
+
+What one scan makes for another is passed as a whole stack. Only values that the rest of the program defines or uses,
+such as the state's leaves, are stacked or unstacked. Neither operation communicates.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op, Region, Scan, Value
+from meshcut.ir.control_flow import Carry, Const, Input, Output
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.recompute import describe_lines
+from meshcut.passes.rollup.kinds import kind_of
+from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
+from meshcut.passes.simplify import Simplify
+
+_DOES_NOT_APPLY = "The program does not have the repeated layers that the plan rolls up into loops."
+
+
+class RolledLoop(msgspec.Struct, frozen=True):
+    """The operations that become one scan."""
+
+    columns: tuple[tuple[int, ...], ...]
+    """For each operation of the body, in order, the positions of those that it replaces, with one for each row."""
+    reverse: bool = False
+    """Whether the trips go from the last row to the first."""
+
+
+class RollUp(Pass, frozen=True):
+    """Replaces repeated operations by scans, which shrinks the program and lets the passes for loops apply to it."""
+
+    region: int
+    """A position in the graph's `walk_regions`."""
+    loops: tuple[RolledLoop, ...]
+
+    def apply(self, graph: Region) -> None:
+        region = self._region_in(graph)
+        stacks = _Stacks()
+        scans = [_ScanBuilder(region.ops, loop, stacks) for loop in self.loops]
+        for scan in scans:
+            scan.build_body()
+        rolled = {position for loop in self.loops for column in loop.columns for position in column}
+        places = {position: op for position, op in enumerate(region.ops) if position not in rolled}
+        used = {operand for op in (*places.values(), *stacks.ops) for operand in op.operands}
+        used.update(region.results, *(scan.single_operands for scan in scans))
+        unstacks = [op for scan in scans for op in scan.unstack(used)]
+        places |= {scan.last_position: scan.finish() for scan in scans}
+        region.ops = _in_dependency_order([places[key] for key in sorted(places)], [*stacks.ops, *unstacks], region)
+        _bypass_restacking(region)
+        Simplify().apply(graph)
+
+    def describe(self, graph: Region) -> str:
+        ops, largest = self._region_in(graph).ops, max(self.loops, key=lambda loop: len(loop.columns))
+        lines = describe_lines(ops[column[0]] for column in largest.columns)
+        return f"run the {len(largest.columns[0])} repeats of {lines} as loops"
+
+    def _region_in(self, graph: Region) -> Region:
+        """Returns the region to rewrite, after checking that each column holds distinct operations of one kind."""
+        regions = list(graph.walk_regions())
+        _require(0 <= self.region < len(regions) and bool(self.loops))
+        ops = regions[self.region].ops
+        columns = [column for loop in self.loops for column in loop.columns]
+        positions = [position for column in columns for position in column]
+        _require(all(loop.columns for loop in self.loops) and len(set(map(len, columns))) == 1 and len(columns[0]) > 1)
+        _require(len(set(positions)) == len(positions) and min(positions) >= 0 and max(positions) < len(ops))
+        _require(all(len({kind_of(ops[position]) for position in column}) == 1 for column in columns))
+        return regions[self.region]
+
+
+def _require(holds: bool) -> None:
+    if not holds:
+        raise PassDoesNotApply(_DOES_NOT_APPLY)
+
+
+class _Stacks:
+    """Provides the stack of any series of values, and makes a new one only if nothing holds it already."""
+
+    def __init__(self) -> None:
+        self.ops: list[Op] = []
+        self.offered: dict[Series, tuple[_ScanBuilder, Value]] = {}
+        """The series that a scan can stack as it runs, with the value that holds them in its body."""
+        self._made: dict[Series, Value] = {}
+
+    def of(self, series: Series, user: Op) -> Value:
+        if series not in self._made:
+            stack = self._made[series] = Value(series[0].type.stacked(len(series)))
+            if series in self.offered:
+                scan, row = self.offered[series]
+                scan.outputs.append(Output(row, stack))
+            elif not stack.type.is_key and all(value.constant is not None for value in series):
+                stack.constant = np.stack([value.constant for value in series])
+            else:
+                self.ops.append(Op("stack", list(series), [stack], {"axis": 0}, user.source, lax.stack_p))
+        return self._made[series]
+
+
+class _ScanBuilder:
+    """Builds one scan. Its own series are in the order of its trips, while stacks are in the order of the rows."""
+
+    def __init__(self, ops: Sequence[Op], loop: RolledLoop, stacks: _Stacks):
+        self.stacks, self.reverse = stacks, loop.reverse
+        self.last_position = max(map(max, loop.columns))
+        self.columns = [[ops[position] for position in self._flipped(column)] for column in loop.columns]
+        self.trips = Trips(self.columns)
+        self.body: list[Op] = []
+        self.consts: list[Const] = []
+        self.carries: list[Carry] = []
+        self.inputs: list[Input] = []
+        self.outputs: list[Output] = []
+        self.inner = {series: Value(series[0].type) for column in self.columns for series in result_series(column)}
+        """The body's value for each series."""
+        self.finals: set[Value] = set()
+        """The values of the last trip that leave the scan as its final carries."""
+        for column in self.columns:
+            for series in operand_series(column):
+                if series not in self.inner and self.trips.route(series) is Route.CARRIED:
+                    self._add_carry(series)
+        stacks.offered |= {self._flipped(series): (self, value) for series, value in self.inner.items()}
+
+    @property
+    def single_operands(self) -> list[Value]:
+        return [*(const.operand for const in self.consts), *(carry.initial for carry in self.carries)]
+
+    def build_body(self) -> None:
+        undefined = {self.inner[series] for column in self.columns for series in result_series(column)}
+        for column in self.columns:
+            op = column[0].clone({})
+            op.operands = [self._operand(series, op) for series in operand_series(column)]
+            op.results = [self.inner[series] for series in result_series(column)]
+            _require(undefined.isdisjoint(op.operands))
+            undefined.difference_update(op.results)
+            self.body.append(op)
+
+    def unstack(self, used: set[Value]) -> list[Op]:
+        """Returns operations that define again those values of the trips which are used outside the scan."""
+        ops = []
+        for column in self.columns:
+            for series in map(self._flipped, result_series(column)):
+                if any(value in used and value not in self.finals for value in series):
+                    rows = [Value(value.type) if value in self.finals else value for value in series]
+                    stack = self.stacks.of(series, column[0])
+                    ops.append(Op("unstack", [stack], rows, {"axis": 0}, column[0].source, lax.unstack_p))
+        return ops
+
+    def finish(self) -> Scan:
+        return Scan.build(
+            len(self.columns[0]),
+            self.body,
+            next((op.source for op in self.body if op.source.file), self.body[0].source),
+            consts=self.consts,
+            carries=self.carries,
+            inputs=self.inputs,
+            outputs=self.outputs,
+            reverse=self.reverse,
+        )
+
+    def _flipped(self, items: tuple) -> tuple:
+        """Converts between the order of the trips and that of the rows."""
+        return items[::-1] if self.reverse else items
+
+    def _add_carry(self, series: Series) -> None:
+        updates = self.trips.series_of[series[1]]
+        final = Value(updates[-1].type) if updates[-1] in self.finals else updates[-1]
+        self.finals.add(final)
+        self.inner[series] = Value(final.type)
+        self.carries.append(Carry(series[0], self.inner[series], self.inner[updates], final))
+
+    def _operand(self, series: Series, user: Op) -> Value:
+        if series in self.inner:
+            return self.inner[series]
+        if _are_equal_constants(series):
+            return series[0]
+        route, param = self.trips.route(series), Value(series[0].type)
+        _require(route is not None)
+        if route is Route.INVARIANT:
+            self.consts.append(Const(series[0], param))
+        else:
+            self.inputs.append(Input(self.stacks.of(self._flipped(series), user), param))
+        self.inner[series] = param
+        return param
+
+
+def _are_equal_constants(series: Series) -> bool:
+    if any(value.constant is None for value in series):
+        return False
+    arrays = list({id(value.constant): value.constant for value in series}.values())
+    if len(arrays) > 1 and series[0].type.is_key:
+        return False
+    return all(array.tobytes() == arrays[0].tobytes() for array in arrays[1:])
+
+
+def _bypass_restacking(region: Region) -> None:
+    """Uses an array itself wherever its rows are unstacked and then stacked again."""
+    wholes = {(*op.results, op.params["axis"]): op.operands[0] for op in region.ops if op.name == "unstack"}
+    stacks = {op.results[0]: (*op.operands, op.params["axis"]) for op in region.ops if op.name == "stack"}
+    region.substitute({stack: wholes[rows] for stack, rows in stacks.items() if rows in wholes})
+
+
+def _in_dependency_order(ops: list[Op], on_demand: list[Op], region: Region) -> list[Op]:
+    """Keeps `ops` in order as far as their operands allow, and puts each of `on_demand` just before its first user."""
+    producers = {result: op for op in (*ops, *on_demand) for result in op.results}
+    end = Op("end", region.results, [])
+    ordered: dict[Op, None] = {}
+    for root in (*ops, end):
+        path = {} if root in ordered else {root: iter(root.operands)}
+        while path:
+            op, operands = next(reversed(path.items()))
+            awaited = (producers[each] for each in operands if each in producers and producers[each] not in ordered)
+            if (producer := next(awaited, None)) is None:
+                del path[op]
+                ordered[op] = None
+            else:
+                _require(producer not in path)
+                path[producer] = iter(producer.operands)
+    return list(ordered)[:-1]

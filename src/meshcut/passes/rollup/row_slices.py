@@ -1,0 +1,91 @@
+"""Replaces the slices by which a Python loop reads the rows of a stack with one `unstack`.
+
+`keys[i]` or `weights[i]` has another position in every layer, so no two layers would be the same code. The gradient
+of `weights[i]` is worse: each layer pads its row to the size of the whole stack, and all of those are added up.
+
+    w0 = squeeze(slice(w, 0)); w1 = squeeze(slice(w, 1))      ->      w0, w1 = unstack(w)
+    dw = pad(d0[None], row 0) + pad(d1[None], row 1)          ->      dw = stack(d0, d1)
+"""
+
+from collections import defaultdict
+
+from jax import lax
+
+from meshcut.ir import Op, Region, Value
+from meshcut.ir.graph import Renaming
+from meshcut.passes.base import Pass
+from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.rollup.runs import LEAST_REPEATS
+
+
+class MergeRowSlices(Pass, frozen=True):
+    """Unstacks each array most of whose rows are read one by one, and stacks each sum of padded rows."""
+
+    def apply(self, graph: Region) -> None:
+        for region in graph.walk_regions():
+            _unstack_sliced(region)
+            _stack_padded(region)
+        remove_dead_code(graph)
+
+    def describe(self, graph: Region) -> str:
+        return "take apart, all at once, the arrays whose rows are read one by one"
+
+    @staticmethod
+    def applies_to(graph: Region) -> bool:
+        return any(_row_reads(region) for region in graph.walk_regions())
+
+
+def _row_reads(region: Region) -> dict[Value, list[tuple[Op, int]]]:
+    """Maps each array that is worth unstacking to the squeezes that read its rows, and the row that each reads."""
+    producers = region.producers()
+    reads: dict[Value, list[tuple[Op, int]]] = defaultdict(list)
+    for op in region.ops:
+        if op.name == "squeeze" and tuple(op.params["dimensions"]) == (0,):
+            cut = producers.get(op.operands[0])
+            if cut and cut.name == "slice" and cut.operands[0].shape[1:] == op.results[0].shape:
+                reads[cut.operands[0]].append((op, cut.params["start_indices"][0]))
+    return {
+        stack: found
+        for stack, found in reads.items()
+        if len({row for _, row in found}) >= max(LEAST_REPEATS, stack.shape[0] / 2)
+    }
+
+
+def _unstack_sliced(region: Region) -> None:
+    renaming: Renaming = {}
+    unstacks: dict[Op, Op] = {}
+    for stack, reads in _row_reads(region).items():
+        first = reads[0][0]
+        rows = [Value(first.results[0].type) for _ in range(stack.shape[0])]
+        unstacks[first] = Op("unstack", [stack], rows, {"axis": 0}, first.source, lax.unstack_p)
+        renaming.update((squeeze.results[0], rows[row]) for squeeze, row in reads)
+    region.ops = [unstacks.get(op, op) for op in region.ops]
+    region.substitute(renaming)
+
+
+def _stack_padded(region: Region) -> None:
+    producers = region.producers()
+    rows_of: dict[Value, dict[int, Value]] = {}
+    """For each array that is zero but for some rows, those rows."""
+    for position, op in enumerate(region.ops):
+        if op.name == "pad" and (row := _padded_row(op, producers)) is not None:
+            rows_of[op.results[0]] = {op.params["padding_config"][0][0]: row}
+        elif op.name == "add_any" and all(operand in rows_of for operand in op.operands):
+            left, right = (rows_of[operand] for operand in op.operands)
+            if left.keys().isdisjoint(right):
+                rows = rows_of[op.results[0]] = left | right
+                if len(rows) == op.results[0].shape[0] >= LEAST_REPEATS:
+                    operands = [rows[index] for index in range(len(rows))]
+                    region.ops[position] = Op("stack", operands, op.results, {"axis": 0}, op.source, lax.stack_p)
+
+
+def _padded_row(pad: Op, producers: dict[Value, Op]) -> Value | None:
+    """Returns `x` if the operation surrounds `x[None]` with rows of zeros."""
+    (block, filler), config = pad.operands, pad.params["padding_config"]
+    expand = producers.get(block)
+    if expand is None or expand.name != "broadcast_in_dim" or filler.constant is None or filler.constant != 0:
+        return None
+    row = expand.operands[0]
+    is_new_axis = tuple(expand.params["broadcast_dimensions"]) == tuple(range(1, block.rank))
+    pads_only_rows = block.shape == (1, *row.shape) and min(config[0]) >= 0 and not any(map(any, config[1:]))
+    return row if is_new_axis and pads_only_rows else None
