@@ -80,6 +80,11 @@ class LoaderProcess(ChildProcess):
         super().__init__(agent, number)
         self._feed: m.MakeBatches | None = None
 
+    @property
+    def stuck_on(self) -> int | None:
+        """The step whose batch it has begun and cannot finish."""
+        return self._feed.first if self._feed else None
+
     def tick(self) -> None:
         if self._feed is None:
             super().tick()

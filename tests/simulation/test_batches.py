@@ -1,11 +1,21 @@
 """Batches that block or crash, in the simulator. No step that was reported may be lost to them."""
 
 from meshcut.runtime.protocol import events as s
+from tests.simulation.agent import BATCHES_AHEAD
+from tests.simulation.children import LoaderProcess
 from tests.simulation.test_scripted_faults import Scripted
 
 
 def reported_steps(world: Scripted) -> list[int]:
     return [event["step"] for event in world.events("step")]
+
+
+def block_on_batch(world: Scripted, host: str, step: int) -> None:
+    """Runs until the host's loader has begun to make this step's batch, which then does not return."""
+    machine = world.machines[host]
+    machine.stuck_batch = step
+    while not any(isinstance(one, LoaderProcess) and one.stuck_on == step for one in machine.agent.children.values()):
+        world.run(0.1)
 
 
 def test_a_stop_commits_the_last_step_while_one_machine_waits_for_a_batch():
@@ -67,6 +77,45 @@ def test_without_a_spare_a_stuck_loader_is_restarted_less_and_less_often():
     world.run(3)
     assert world.outcome(0).committed_step == 25
     assert not world.events("abort")
+
+
+def test_a_stuck_batch_is_reported_within_ten_seconds_while_the_steps_use_those_made_ahead():
+    world = Scripted(step_s=5.0)
+    world.run(1)
+    block_on_batch(world, "host1", BATCHES_AHEAD + 1)
+    world.run(9.9)
+    assert [event["host"] for event in world.events("slow")] == ["host1"]
+    assert reported_steps(world)[-1] < BATCHES_AHEAD and not world.events("abort")
+
+
+def test_the_stall_limit_counts_from_when_the_batch_was_begun():
+    world = Scripted(step_s=5.0, hosts=3, stall_limit_s=12.0)
+    world.run(1)
+    block_on_batch(world, world.worker(3).machine.name, BATCHES_AHEAD + 1)
+    world.run(11)
+    assert not world.events("abort")
+    world.run(3)
+    assert sorted(event["rank"] for event in world.events("abort")) == [0, 1, 2, 3]
+    world.run(10)
+    assert [event["cause"] for event in world.events("failure")] == ["straggler"]
+
+
+def test_no_spare_takes_over_when_the_batches_of_all_machines_are_stuck():
+    world = Scripted(step_s=5.0, hosts=3, stall_limit_s=12.0)
+    world.run(1)
+    for machine in world.machines.values():
+        machine.stuck_batch = BATCHES_AHEAD + 1
+    world.run(100)
+    assert reported_steps(world)[-1] == BATCHES_AHEAD and not world.events("abort")
+
+
+def test_batches_that_are_always_slow_but_keep_ahead_of_the_steps_are_reported_only_once():
+    world = Scripted(step_s=20.0)
+    world.run(1)
+    for step in range(BATCHES_AHEAD + 1, 3 * BATCHES_AHEAD):
+        block_on_batch(world, "host1", step)
+        world.run(8)
+    assert len(world.events("slow")) == 1
 
 
 def test_a_spare_takes_over_from_a_stuck_batch_and_the_stuck_loader_is_replaced():

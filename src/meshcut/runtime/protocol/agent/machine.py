@@ -181,7 +181,7 @@ class Agent:
         if self._progress is None:
             return
         progress, limit_s = self._running, min(self._stall_limit_s, self._step_deadline_s)
-        if progress and progress.awaits_batch and self._now - progress.moved_at >= limit_s:
+        if progress and progress.batch_delay_s(self._now) >= limit_s:
             self._restart_loader(progress)  # Otherwise the next generation's batches would queue behind the stuck one.
         self._progress.fault = m.root_cause(self._progress.fault, fault)
         # A kernel that is running may finish. Past the deadline, only workers that were merely waiting come back.
@@ -206,7 +206,7 @@ class Agent:
                 return self._saved(progress, progress.written(own))
             case m.BatchesReady(generation) if progress and generation == progress.generation:
                 self._deaths[child.role] = 0
-                return progress.batches_ready(message)
+                return progress.batches_ready(self._now, message)
             case m.Failed(generation, fault) if self._progress and generation == self._progress.generation:
                 known = self._progress.fault
                 if m.root_cause(known, fault) is not known:
@@ -311,10 +311,9 @@ class Agent:
             found.append(m.Slowdown(f"{child} has waited for its disk", child.disk_call_s, is_stuck=True))
         if progress := self._running:
             idle_s = self._now - progress.moved_at
-            if progress.awaits_batch:
-                reason = f"the workers have waited for the batch of step {progress.finished + 1}"
-                reason += ", whose loader has been restarted," if progress.loader_restarts else ""
-                found.append(m.Slowdown(reason, idle_s, is_stuck=True))
+            reason = f"the loader has been making the batch of step {progress.batches_until + 1}"
+            reason += ", restarts included," if progress.loader_restarts else ""
+            found.append(m.Slowdown(reason, progress.batch_delay_s(self._now), is_stuck=True))
             if (step := progress.awaited_save) is not None:
                 what = "copied to other machines" if step in progress.copying else "saved"
                 reason = f"the workers have waited for step {step} to be {what}"
@@ -349,7 +348,7 @@ class Agent:
             return
         loader, program = self._processes.loader, self._program
         if loader and loader.state is State.IDLE and program:
-            request = progress.request_batches(program.batches_ahead, program.last_step)
+            request = progress.request_batches(self._now, program.batches_ahead, program.last_step)
             self._effects += [s.ToChild(loader.id, request)] if request else []
         lease, sent = progress.lease(self._lease_until), self._sent_lease
         assert sent is not None

@@ -22,6 +22,9 @@ from meshcut.runtime.protocol.nans import add_changes
 
 SETTLING_S = 0.5
 """The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
+SLOW_BATCH_FACTOR = 1.5
+"""Until workers wait for it, a batch counts as late only once it has taken this many times as long as the one before.
+Otherwise a job whose batches are slow, but faster than its steps, would be reported at every step."""
 
 
 def merge_reports(reports: list[SaveReport]) -> SaveReport:
@@ -66,6 +69,10 @@ class MachineProgress:
         self.loader_restarts = 0
         """How often the batch loader has been restarted for being stuck on the batch that it is making."""
         self._batches = BatchesReady(generation, start.step)
+        self._batch_began_at: float | None = None
+        """When the first loader began the batch that is being made, or None if every request has been fulfilled."""
+        self._last_batch_s = 0.0
+        """How long the last batch that was delivered took to make."""
 
     @property
     def batches_until(self) -> int:
@@ -93,6 +100,16 @@ class MachineProgress:
         at_limit = self.finished == self.grant.run_until or self.finished in self.grant.saves
         unfinished = (step for step in self.grant.saves if step <= self.finished and step not in self.saves)
         return next(unfinished, None) if at_limit and self.finished == self.grant.finished else None
+
+    def batch_delay_s(self, now: float) -> float:
+        """Returns how long the batch that is being made has taken, over all the loaders that tried, or 0 if not late.
+
+        It counts from when the batch was begun, because the batches that were made ahead can hide a stall for minutes.
+        """
+        if self._batch_began_at is None or not self.is_making_batch:
+            return 0.0
+        taken_s = now - self._batch_began_at
+        return taken_s if self.awaits_batch or taken_s > SLOW_BATCH_FACTOR * self._last_batch_s else 0.0
 
     def has_settled_in(self, now: float) -> bool:
         """Returns whether the generation has finished a step here, and has run for a little while."""
@@ -129,7 +146,7 @@ class MachineProgress:
         reports.append(report)
         return merge_reports(self._written.pop(report.step)) if len(reports) == len(self.ranks) else None
 
-    def request_batches(self, batches_ahead: int, last_step: int) -> MakeBatches | None:
+    def request_batches(self, now: float, batches_ahead: int, last_step: int) -> MakeBatches | None:
         """Returns the next request for the loader, or None if enough batches are ready or requested.
 
         The ring holds `batches_ahead` batches, and a slot is free once every worker here has finished its step. Slots
@@ -142,13 +159,17 @@ class MachineProgress:
             or self._requested - self.finished > max(batches_ahead // 2, 2)
         ):
             return None
+        if self._batch_began_at is None:
+            self._batch_began_at = now
         first, self._requested = self._requested + 1, last
         return MakeBatches(self.generation, self.ranks, first, last)
 
-    def batches_ready(self, batches_ready: BatchesReady) -> bool:
+    def batches_ready(self, now: float, batches_ready: BatchesReady) -> bool:
         """Notes the loader's progress. Returns whether the coordinator may be waiting to hear of it."""
         was_the_limit, self._batches = self._batches.step <= self.grant.run_until, batches_ready
         self.loader_restarts = 0
+        self._last_batch_s = 0.0 if self._batch_began_at is None else now - self._batch_began_at
+        self._batch_began_at = now if self.is_making_batch else None
         return was_the_limit or batches_ready.step == self._requested or batches_ready.error is not None
 
     def give_up_batch(self, reason: str) -> None:
