@@ -70,6 +70,9 @@ LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
 INFERRED_SHARDINGS = ("sharding", "out_sharding")
 """The parameters in which primitives record the sharding of their whole result."""
 
+STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 12)
+"""Whether XLA keeps a device's slice of a closed-over array as a temporary, instead of fusing it into its user."""
+
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
 

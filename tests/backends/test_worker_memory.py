@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from meshcut.backends.executable import Leaf
+from meshcut.jax_compat import STORES_SLICES_OF_CONSTANTS
 from meshcut.sharding import Sharding
 from tests.backends import hungry_job
 from tests.runtime.commands import train
@@ -28,8 +29,9 @@ def run_within_bound(run_dir: Path, kind: str, *flags: str, steps: int = 3) -> t
 def test_a_closed_over_array_is_held_once(tmp_path, engine):
     result, metrics = run_within_bound(tmp_path, "closed_over", "--engine", engine, "--eval-every", "2")
     table = hungry_job.table()
-    # The plan slices out this device's half of the table, which jaxlib 0.12 stores as a temporary.
-    assert table.nbytes < result["peak_bytes"] < 1.6 * table.nbytes
+    # The plan slices out this device's half of the table, which only jaxlib 0.12 stores as a temporary.
+    slice_bytes = table.nbytes // 2 if STORES_SLICES_OF_CONSTANTS else 0
+    assert table.nbytes < result["peak_bytes"] < 1.1 * table.nbytes + slice_bytes
     assert result["process_bytes"] - result["peak_bytes"] < 220e6
     assert metrics[2] == {"first": table[0, 0] + table[1, 0]}
 
