@@ -1,6 +1,7 @@
 #include "costed_strategies.h"
 
 #include <bit>
+#include <tuple>
 
 #include "moves.h"
 
@@ -22,57 +23,35 @@ int broken_runs(std::span<const Assignment::Entry> entries) {
 
 }  // namespace
 
-Costs::Costs(const Model& model, const Prices& prices) : model_(model), prices_(prices), by_node_(model.nodes.size()) {}
+std::vector<int> kinds_of(const std::vector<Node>& nodes) {
+  using Kind = std::tuple<const std::vector<Slot>&, const Slots&, const std::vector<Port>&>;
+  std::map<Kind, int> numbers;
+  std::vector<int> kinds;
+  for (const Node& node : nodes) {
+    const Kind kind{node.slots, node.compound_dims, node.ports};
+    kinds.push_back(numbers.try_emplace(kind, static_cast<int>(numbers.size())).first->second);
+  }
+  return kinds;
+}
+
+Costs::Costs(const Model& model, const std::vector<int>& kinds)
+    : model_(model), kinds_(kinds), by_kind_(kinds.size(), &memory_), array_numbers_(&memory_), reshards_(&memory_) {}
 
 const CostedStrategy* Costs::costed(int node, const Assignment& strategy) {
-  auto& known = by_node_[node];
+  auto& known = by_kind_[kinds_[node]];
   if (auto found = known.find(strategy); found != known.end()) return found->second;
   const auto valid = made_valid(model_.network, model_.nodes[node], strategy);
-  if (valid && !known[*valid]) known[*valid] = &strategies_.emplace_back(evaluate(node, *valid));
+  if (valid && !known[*valid]) known[*valid] = &strategies_.emplace_back(evaluate(model_.nodes[node], *valid));
   const CostedStrategy* costed = valid ? known[*valid] : nullptr;
   return known[strategy] = costed;
 }
 
-CostedStrategy Costs::evaluate(int index, const Assignment& strategy) {
+double Costs::node_seconds(int index, const CostedStrategy& costed, const Prices& prices) const {
   const Node& node = model_.nodes[index];
-  CostedStrategy costed{strategy, kBrokenRunSeconds * broken_runs(strategy.entries()), {}};
-  for (std::size_t port = 0; port < node.ports.size(); ++port) {
-    const ArrayType& type = node.ports[port].type;
-    const Sharding sharding = sharding_of(node.ports[port], strategy);
-    const auto [entry, is_new] = array_numbers_[type].try_emplace(sharding, static_cast<int>(arrays_.size()));
-    if (is_new) {
-      arrays_.push_back({&type, sharding, solver::block_bytes(model_.network, type, sharding)});
-      reshards_.emplace_back();
-    }
-    costed.arrays.push_back(entry->second);
-    costed.seconds += arrays_[entry->second].block_bytes * prices_.ports[index][port];
-  }
-  double fraction_of_work = 1;
-  for (int slot = 0; slot < std::ssize(node.slots); ++slot) {
-    const std::int64_t size = node.slots[slot].size, num_shards = model_.network.num_shards(strategy.sub_axes_in(slot));
-    if (num_shards == 1) continue;
-    if (size == 0) costed.seconds += kDeferralSeconds;
-    if (size > 0)
-      fraction_of_work *= static_cast<double>((size + num_shards - 1) / num_shards) / static_cast<double>(size);
-    if (!node.slots[slot].comm_fraction.empty()) costed.seconds += node.trips * own_traffic_seconds(node, costed, slot);
-  }
-  costed.seconds += node.work_s * fraction_of_work;
-  return costed;
-}
-
-double Costs::own_traffic_seconds(const Node& node, const CostedStrategy& costed, int slot) const {
-  const Network& network = model_.network;
-  const SubAxisSet sub_axes = costed.strategy.sub_axes_in(slot);
-  const double fraction = node.slots[slot].comm_fraction.at(network.num_shards(sub_axes));
-  const Link& link = sub_axes & ~network.inside_sub_axes ? network.between : network.inside;
-  double seconds = 0;
-  for (std::size_t port = 0; fraction > 0 && port < node.ports.size(); ++port) {
-    const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
-    if (node.ports[port].is_operand && std::ranges::any_of(node.ports[port].dims, has_slot))
-      seconds += fraction * arrays_[costed.arrays[port]].block_bytes / link.bytes_per_s +
-                 std::popcount(sub_axes) * link.latency_s;
-  }
-  return seconds;
+  double seconds = costed.tie_break_s;
+  for (std::size_t port = 0; port < node.ports.size(); ++port)
+    seconds += costed.block_bytes[port] * prices.ports[index][port];
+  return seconds + node.trips * costed.own_traffic_s + node.work_s * costed.fraction_of_work;
 }
 
 double Costs::reshard_seconds(int index, const CostedStrategy& producer, const CostedStrategy& consumer) {
@@ -88,8 +67,49 @@ double Costs::reshard_seconds(int index, const CostedStrategy& producer, const C
 
 double Costs::copy_bytes(int index, const CostedStrategy& producer, const CostedStrategy& consumer) const {
   const Edge& edge = model_.edges[index];
-  const int from = producer.arrays[edge.producer_port], to = consumer.arrays[edge.consumer_port];
-  return from == to ? 0 : arrays_[to].block_bytes;
+  const bool is_same = producer.arrays[edge.producer_port] == consumer.arrays[edge.consumer_port];
+  return is_same ? 0 : consumer.block_bytes[edge.consumer_port];
+}
+
+CostedStrategy Costs::evaluate(const Node& node, const Assignment& strategy) {
+  CostedStrategy costed{.strategy = strategy, .arrays = {}, .block_bytes = {}};
+  costed.tie_break_s = kBrokenRunSeconds * broken_runs(strategy.entries());
+  for (const Port& port : node.ports) {
+    costed.arrays.push_back(array_number(port.type, sharding_of(port, strategy)));
+    costed.block_bytes.push_back(arrays_[costed.arrays.back()].block_bytes);
+  }
+  for (int slot = 0; slot < std::ssize(node.slots); ++slot) {
+    const std::int64_t size = node.slots[slot].size, shards = model_.network.num_shards(strategy.sub_axes_in(slot));
+    if (shards == 1) continue;
+    if (size == 0) costed.tie_break_s += kDeferralSeconds;
+    if (size > 0)
+      costed.fraction_of_work *= static_cast<double>((size + shards - 1) / shards) / static_cast<double>(size);
+    if (!node.slots[slot].comm_fraction.empty()) costed.own_traffic_s += own_traffic_seconds(node, costed, slot);
+  }
+  return costed;
+}
+
+int Costs::array_number(const ArrayType& type, const Sharding& sharding) {
+  const auto [entry, is_new] = array_numbers_[type].try_emplace(sharding, static_cast<int>(arrays_.size()));
+  if (is_new) {
+    arrays_.push_back({&type, sharding, block_bytes(model_.network, type, sharding)});
+    reshards_.emplace_back();
+  }
+  return entry->second;
+}
+
+double Costs::own_traffic_seconds(const Node& node, const CostedStrategy& costed, int slot) const {
+  const Network& network = model_.network;
+  const SubAxisSet sub_axes = costed.strategy.sub_axes_in(slot);
+  const double fraction = node.slots[slot].comm_fraction.at(network.num_shards(sub_axes));
+  const Link& link = sub_axes & ~network.inside_sub_axes ? network.between : network.inside;
+  double seconds = 0;
+  for (std::size_t port = 0; fraction > 0 && port < node.ports.size(); ++port) {
+    const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
+    if (node.ports[port].is_operand && std::ranges::any_of(node.ports[port].dims, has_slot))
+      seconds += fraction * costed.block_bytes[port] / link.bytes_per_s + std::popcount(sub_axes) * link.latency_s;
+  }
+  return seconds;
 }
 
 }  // namespace meshcut::solver

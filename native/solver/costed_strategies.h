@@ -1,34 +1,39 @@
-// Computes what strategies and reshards cost at given prices. Moves ask for the same ones again and again, so all
-// answers are cached.
+// Computes what strategies and reshards cost, apart from the prices of their bytes. Moves ask for the same ones again
+// and again, so all answers are cached. They depend only on the model, so one cache serves any number of searches.
 #pragma once
 
 #include <deque>
+#include <memory_resource>
 #include <unordered_map>
 
 #include "model.h"
 
 namespace meshcut::solver {
 
-// One strategy of one node, with its cost.
+// A valid strategy for the nodes of one kind, with the parts of its cost that are the same for all of them.
 struct CostedStrategy {
   Assignment strategy;
-  double seconds;
-  std::vector<int> arrays;  // For each port, a number that stands for its type and sharding.
+  std::vector<int> arrays;          // For each port, a number that stands for its type and sharding.
+  std::vector<double> block_bytes;  // For each port, the size of its block.
+  double fraction_of_work = 1;      // The fraction of the node's arithmetic that the busiest device does.
+  double own_traffic_s = 0;         // The time of the operation's own communication, such as halos, in one trip.
+  double tie_break_s = 0;           // A negligible cost that makes simpler strategies win ties.
 };
 
+// Numbers the nodes so that two have the same kind if they differ only in their trips and their amount of work.
+std::vector<int> kinds_of(const std::vector<Node>& nodes);
+
+// The cache. It is not thread-safe, so each thread uses its own.
 class Costs {
  public:
-  Costs(const Model& model, const Prices& prices);
+  Costs(const Model& model, const std::vector<int>& kinds);
 
   // Returns the strategy in its valid form with its cost, or null if the node cannot have it.
   const CostedStrategy* costed(int node, const Assignment& strategy);
 
+  double node_seconds(int node, const CostedStrategy& costed, const Prices& prices) const;
   double reshard_seconds(int edge, const CostedStrategy& producer, const CostedStrategy& consumer);
   double copy_bytes(int edge, const CostedStrategy& producer, const CostedStrategy& consumer) const;
-  double copy_seconds(int edge, const CostedStrategy& producer, const CostedStrategy& consumer) const {
-    return copy_bytes(edge, producer, consumer) * prices_.copies[edge];
-  }
-  double block_bytes(int array) const { return arrays_[array].block_bytes; }
 
  private:
   struct Array {
@@ -40,18 +45,19 @@ class Costs {
     std::size_t operator()(const Assignment& strategy) const { return strategy.hash(); }
     std::size_t operator()(const Sharding& sharding) const { return sharding.slots.hash() + sharding.reduce_op; }
   };
-  using ArrayNumbers = std::unordered_map<Sharding, int, Hash>;
 
-  CostedStrategy evaluate(int node, const Assignment& strategy);
+  CostedStrategy evaluate(const Node& node, const Assignment& strategy);
+  int array_number(const ArrayType& type, const Sharding& sharding);
   double own_traffic_seconds(const Node& node, const CostedStrategy& costed, int slot) const;
 
   const Model& model_;
-  const Prices& prices_;
+  const std::vector<int>& kinds_;
+  std::pmr::monotonic_buffer_resource memory_;  // Holds the hash tables' entries close together.
   std::deque<CostedStrategy> strategies_;
-  std::vector<std::unordered_map<Assignment, const CostedStrategy*, Hash>> by_node_;
+  std::pmr::vector<std::pmr::unordered_map<Assignment, const CostedStrategy*, Hash>> by_kind_;
   std::vector<Array> arrays_;
-  std::map<ArrayType, ArrayNumbers> array_numbers_;
-  std::vector<std::unordered_map<int, double>> reshards_;  // Seconds, by the numbers of the two arrays.
+  std::pmr::map<ArrayType, std::pmr::unordered_map<Sharding, int, Hash>> array_numbers_;
+  std::pmr::vector<std::pmr::unordered_map<int, double>> reshards_;  // Seconds, by the numbers of the two arrays.
 };
 
 }  // namespace meshcut::solver

@@ -17,7 +17,7 @@ struct Table {
   std::pmr::vector<double> costs;  // row-major: the last variable changes fastest
 };
 
-// Orders the variables by the minimum-degree heuristic, which keeps the tables small.
+// Orders the variables by the minimum-fill heuristic, which keeps the tables small.
 std::vector<int> elimination_order(int variables, const std::vector<std::pair<int, int>>& edges);
 
 // Returns a choice for each variable. It is the exact minimum unless a table would have had more than

@@ -18,6 +18,8 @@ struct Slot {
   // For each number of shards, the fraction of its operands that the operation itself sends. Infinity forbids the
   // split.
   std::map<std::int64_t, double> comm_fraction;
+
+  auto operator<=>(const Slot&) const = default;
 };
 
 // A port is one operand or result of a node.
@@ -27,6 +29,8 @@ struct Port {
   std::vector<int> partial;  // The slots whose sub-axes leave the array partial.
   int reduce_op;
   bool is_operand;
+
+  auto operator<=>(const Port&) const = default;
 };
 
 struct Node {

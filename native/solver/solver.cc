@@ -7,7 +7,6 @@
 #include <stdexcept>
 #include <thread>
 
-#include "costed_strategies.h"
 #include "elimination.h"
 #include "moves.h"
 
@@ -15,16 +14,17 @@ namespace meshcut::solver {
 namespace {
 
 constexpr std::size_t kTableLimit = 2048;
-constexpr std::size_t kArenaBytesPerNode = 4096;  // the arena grows if a move needs more
+constexpr std::size_t kArenaBytesPerNode = 4096;  // The arena grows if a move needs more.
 constexpr std::size_t kMostCandidates = 8;
-constexpr double kNegligible = 1e-11;        // relative to what a change replaces
-constexpr double kWorthAnotherSweep = 2e-3;  // relative to the time spent communicating
+constexpr double kNegligible = 1e-11;        // The least gain that counts, as a fraction of what a change replaces.
+constexpr double kWorthAnotherSweep = 2e-3;  // The least gain of a sweep, as a fraction of the time of all reshards.
 
 // A local search holds one choice of strategies, and improves it move by move.
 class LocalSearch {
  public:
-  LocalSearch(const Model& model, const Prices& prices, const std::vector<int>& order, const Choice& start)
-      : model_(model), order_(order), costs_(model, prices), edge_weights_(model.edges.size(), 1.0) {
+  LocalSearch(const Model& model, const Prices& prices, const std::vector<int>& order, Costs& costs,
+              const Choice& start)
+      : model_(model), prices_(prices), order_(order), costs_(costs), edge_weights_(model.edges.size(), 1.0) {
     for (int node = 0; node < std::ssize(model.nodes); ++node) {
       const CostedStrategy* costed = start.empty() ? nullptr : costs_.costed(node, start[node]);
       current_.push_back(costed ? costed : costs_.costed(node, required_strategy(model.nodes[node])));
@@ -39,7 +39,7 @@ class LocalSearch {
 
   double seconds() {
     double total = communication_seconds();
-    for (const CostedStrategy* costed : current_) total += costed->seconds;
+    for (int node = 0; node < std::ssize(current_); ++node) total += node_seconds(node, current_[node]);
     return total;
   }
 
@@ -113,7 +113,11 @@ class LocalSearch {
 
   double edge_seconds(int edge, const CostedStrategy* producer, const CostedStrategy* consumer) {
     return edge_weights_[edge] * costs_.reshard_seconds(edge, *producer, *consumer) +
-           costs_.copy_seconds(edge, *producer, *consumer);
+           costs_.copy_bytes(edge, *producer, *consumer) * prices_.copies[edge];
+  }
+
+  double node_seconds(int node, const CostedStrategy* costed) const {
+    return costs_.node_seconds(node, *costed, prices_);
   }
 
   // Returns pairs of sub-axes that the two ends of costly edges have in the same place. Swapping a pair may make those
@@ -162,7 +166,7 @@ class LocalSearch {
       choices.push_back(static_cast<int>(offered.size()));
       Table& table = tables.emplace_back(Table({node}, arena));
       table.costs.reserve(offered.size());
-      for (const CostedStrategy* costed : offered) table.costs.push_back(costed->seconds);
+      for (const CostedStrategy* costed : offered) table.costs.push_back(node_seconds(node, costed));
     }
     for (int index = 0; index < std::ssize(model_.edges); ++index) {
       const int from = model_.edges[index].producer, to = model_.edges[index].consumer;
@@ -194,8 +198,8 @@ class LocalSearch {
 
     std::vector<double> before(current_.size()), after(current_.size());
     for (int node = 0; node < std::ssize(current_); ++node) {
-      before[root(node)] += current_[node]->seconds;
-      after[root(node)] += proposed[node]->seconds;
+      before[root(node)] += node_seconds(node, current_[node]);
+      after[root(node)] += node_seconds(node, proposed[node]);
     }
     for (int index = 0; index < std::ssize(model_.edges); ++index) {
       const int from = model_.edges[index].producer, to = model_.edges[index].consumer;
@@ -209,8 +213,9 @@ class LocalSearch {
   }
 
   const Model& model_;
+  const Prices& prices_;
   const std::vector<int>& order_;
-  Costs costs_;
+  Costs& costs_;
   std::vector<double> edge_weights_;
   bool keeps_heavy_ = false;
   CostedStrategies current_;
@@ -246,7 +251,29 @@ void in_parallel(std::size_t count, const std::function<void(std::size_t)>& task
 
 }  // namespace
 
-Solver::Solver(Model model) : model_(std::move(model)) {
+// Lends one of the solver's caches to the current thread, and returns it at the end of the scope.
+class Solver::BorrowedCosts {
+ public:
+  explicit BorrowedCosts(const Solver& solver) : solver_(solver) {
+    const std::scoped_lock lock(solver.idle_costs_mutex_);
+    if (solver.idle_costs_.empty()) solver.idle_costs_.push_back(std::make_unique<Costs>(solver.model_, solver.kinds_));
+    costs_ = std::move(solver.idle_costs_.back());
+    solver.idle_costs_.pop_back();
+  }
+
+  ~BorrowedCosts() {
+    const std::scoped_lock lock(solver_.idle_costs_mutex_);
+    solver_.idle_costs_.push_back(std::move(costs_));
+  }
+
+  Costs& operator*() const { return *costs_; }
+
+ private:
+  const Solver& solver_;
+  std::unique_ptr<Costs> costs_;
+};
+
+Solver::Solver(Model model) : model_(std::move(model)), kinds_(kinds_of(model_.nodes)) {
   std::vector<std::pair<int, int>> neighbours;
   for (const Edge& edge : model_.edges)
     if (!model_.nodes[edge.producer].slots.empty() && !model_.nodes[edge.consumer].slots.empty())
@@ -258,14 +285,16 @@ Choice Solver::solve(const Prices& prices, const std::vector<Choice>& starts, Ef
   std::vector<std::pair<double, Choice>> found(starts.size() + effort.fresh_starts);
   in_parallel(found.size(), [&](std::size_t index) {
     std::mt19937 random(index);
-    LocalSearch search(model_, prices, order_, index < starts.size() ? starts[index] : Choice{});
+    const BorrowedCosts costs(*this);
+    LocalSearch search(model_, prices, order_, *costs, index < starts.size() ? starts[index] : Choice{});
     if (effort.keep_heavy) search.keep_heavy();
     if (index >= starts.size()) build_up(search, model_.axes, static_cast<int>(index - starts.size()), random);
     search.improve(model_.axes, effort.sweeps, random);
     found[index] = {search.seconds(), search.choice()};
   });
   std::ranges::stable_sort(found, {}, &std::pair<double, Choice>::first);
-  LocalSearch best(model_, prices, order_, found.front().second);
+  const BorrowedCosts costs(*this);
+  LocalSearch best(model_, prices, order_, *costs, found.front().second);
   for (std::size_t index = 1; index < found.size(); ++index) best.fuse({found[index].second});
   std::mt19937 random(found.size());
   if (best.seconds() < found.front().first) best.improve(model_.axes, effort.sweeps, random);
@@ -274,7 +303,8 @@ Choice Solver::solve(const Prices& prices, const std::vector<Choice>& starts, Ef
 
 Choice Solver::solve_avoiding(const Prices& prices, const Choice& choice, int edge) const {
   constexpr double kProhibitive = 1e6;
-  LocalSearch search(model_, prices, order_, choice);
+  const BorrowedCosts costs(*this);
+  LocalSearch search(model_, prices, order_, *costs, choice);
   search.discourage(edge, kProhibitive);
   std::mt19937 random(0);
   search.improve(model_.axes, 1, random);
@@ -282,21 +312,22 @@ Choice Solver::solve_avoiding(const Prices& prices, const Choice& choice, int ed
 }
 
 Measurement Solver::measure(const Prices& prices, const Choice& choice) const {
-  Costs costs(model_, prices);
+  const BorrowedCosts borrowed(*this);
+  Costs& costs = *borrowed;
   Measurement measured;
   std::vector<const CostedStrategy*> options;
   for (int node = 0; node < std::ssize(choice); ++node) {
     const CostedStrategy* costed = options.emplace_back(costs.costed(node, choice[node]));
     if (!costed) throw std::invalid_argument("a node has a strategy that its rule forbids");
-    measured.node_seconds.push_back(costed->seconds);
-    for (int array : costed->arrays) measured.port_bytes.push_back(costs.block_bytes(array));
+    measured.node_seconds.push_back(costs.node_seconds(node, *costed, prices));
+    measured.port_bytes.insert(measured.port_bytes.end(), costed->block_bytes.begin(), costed->block_bytes.end());
   }
   for (int edge = 0; edge < std::ssize(model_.edges); ++edge) {
     const CostedStrategy &producer = *options[model_.edges[edge].producer],
                          &consumer = *options[model_.edges[edge].consumer];
     measured.copy_bytes.push_back(costs.copy_bytes(edge, producer, consumer));
     measured.edge_seconds.push_back(costs.reshard_seconds(edge, producer, consumer) +
-                                    costs.copy_seconds(edge, producer, consumer));
+                                    measured.copy_bytes.back() * prices.copies[edge]);
   }
   return measured;
 }

@@ -7,8 +7,11 @@
 // every machine.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <vector>
 
+#include "costed_strategies.h"
 #include "model.h"
 
 namespace meshcut::solver {
@@ -40,8 +43,13 @@ class Solver {
   const Model& model() const { return model_; }
 
  private:
+  class BorrowedCosts;
+
   Model model_;
-  std::vector<int> order_;
+  std::vector<int> kinds_;
+  std::vector<int> order_;  // The order in which moves eliminate the nodes.
+  mutable std::mutex idle_costs_mutex_;
+  mutable std::vector<std::unique_ptr<Costs>> idle_costs_;  // The caches that no thread is using now.
 };
 
 }  // namespace meshcut::solver
