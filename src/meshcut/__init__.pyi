@@ -5,7 +5,7 @@ from . import data as data
 from .api.checking.check import check as check
 from .api.checking.result import CheckResult as CheckResult
 from .api.exporting import export as export
-from .api.jit import jit as jit
+from .api.jitting.jit import jit as jit
 from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.training import train as train

@@ -17,10 +17,11 @@ from jax.sharding import AbstractMesh, AxisType
 from meshcut.errors import MeshcutError
 
 try:
-    from jax._src import config, lib
-    from jax._src.core import internal_mutable_array_effect
+    from jax._src import config, distributed, lib, tree_util
+    from jax._src.api_util import resolve_argnums
+    from jax._src.core import internal_mutable_array_effect, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
-    from jax._src.interpreters import mlir
+    from jax._src.interpreters import mlir, pxla
     from jax._src.interpreters.partial_eval import lower_jaxpr2
     from jax._src.lax import lax as lax_core
     from jax._src.lax.scaled_dot import _scaled_dot_impl
@@ -258,3 +259,54 @@ def with_more_tables(
     )
     aliases = tuple((operand + len(added), output) for operand, output in params["input_output_aliases"])
     return {**params, "jaxpr": body, "grid_mapping": mapping, "input_output_aliases": aliases}
+
+
+def marked_parameters(function: Callable[..., Any], static: tuple[Any, Any], donated: tuple[Any, Any]) -> Sequence[Any]:
+    """Completes (argnums, argnames) from the signature, as `jax.jit` does. Returns both for donated, then static."""
+    try:
+        signature = inspect.signature(function)
+    except (TypeError, ValueError):
+        signature = None
+    return resolve_argnums(function, signature, *donated, *static)
+
+
+def jit_would_execute() -> bool:
+    """Returns False inside a transformation, such as `jax.jit` or `jax.grad`, and under `jax.disable_jit`."""
+    return trace_ctx.is_top_level() and not config.disable_jit.value
+
+
+def dispatcher(
+    name: str, on_miss: Callable[..., tuple[Any, Any]], static_argnums: Sequence[int], static_argnames: Sequence[str]
+) -> Callable[..., Any]:
+    """Returns the C++ function that `jax.jit` returns, with `on_miss` in place of JAX's tracing and compiling.
+
+    It calls `on_miss` with arguments whose types, shardings or static values it has not seen. That returns the results,
+    and a shortcut from `call_for_shortcut` or None. With a shortcut, later calls like this one run no Python.
+    """
+
+    def cache_miss(*args: Any, **kwargs: Any) -> tuple[Any, Any, bool]:
+        return *on_miss(*args, **kwargs), False
+
+    def without_jit(*args: Any, **kwargs: Any) -> Any:
+        return on_miss(*args, **kwargs)[0]
+
+    settings = pxla.JitGlobalCppCacheKeys(), tree_util.dispatch_registry, pxla.cc_shard_arg
+    return jaxlib_core.pjit(name, without_jit, cache_miss, static_argnums, static_argnames, *settings)
+
+
+def call_for_shortcut(compiled: jax.stages.Compiled, leaves: Sequence[Any]) -> tuple[Any, Any]:
+    """Calls a function of flat arguments. Returns its results, and what a `dispatcher` needs to call it directly."""
+    direct = compiled._executable.create_cpp_call(compiled._params)
+    if direct is None:  # It has effects, which only Python can handle.
+        return compiled(*leaves), None
+    return direct._cache_miss(*leaves)[:2]
+
+
+def coordination_client() -> Any:
+    """Returns this process's client of `jax.distributed`'s key-value store, or None."""
+    return distributed.global_state.client
+
+
+def trace_settings() -> Any:
+    """Returns JAX's settings that affect tracing, such as 64-bit types and matmul precision, as a hashable value."""
+    return config.trace_context()

@@ -1,13 +1,16 @@
 """Defines the modes in which the fuzzer compiles and runs a case. Each must give the answer of one device."""
 
 import functools
+import math
 import random
+import warnings
 from typing import Any
 from unittest import mock
 
 import jax
 import numpy as np
 
+import meshcut
 from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
 from meshcut.ir.keys import to_stored
@@ -66,8 +69,42 @@ def forced_unpoisoned(case: Case) -> tuple[list[np.ndarray], Program]:
     return partitioned.run_poisoned(program, case.arguments(), None), program
 
 
+def stand_in(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs `meshcut.jit` on a JAX mesh twice, since the second call goes through JAX's C++ dispatcher alone.
+
+    The devices are shuffled, some arguments are donated, and some start on the mesh in a sharding of their own.
+    """
+    rng = random.Random(f"stand-in {case.seed}")
+    devices = rng.sample(jax.devices(), math.prod(case.mesh.values()))
+    mesh = jax.sharding.Mesh(np.reshape(devices, list(case.mesh.values())), tuple(case.mesh))
+    placements = [rng.choice([None, _even_sharding(each.shape, mesh, rng)]) for each in case.arguments()]
+    donated = [number for number in range(len(placements)) if rng.random() < 0.5]
+    function = meshcut.jit(
+        case.function, mesh, case.shardings, case.out_shardings, donate_argnums=donated, target=_target(case)
+    )
+
+    def arguments() -> list[Any]:
+        pairs = zip(case.arguments(), placements, strict=True)
+        return [jax.device_put(each, sharding, may_alias=False) if sharding else each for each, sharding in pairs]
+
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", ".*does not divide|Some donated buffers")
+        first, second = (
+            [np.asarray(to_stored(each)) for each in jax.tree.leaves(function(*arguments()))] for _ in range(2)
+        )
+    assert [each.tobytes() for each in first] == [each.tobytes() for each in second]
+    return second, function.plan(*arguments()).compiled.program
+
+
+def _even_sharding(shape: tuple[int, ...], mesh: jax.sharding.Mesh, rng: random.Random) -> jax.NamedSharding:
+    axes = rng.sample([*mesh.axis_names, *[None] * len(shape)], len(shape))
+    dividing = (axis if axis and size % mesh.shape[axis] == 0 else None for axis, size in zip(axes, shape, strict=True))
+    return jax.NamedSharding(mesh, jax.P(*dividing))
+
+
 MODES = {
-    mode.__name__: mode for mode in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax)
+    mode.__name__: mode
+    for mode in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax, stand_in)
 }
 
 

@@ -33,18 +33,22 @@ Numerics = Mapping[str, str]
 """Everything besides the program that decides a run's bits, such as the instruction set and library versions."""
 
 
-class Backend(Protocol):
-    """One way of compiling and running per-device programs."""
-
-    @property
-    def platform(self) -> Platform:
-        """The platform that compiles and loads this backend's executables."""
+class BuildingBackend(Protocol):
+    """The part of a backend that the compiler's search uses."""
 
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         """Traces a function now and compiles it in the background. This needs no device and allocates no array."""
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
         """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held_bytes` besides."""
+
+
+class Backend(BuildingBackend, Protocol):
+    """One way of compiling and running per-device programs."""
+
+    @property
+    def platform(self) -> Platform:
+        """The platform that compiles and loads this backend's executables."""
 
     def open_device(self, setup: DeviceSetup) -> Device:
         """Returns this process's device. It is called once in each worker, before the program is known."""

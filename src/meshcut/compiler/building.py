@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
-from meshcut.backends.registry import backend_for
+from meshcut.backends.interface import BuildingBackend
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
@@ -33,6 +33,7 @@ class Builder:
 
     traced: Mapping[str, TracedFunction]
     engine: str
+    backend: BuildingBackend
     numerics: dict[str, str]
     cap_bytes: int | None
     _builds: list[tuple[str, PlannedFunction, Future[Executable]]] = field(default_factory=list)
@@ -51,7 +52,7 @@ class Builder:
 
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
-        backend, main = backend_for(self.engine), planned[main_name(planned)]
+        main = planned[main_name(planned)]
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
@@ -63,7 +64,7 @@ class Builder:
         plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
-        bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
+        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
         bundle = Bundle(
             plan_hash=plan_hash,
             program_hash=_joined(each.function.fingerprint for each in deciding),
@@ -86,7 +87,7 @@ class Builder:
         for earlier_name, earlier, build in self._builds:
             if earlier_name == name and earlier.hash == planned_function.hash:
                 return build
-        build = backend_for(self.engine).build(planned_function.device_function, self.numerics)
+        build = self.backend.build(planned_function.device_function, self.numerics)
         self._builds.append((name, planned_function, build))
         return build
 

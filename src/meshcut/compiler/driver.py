@@ -13,11 +13,13 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
+from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
 from meshcut.compiler.building import Builder
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.mesh_search import with_inner_axis
+from meshcut.compiler.named_boundary import with_named_boundary
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.planned_function import main_name
@@ -63,8 +65,17 @@ def compile_function(
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 
+@_without_garbage_collection()
+def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend) -> Compiled:
+    """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
+    if options.replay is None:
+        traced = with_named_boundary(traced, mesh, options)
+    return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
+
+
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
-    platform = backend_for(options.engine).platform
+    backend = backend_for(options.engine)
+    platform = backend.platform
     numerics = options.numerics or platform.detect_numerics()
     described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}
     key = cache.key_for(
@@ -76,7 +87,14 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
         return Compiled(entry.bundle, text, cap_bytes, lambda: PlanFile.decode(text).replay(functions, mesh))
 
     platform.warm_up(numerics, len(functions))
-    builder = Builder(functions, options.engine, numerics, cap_bytes)
+    compiled = _search(Builder(functions, options.engine, backend, numerics, cap_bytes), mesh, options)
+    if uses_cache:
+        cache.store(cache.Entry(key, compiled.bundle, compiled.plan_file))
+    return compiled
+
+
+def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
+    functions, cap_bytes = builder.traced, builder.cap_bytes
     if options.replay is not None:
         planned = PlanFile.decode(options.replay).replay(functions, mesh)
         built = builder.build_planned(planned)
@@ -88,8 +106,4 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
         built = search(root, builder, cap_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
         raise refusal(built, cap_bytes)
-
-    plan_file = PlanFile.of(built.functions).encode()
-    if uses_cache:
-        cache.store(cache.Entry(key, built.bundle, plan_file))
-    return Compiled(built.bundle, plan_file, cap_bytes, lambda: built.functions)
+    return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)

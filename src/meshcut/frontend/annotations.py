@@ -89,6 +89,19 @@ def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
 
     `argument` is "in_shardings" or "out_shardings". None in place of a sharding leaves the choice to the compiler.
     """
+    specs = leaf_shardings(tree, shardings, argument)
+
+    def annotate(name: str, leaf: Any, spec: Any) -> AnnotatedLeaf:
+        if spec is None:
+            return AnnotatedLeaf(name, type_of(leaf), Spec.open(leaf.ndim))
+        origin = f"{argument}[{name}]" if name else argument
+        return AnnotatedLeaf(name, type_of(leaf), Spec.parse(spec, leaf.ndim, origin), origin)
+
+    return [annotate(name, leaf, spec) for (name, leaf), spec in zip(named_leaves(tree).items(), specs, strict=True)]
+
+
+def leaf_shardings(tree: Any, shardings: Any, argument: str) -> list[Any]:
+    """Expands a pytree prefix of `tree` into one sharding, or None, for each leaf."""
 
     def is_sharding(node: Any) -> bool:
         return node is None or isinstance(node, PartitionSpec | NamedSharding)
@@ -100,15 +113,7 @@ def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
         raise BadInput(
             f"{argument} does not match its arrays: {str(error)[:300]}\nGive one sharding, or None, for each."
         ) from None
-    specs = [sharding for sharding, subtree in zip(prefixes, subtrees, strict=True) for _ in jax.tree.leaves(subtree)]
-
-    def annotate(name: str, leaf: Any, spec: Any) -> AnnotatedLeaf:
-        if spec is None:
-            return AnnotatedLeaf(name, type_of(leaf), Spec.open(leaf.ndim))
-        origin = f"{argument}[{name}]" if name else argument
-        return AnnotatedLeaf(name, type_of(leaf), Spec.parse(spec, leaf.ndim, origin), origin)
-
-    return [annotate(name, leaf, spec) for (name, leaf), spec in zip(named_leaves(tree).items(), specs, strict=True)]
+    return [sharding for sharding, subtree in zip(prefixes, subtrees, strict=True) for _ in jax.tree.leaves(subtree)]
 
 
 def axes_named_by(job: Job) -> list[str]:

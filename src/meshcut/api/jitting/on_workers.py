@@ -1,15 +1,14 @@
-"""`meshcut.jit` runs a plain function, as opposed to a training job, on a mesh of worker processes."""
+"""Runs a plain function, as opposed to a training job, on a mesh of worker processes."""
 
 import weakref
-from collections.abc import Callable, Hashable, Mapping
-from typing import TYPE_CHECKING, Any, Self, Unpack
+from collections.abc import Callable, Hashable
+from typing import TYPE_CHECKING, Any, Self
 
 import jax
 import numpy as np
 
-from meshcut.api.arguments import axis_sizes
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.compiler import Options, compile_function
+from meshcut.compiler import compile_function
 from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
@@ -20,7 +19,7 @@ if TYPE_CHECKING:
 
 
 class PartitionedFunction:
-    """A function that `meshcut.jit` has wrapped. It is compiled once for each signature of its arguments.
+    """What `meshcut.jit` returns for a dict of axis sizes. It is compiled once for each signature of its arguments.
 
     Its workers start at the first call. They stay until `close`, the end of a `with` block, or garbage collection.
     """
@@ -31,9 +30,9 @@ class PartitionedFunction:
         mesh: dict[str, int],
         in_shardings: Any,
         out_shardings: Any,
-        options: Options,
+        options: PlanOptions,
     ):
-        self._function, self._mesh, self._options = function, mesh, options
+        self._function, self._mesh, self._options = function, mesh, compiler_options(options)
         self._shardings = (in_shardings, out_shardings)
         self._plans: dict[Hashable, Plan] = {}
         self._workers: LocalPool | None = None
@@ -85,23 +84,3 @@ def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:
     if shape.weak_type:
         return weakly_typed(data)
     return from_stored(data, ArrayType(shape.shape, shape.dtype))
-
-
-def jit(
-    function: Callable[..., Any],
-    mesh: Mapping[str, int] | jax.sharding.AbstractMesh,
-    in_shardings: Any = None,
-    out_shardings: Any = None,
-    **options: Unpack[PlanOptions],
-) -> PartitionedFunction:
-    """Like `jax.jit`, but partitions the function over a mesh of worker processes.
-
-    Args:
-        function: A function of pytrees of arrays, written for one device.
-        mesh: The axis sizes, such as `{"data": 4, "model": 2}`.
-        in_shardings: `PartitionSpec`s for the arguments, as a pytree prefix of their tuple, as for `jax.jit`. None in
-            place of a spec, or `PartitionSpec.UNCONSTRAINED` inside one, leaves the choice to Meshcut.
-        out_shardings: The same for the results.
-        options: The fields of `PlanOptions`, such as `memory="32GB"`.
-    """
-    return PartitionedFunction(function, axis_sizes(mesh), in_shardings, out_shardings, compiler_options(options))

@@ -1,0 +1,113 @@
+"""Relates the shardings of a caller's `jax.Array`s to the annotations of a traced function."""
+
+import math
+import warnings
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import jax
+from jax.sharding import NamedSharding, PartitionSpec
+
+from meshcut.errors import BadInput, IgnoredAnnotation
+from meshcut.frontend.annotations import AnnotatedLeaf, leaf_shardings
+from meshcut.frontend.function import TracedFunction
+from meshcut.ir import Spec
+from meshcut.sharding import Mesh
+
+
+def find_mesh(shardings: Any, leaves: Sequence[Any]) -> jax.sharding.Mesh:
+    """Returns the mesh for a call that was given none: that of its shardings, of `jax.set_mesh` or of its arguments."""
+    meshes = [
+        *(getattr(each, "mesh", None) for each in jax.tree.leaves(shardings)),
+        jax.sharding.get_mesh(),
+        *(getattr(getattr(leaf, "sharding", None), "mesh", None) for leaf in leaves),
+    ]
+    for mesh in meshes:
+        if isinstance(mesh, jax.sharding.Mesh) and not mesh.empty:
+            return mesh
+    raise BadInput("meshcut.jit has no mesh, and no argument is on one. Pass mesh=, or call it under jax.set_mesh.")
+
+
+def sharding_on(mesh: jax.sharding.Mesh | jax.sharding.AbstractMesh, leaf: Any) -> NamedSharding | None:
+    """Returns the sharding of an array or a `ShapeDtypeStruct`, if it names this mesh."""
+    sharding = getattr(leaf, "sharding", None)
+    if not isinstance(sharding, NamedSharding) or sharding.mesh.shape_tuple != mesh.shape_tuple:
+        return None
+    return NamedSharding(mesh, sharding.spec)
+
+
+def must_move(leaf: Any, wanted: NamedSharding) -> bool:
+    """Returns whether an argument is committed to another sharding. JAX itself places those that are not committed."""
+    sharding = getattr(leaf, "sharding", None)
+    if sharding is None or not getattr(leaf, "committed", True):
+        return False
+    if isinstance(getattr(sharding, "mesh", None), jax.sharding.AbstractMesh):
+        sharding = sharding_on(wanted.mesh, leaf) or wanted
+    return not sharding.is_equivalent_to(wanted, leaf.ndim)
+
+
+def spelled(tree: Any, shardings: Any, mesh: jax.sharding.Mesh) -> list[NamedSharding | None]:
+    """Returns, for each leaf, the sharding as the user wrote it, or None if they left any of it to the compiler."""
+    specs = [getattr(each, "spec", each) for each in leaf_shardings(tree, shardings, "the shardings")]
+    is_known = [spec is not None and PartitionSpec.UNCONSTRAINED not in tuple(spec) for spec in specs]
+    return [NamedSharding(mesh, spec) if known else None for spec, known in zip(specs, is_known, strict=True)]
+
+
+def following(function: TracedFunction, held: Sequence[NamedSharding | None]) -> TracedFunction:
+    """Annotates each argument that has no annotation with the sharding that it is held in, as `jax.jit` does."""
+
+    def annotate(leaf: AnnotatedLeaf, sharding: NamedSharding | None) -> AnnotatedLeaf:
+        if leaf.origin or sharding is None:
+            return leaf
+        origin = f"the sharding of argument {leaf.name}"
+        return leaf._replace(spec=Spec.parse(sharding, leaf.type.rank, origin), origin=origin)
+
+    return replace(function, inputs=list(map(annotate, function.inputs, held)))
+
+
+def dividing_evenly(function: TracedFunction, mesh: jax.sharding.Mesh) -> TracedFunction:
+    """Removes, with a warning, each axis that does not divide its dimension, since JAX has no such arrays.
+
+    Only the arguments and results are affected. Inside the function, the planner still splits arrays unevenly.
+    """
+    messages = []
+
+    def even(leaf: AnnotatedLeaf) -> AnnotatedLeaf:
+        leaf.constraint(Mesh.of(mesh.shape))  # This refuses an axis that the mesh lacks.
+        dims = zip(leaf.spec.dims, leaf.type.shape, strict=True)
+        spec = Spec(tuple(names and _dividing(names, size, mesh) for names, size in dims))
+        if spec != leaf.spec:
+            messages.append(
+                f"{leaf.origin} is {leaf.spec}, which does not divide {leaf.type} evenly on {Mesh.of(mesh.shape)}. "
+                f"A jax.Array cannot be held that way, so it is held as {spec}. To avoid that, pad the array."
+            )
+        return leaf._replace(spec=spec)
+
+    inputs, outputs = list(map(even, function.inputs)), list(map(even, function.outputs))
+    for message in messages:
+        warnings.warn(message, IgnoredAnnotation, stacklevel=1)
+    return replace(function, inputs=inputs, outputs=outputs, warnings=(*function.warnings, *messages))
+
+
+def _dividing(names: tuple[str, ...], size: int, mesh: jax.sharding.Mesh) -> tuple[str, ...]:
+    kept: tuple[str, ...] = ()
+    for name in names:
+        if size % math.prod(mesh.shape[each] for each in (*kept, name)) == 0:
+            kept += (name,)
+    return kept
+
+
+def constrained(tree: Any, shardings: Any, mesh: jax.sharding.Mesh | None) -> Any:
+    """Applies a pytree prefix of shardings as constraints, inside a function that is being traced."""
+
+    def constrain(leaf: Any, sharding: Any) -> Any:
+        if sharding is None:
+            return leaf
+        if isinstance(sharding, PartitionSpec) and mesh is not None:
+            sharding = NamedSharding(mesh, sharding)
+        is_explicit = isinstance(sharding, NamedSharding) and sharding.mesh.explicit_axes
+        return leaf if is_explicit else jax.lax.with_sharding_constraint(leaf, sharding)
+
+    leaves, structure = jax.tree.flatten(tree)
+    return jax.tree.unflatten(structure, map(constrain, leaves, leaf_shardings(tree, shardings, "the shardings")))

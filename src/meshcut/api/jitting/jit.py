@@ -1,0 +1,69 @@
+"""Defines `meshcut.jit`."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, Unpack
+
+import jax
+
+from meshcut.api.arguments import axis_sizes
+from meshcut.api.jitting.calls import Parameters
+from meshcut.api.jitting.on_devices import JitFunction
+from meshcut.api.jitting.on_workers import PartitionedFunction
+from meshcut.api.jitting.specialization import Definition
+from meshcut.api.plan_options import PlanOptions, option_fields
+from meshcut.errors import BadInput
+
+
+def jit(
+    function: Callable[..., Any] | None = None,
+    mesh: jax.sharding.Mesh | jax.sharding.AbstractMesh | Mapping[str, int] | None = None,
+    in_shardings: Any = None,
+    out_shardings: Any = None,
+    *,
+    static_argnums: int | Sequence[int] | None = None,
+    static_argnames: str | Iterable[str] | None = None,
+    donate_argnums: int | Sequence[int] | None = None,
+    donate_argnames: str | Iterable[str] | None = None,
+    keep_unused: bool = False,
+    inline: bool = False,
+    compiler_options: Mapping[str, Any] | None = None,
+    **options: Unpack[PlanOptions],
+) -> Any:
+    """Like `jax.jit`, but Meshcut partitions the function. docs/jit.md has examples.
+
+    Args:
+        function: A function of pytrees of arrays, written for one device. Without it, a decorator is returned.
+        mesh: A `jax.sharding.Mesh`, on whose devices the function then runs as it would under `jax.jit`. By default it
+            is the mesh of the shardings, of `jax.set_mesh` or of the arguments. With axis sizes instead, such as
+            `{"data": 4, "model": 2}`, the function runs on Meshcut's own worker processes.
+        in_shardings: `PartitionSpec`s or `NamedSharding`s, as a pytree prefix of the positional arguments that are not
+            static. Where there is None, an argument that is on the mesh keeps its sharding, and otherwise Meshcut
+            chooses. It also chooses for `PartitionSpec.UNCONSTRAINED`.
+        out_shardings: The same for the results. By default, a result that updates an argument is sharded like it.
+        static_argnums: As for `jax.jit`, and so are the next three. They need a `jax.sharding.Mesh`.
+        keep_unused: Accepted as for `jax.jit`, like `inline`. Neither has any effect.
+        compiler_options: Options for XLA, as for `jax.jit`.
+        options: The fields of `PlanOptions`, such as `memory="32GB"`.
+    """
+    option_fields(options)  # A misspelt option is reported here, and not at the first call.
+    marked = (static_argnums, static_argnames, donate_argnums, donate_argnames)
+
+    def wrap(function: Callable[..., Any]) -> JitFunction | PartitionedFunction:
+        if not callable(function):
+            raise BadInput(
+                f"meshcut.jit got a {type(function).__name__}. As a decorator, write @meshcut.jit(mesh=...)."
+            )
+        if mesh is None or isinstance(mesh, jax.sharding.Mesh):
+            parameters = Parameters.of(function, *marked)
+            xla_options = dict(compiler_options or {})
+            return JitFunction(
+                Definition(function, parameters, mesh, in_shardings, out_shardings, options, xla_options)
+            )
+        if compiler_options or any(each is not None for each in marked):
+            raise BadInput(
+                "Static arguments, donation and compiler_options need a jax.sharding.Mesh of devices, and this mesh "
+                "has only axis sizes. Pass a Mesh, or leave them out."
+            )
+        return PartitionedFunction(function, axis_sizes(mesh), in_shardings, out_shardings, options)
+
+    return wrap if function is None else wrap(function)

@@ -1,0 +1,148 @@
+"""Compiles a function under `meshcut.jit` for one signature of its arguments, on the devices of a `jax.sharding.Mesh`.
+
+The steps are: trace the function, settle the shardings of its arguments and results (`boundary`), tie each fed-back
+result to its argument (frontend/feedback.py), and run the compiler's search with a backend that compiles in this
+process (backends/xla/in_process.py).
+"""
+
+import hashlib
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import jax
+from jax.sharding import use_abstract_mesh
+
+import meshcut
+from meshcut import jax_compat
+from meshcut.api.jitting import boundary
+from meshcut.api.jitting.calls import Call, Parameters
+from meshcut.api.plan_options import PlanOptions, compiler_options
+from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded
+from meshcut.compiler import compile_for_jax_arrays
+from meshcut.frontend.feedback import with_state_first
+from meshcut.frontend.jaxprs import shape_of
+from meshcut.frontend.trace import trace_function
+from meshcut.report.plan import Plan
+from meshcut.sharding import Mesh
+
+
+@dataclass(frozen=True)
+class Definition:
+    """What the user gave to `meshcut.jit`."""
+
+    function: Callable[..., Any]
+    parameters: Parameters
+    mesh: jax.sharding.Mesh | None
+    in_shardings: Any
+    out_shardings: Any
+    options: PlanOptions
+    xla_options: Mapping[str, Any]
+
+    @property
+    def name(self) -> str:
+        return getattr(self.function, "__name__", "function")
+
+
+class Specialization:
+    """The function for one signature. It is traced at once, and planned and compiled when that is first needed."""
+
+    def __init__(self, definition: Definition, call: Call, mesh: jax.sharding.Mesh) -> None:
+        self.mesh, self._name = mesh, definition.name
+        self.is_agreed = False
+        """Whether all the processes of the mesh are known to have the same plan."""
+        self._options = compiler_options(definition.options)
+        self._xla_options = definition.xla_options
+        shapes = jax.tree.map(shape_of, call.arguments)
+        in_shardings = call.shardings_of_arguments(definition.in_shardings)
+        with _mesh_in_context({} if jax.sharding.get_abstract_mesh().empty else mesh.shape):
+            traced = trace_function(
+                call.bind(definition.function),
+                shapes,
+                mesh.shape,
+                in_shardings,
+                definition.out_shardings,
+                self._options.ignore_constraints,
+            )
+        self._follows_argument = [not leaf.origin for leaf in traced.inputs]
+        """For each leaf, whether `in_shardings` is silent about it."""
+        held = [boundary.sharding_on(mesh, leaf) for leaf in call.leaves]
+        traced = boundary.dividing_evenly(boundary.following(traced, held), mesh)
+        given = boundary.spelled(shapes, in_shardings, mesh)
+        arguments = [each or other for each, other in zip(given, held, strict=True)]
+        results = boundary.spelled(traced.result_shapes, definition.out_shardings, mesh)
+        self._traced, input_order, output_order = with_state_first(traced, shapes, call.donated)
+        for argument, result in zip(input_order[: self._traced.carried], output_order, strict=False):
+            results[result] = results[result] or arguments[argument]
+        self._convention = CallingConvention(
+            jax.tree.leaves(shapes),
+            jax.tree.leaves(traced.result_shapes),
+            arguments,
+            results,
+            input_order,
+            output_order,
+            call.donated,
+            jax.tree.structure(traced.result_shapes),
+            definition.name,
+        )
+
+    @property
+    def plan(self) -> Plan:
+        return self._built[0]
+
+    @property
+    def loaded(self) -> Loaded:
+        return self._built[1]
+
+    @cached_property
+    def _built(self) -> tuple[Plan, Loaded]:
+        backend = InProcessBackend(self.mesh, self._convention, self._xla_options)
+        with _mesh_in_context({}):
+            compiled = compile_for_jax_arrays(self._traced, Mesh.of(self.mesh.shape), self._options, backend)
+        return Plan(compiled, self._name), backend.loaded[compiled.bundle.functions["call"].code]
+
+    def describe(self) -> str:
+        """Returns a line that is the same in two processes only if they are about to plan the same thing."""
+        traced, devices = self._traced, [device.id for device in self.mesh.devices.flat]
+        shardings = [leaf.spec for leaf in (*traced.inputs, *traced.outputs)]
+        options = self._options, sorted(self._xla_options.items())
+        return (
+            f"{self._name} with program {_short(traced.fingerprint)}, shardings {_short(shardings)}, options "
+            f"{_short(options)}, mesh {Mesh.of(self.mesh.shape)} of devices {_short(devices)}, "
+            f"Meshcut {meshcut.__version__}, JAX {jax.__version__}"
+        )
+
+    def misplaced(self, leaves: Sequence[Any]) -> list[int]:
+        """Returns the positions of the arrays that are committed to other shardings than the executable takes."""
+        wanted = self.loaded.in_shardings
+        return [position for position, leaf in enumerate(leaves) if boundary.must_move(leaf, wanted[position])]
+
+    def serves(self, leaves: Sequence[Any]) -> bool:
+        """Returns whether the plan keeps the sharding of each argument that is on the mesh and has no other given."""
+        return not any(
+            self._follows_argument[position] and boundary.sharding_on(self.mesh, leaves[position])
+            for position in self.misplaced(leaves)
+        )
+
+    def run(self, leaves: Sequence[Any]) -> tuple[Any, Any]:
+        """Runs the executable, and returns what `jax_compat.dispatcher` expects."""
+        if not (misplaced := self.misplaced(leaves)):
+            return jax_compat.call_for_shortcut(self.loaded.compiled, leaves)
+        moved = list(leaves)
+        for position in misplaced:
+            moved[position] = jax.device_put(leaves[position], self.loaded.in_shardings[position])
+        return self.loaded.compiled(*moved), None
+
+
+@contextmanager
+def _mesh_in_context(sizes: Mapping[str, int]) -> Iterator[None]:
+    """Replaces the mesh of `jax.set_mesh` by one whose axes are left to the compiler, or by none."""
+    # JAX lets a mesh replace only one of the same size, or none.
+    with use_abstract_mesh(jax_compat.abstract_mesh({})), use_abstract_mesh(jax_compat.abstract_mesh(sizes)):
+        yield
+
+
+def _short(value: object) -> str:
+    return hashlib.sha256(repr(value).encode()).hexdigest()[:10]

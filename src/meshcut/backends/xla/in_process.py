@@ -1,0 +1,168 @@
+"""Compiles a per-device program for devices that this process already has, as a function of whole `jax.Array`s.
+
+The executable that is measured against the memory cap is the very one that runs, so the bound comes from the devices'
+own compiler, whatever they are.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any, cast
+
+import jax
+import numpy as np
+from jax.extend.core.primitives import convert_element_type_p
+from jax.extend.mlir import ir
+from jax.sharding import NamedSharding, PartitionSpec
+
+from meshcut.backends import lowering
+from meshcut.backends.assumptions import expect
+from meshcut.backends.executable import Executable, Leaf
+from meshcut.backends.interface import DeviceFunction, MemoryBounds, Numerics
+from meshcut.backends.xla import axes
+from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.backends.xla.virtual import KEEPS_NANS
+from meshcut.errors import BadInput
+from meshcut.ir import ArrayType, Spec
+from meshcut.ir.keys import from_stored, to_stored
+from meshcut.sharding import Mesh
+from meshcut.target import Target
+
+
+@dataclass(frozen=True)
+class CallingConvention:
+    """Relates a program's inputs and outputs to the leaves that the caller passes and gets back."""
+
+    arguments: Sequence[jax.ShapeDtypeStruct]
+    """The arguments' leaves, in the caller's order."""
+    results: Sequence[jax.ShapeDtypeStruct]
+    in_spellings: Sequence[NamedSharding | None]
+    """How the caller wrote each argument's sharding. If the plan's is equivalent, this one is used."""
+    out_spellings: Sequence[NamedSharding | None]
+    input_order: Sequence[int]
+    """For each of the program's inputs, its position in `arguments`."""
+    output_order: Sequence[int]
+    donated: Collection[int]
+    """Positions in `arguments`."""
+    structure: Any
+    """The pytree structure of the results."""
+    name: str
+
+
+@dataclass(frozen=True)
+class Loaded:
+    """An executable on the mesh's devices, which takes the leaves of the arguments."""
+
+    lowered: jax.stages.Lowered
+    compiled: jax.stages.Compiled
+    in_shardings: list[NamedSharding]
+    out_shardings: list[NamedSharding]
+
+
+@dataclass
+class InProcessBackend:
+    """Builds programs for the compiler's search, and keeps them loaded."""
+
+    mesh: jax.sharding.Mesh
+    convention: CallingConvention
+    compiler_options: Mapping[str, Any]
+    loaded: dict[bytes, Loaded] = field(default_factory=dict)
+    """Each build, by its `Executable.code`. That is only a number here, since the code need not travel."""
+
+    def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        """Compiles the function at once, with the devices' own client."""
+        convention, platform_name = self.convention, platform_of(self.mesh)
+        in_shardings = self._shardings(function.inputs, convention.in_spellings, convention.input_order)
+        out_shardings = self._shardings(function.outputs, convention.out_spellings, convention.output_order)
+        whole = self._on_whole_arrays(function, platform_name)
+        jitted = jax.jit(
+            whole,
+            in_shardings=in_shardings,
+            out_shardings=convention.structure.unflatten(out_shardings),
+            donate_argnums=tuple(convention.donated),
+            keep_unused=True,
+        )
+        lowered = jitted.lower(*convention.arguments)
+        lowering.keep_slices_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
+        compiled = lowered.compile({**(KEEPS_NANS if platform_name == "cpu" else {}), **self.compiler_options})
+        code = str(len(self.loaded)).encode()
+        self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
+        built: Future[Executable] = Future()
+        built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), _peak(compiled)))
+        return built
+
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
+        """Bounds what one call holds on a device. The process is the caller's, so nothing is known of the rest."""
+        peak_bytes = max(each.peak_bytes for each in functions.values()) + held_bytes
+        return MemoryBounds(peak_bytes, peak_bytes, 0)
+
+    def _on_whole_arrays(self, function: DeviceFunction, platform_name: str) -> Callable[..., Any]:
+        convention = self.convention
+        on_blocks = function.trace(ShardMapCollectives(function.mesh, platform_name))
+        mapped = jax.shard_map(
+            lambda *blocks: tuple(on_blocks(*blocks)[: len(function.outputs)]),
+            mesh=axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh,
+            in_specs=tuple(map(_by_sub_axes, function.inputs)),
+            out_specs=tuple(map(_by_sub_axes, function.outputs)),
+            check_vma=False,
+        )
+
+        def whole(*arguments: jax.Array) -> Any:
+            outputs = mapped(*(to_stored(arguments[position]) for position in convention.input_order))
+            results = map(_typed, _in_order(outputs, convention.output_order), convention.results)
+            return convention.structure.unflatten(results)
+
+        whole.__name__ = convention.name  # Profiles and XLA's dumps show this name.
+        return whole
+
+    def _shardings(
+        self, leaves: Sequence[Leaf], spellings: Sequence[NamedSharding | None], order: Sequence[int]
+    ) -> list[NamedSharding]:
+        """Returns the leaves' shardings on the caller's mesh, in the caller's order and if possible their spelling."""
+        shardings = []
+        for leaf, spelling in zip(_in_order(leaves, order), spellings, strict=True):
+            planned = NamedSharding(self.mesh, _by_axes(leaf, Mesh.of(self.mesh.shape)))
+            shardings.append(spelling if spelling and spelling.is_equivalent_to(planned, len(leaf.shape)) else planned)
+        return shardings
+
+
+def platform_of(mesh: jax.sharding.Mesh) -> str:
+    """Returns "cpu", "cuda" or "tpu"."""
+    name = mesh.devices.flat[0].platform
+    return "cuda" if name == "gpu" else name
+
+
+def _by_sub_axes(leaf: Leaf) -> PartitionSpec:
+    return PartitionSpec(*(axes.names(sub_axes) or None for sub_axes in leaf.sharding.dims))
+
+
+def _by_axes(leaf: Leaf, mesh: Mesh) -> PartitionSpec:
+    """Names a leaf's sharding by whole axes. Only a plan from a file can have one that has no such name."""
+    entries = [tuple(dict.fromkeys(sub_axis.axis for sub_axis in sub_axes)) for sub_axes in leaf.sharding.dims]
+    if Spec(tuple(entries)).resolve(mesh, leaf.name) != leaf.sharding.dims or not leaf.sharding.is_even(leaf.shape):
+        raise BadInput(
+            f'The stored plan shards "{leaf.name}" as {leaf.sharding.describe(leaf.shape)}, which a jax.Array cannot '
+            "be. Plan afresh, on this jax.sharding.Mesh."
+        )
+    while entries and not entries[-1]:
+        entries.pop()
+    return PartitionSpec(*(names or None for names in entries))
+
+
+def _in_order(items: Sequence[Any], positions: Sequence[int]) -> list[Any]:
+    by_position = dict(zip(positions, items, strict=True))
+    return [by_position[position] for position in range(len(positions))]
+
+
+def _typed(data: jax.Array, result: jax.ShapeDtypeStruct) -> jax.Array:
+    """Gives a result its type: it may be a key, or be weakly typed, as a Python number is."""
+    if isinstance(result.dtype, np.dtype):
+        return convert_element_type_p.bind(data, new_dtype=result.dtype, weak_type=result.weak_type, sharding=None)
+    return from_stored(data, ArrayType(result.shape, result.dtype))
+
+
+def _peak(compiled: jax.stages.Compiled) -> int:
+    memory: Any = compiled.memory_analysis()
+    expect(memory is not None, "the devices' compiler reports an executable's memory")
+    arrays = memory.argument_size_in_bytes + memory.output_size_in_bytes - memory.alias_size_in_bytes
+    return int(arrays + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes)

@@ -1,0 +1,273 @@
+"""`meshcut.jit` on a `jax.sharding.Mesh`, where it stands in for `jax.jit`."""
+
+import functools
+import os
+import sys
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import psutil
+import pytest
+from jax.sharding import AxisType, Mesh, NamedSharding
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+
+RNG = np.random.default_rng(0)
+SPLIT_EVERYTHING = meshcut.Target(flops_per_s=1e4)
+
+
+def make_mesh(axis_type=AxisType.Auto, **sizes):
+    """The devices are not in their natural order, as they often are not on real hardware."""
+    sizes = sizes or {"data": 4, "model": 2}
+    devices = np.reshape(jax.devices()[: np.prod(list(sizes.values()))][::-1], list(sizes.values()))
+    return Mesh(devices, tuple(sizes), axis_types=(axis_type,) * len(sizes))
+
+
+MESH = make_mesh()
+
+
+def floats(*shape):
+    return RNG.standard_normal(shape, np.float32)
+
+
+def put(array, *spec, mesh=MESH):
+    return jax.device_put(array, NamedSharding(mesh, P(*spec)))
+
+
+def assert_close(got, wanted):
+    jax.tree.map(functools.partial(np.testing.assert_allclose, rtol=2e-4, atol=2e-5), got, wanted)
+
+
+def make_params():
+    return {"up": floats(16, 32) / 4, "down": floats(32, 16) / 6}
+
+
+def step(params, x):
+    loss, grads = jax.value_and_grad(lambda p: jnp.mean((jnp.tanh(x @ p["up"]) @ p["down"] - x) ** 2))(params)
+    return loss, jax.tree.map(lambda p, g: p - 0.1 * g, params, grads)
+
+
+def counting_traces(function):
+    @functools.wraps(function)
+    def counted(*args, **kwargs):
+        counted.traces += 1
+        return function(*args, **kwargs)
+
+    counted.traces = 0
+    return counted
+
+
+@pytest.mark.parametrize("axis_type", [AxisType.Auto, AxisType.Explicit])
+@pytest.mark.parametrize("in_context", [False, True])
+def test_it_trains_as_one_device_does_in_the_given_shardings_and_starts_no_process(axis_type, in_context):
+    mesh = make_mesh(axis_type)
+    shardings = {"up": NamedSharding(mesh, P(None, "model")), "down": NamedSharding(mesh, P("model", None))}
+    wanted, x = make_params(), floats(8, 16)
+    params, children = jax.device_put(wanted, shardings), psutil.Process(os.getpid()).children()
+    train = meshcut.jit(step, mesh, (shardings, P("data")), donate_argnums=0)
+    for _ in range(3):
+        old = params
+        with jax.set_mesh(mesh if in_context else None):
+            loss, params = train(params, put(x, "data", mesh=mesh))
+        wanted_loss, wanted = step(wanted, x)
+        assert_close((loss, params), (wanted_loss, wanted))
+        assert {name: leaf.sharding for name, leaf in params.items()} == shardings
+        assert all(leaf.is_deleted() for leaf in old.values())
+    assert set(psutil.Process(os.getpid()).children()) <= set(children)
+
+
+@pytest.mark.parametrize("donated", [(), (0,)])
+def test_state_that_starts_on_the_host_is_planned_once_and_keeps_its_shardings(donated):
+    counted = counting_traces(step)
+    train = meshcut.jit(counted, MESH, donate_argnums=donated, target=SPLIT_EVERYTHING)
+    _, first = train(make_params(), floats(8, 16))
+    shardings = jax.tree.map(lambda leaf: leaf.sharding, first)
+    _, second = train(first, floats(8, 16))
+    assert jax.tree.map(lambda leaf: leaf.sharding, second) == shardings
+    assert all(sharding.mesh == MESH and not sharding.is_fully_replicated for sharding in shardings.values())
+    assert counted.traces == 1
+
+
+def test_results_follow_their_own_arguments_even_if_they_come_back_in_another_order():
+    def update(params, momentum):
+        momentum = jax.tree.map(lambda m, p: 0.9 * m + jnp.sin(p.T @ p), momentum, params)
+        return momentum, jax.tree.map(lambda p, m: p - m @ m, params, momentum)
+
+    params, momentum = {"w": put(floats(8, 8))}, {"w": put(floats(8, 8), "data", "model")}
+    new_momentum, new_params = meshcut.jit(update)(params, momentum)
+    assert (new_params["w"].sharding.spec, new_momentum["w"].sharding.spec) == (P(), P("data", "model"))
+
+
+def test_a_product_that_happens_to_have_an_operands_shape_is_not_moved_to_match_it():
+    x, w = put(floats(512, 512), "data"), put(floats(512, 512), None, "model")
+    product = meshcut.jit(jnp.matmul, MESH)
+    assert product.plan(x, w).sent_bytes == 0
+    assert product(x, w).sharding.spec == P("data", "model")
+
+
+def test_static_and_keyword_arguments_and_the_decorator():
+    @meshcut.jit(mesh=MESH, in_shardings=P("data"), static_argnames="power", donate_argnames="total")
+    @counting_traces
+    def accumulate(x, power, *, total, scale=1.0):
+        """Adds up powers."""
+        return total + scale * (x**power).sum(0) if power else total
+
+    x = floats(8, 4)
+    for power in (2, 3, 0, 2):
+        for by_name in (False, True, True):
+            total = put(np.ones(4, np.float32), "model")
+            got = accumulate(x, power=power, total=total, scale=2.0) if by_name else accumulate(x, power, total=total)
+            assert_close(got, 1 + (1 + by_name) * (x**power).sum(0) * bool(power))
+            assert total.is_deleted()
+    assert (accumulate.__name__, accumulate.__doc__) == ("accumulate", "Adds up powers.")
+    assert accumulate.__wrapped__.traces == 6
+
+
+def test_it_can_wrap_a_method():
+    class Model:
+        scale = 3
+
+        @functools.partial(meshcut.jit, mesh=MESH, static_argnums=0)
+        def apply(self, x):
+            return self.scale * x
+
+    assert_close(Model().apply(np.arange(8.0)), 3 * np.arange(8.0))
+
+
+def test_a_call_that_has_been_seen_runs_no_python_of_meshcut_or_jax():
+    def noisy(params, key, x, scale):
+        return step(params, scale * x + jax.random.normal(key, x.shape))
+
+    train = meshcut.jit(noisy, MESH)
+    calls = [
+        (
+            jax.device_put(make_params(), put(0).sharding),
+            put(jax.random.key(0)),
+            put(floats(rows, 16), "data"),
+            put(2.0),
+        )
+        for rows in (8, 16)
+    ]
+    firsts = [train(*arguments) for arguments in calls]
+    entered = []
+    sys.setprofile(lambda frame, event, _: event == "call" and entered.append(frame.f_code.co_name))
+    try:
+        seconds = train(*calls[0]), train(*calls[1])
+    finally:
+        sys.setprofile(None)
+    assert not {"cache_miss", "_on_miss"} & set(entered)
+    assert_close(list(seconds), firsts)
+
+
+def test_other_shardings_get_another_plan_unless_they_were_given():
+    x, counted = floats(8, 8), counting_traces(lambda x: jnp.cumsum(x, 0))
+    follows = meshcut.jit(counted, MESH)
+    for spec in [("data",), (None, "data"), ("data",)]:
+        assert_close(follows(put(x, *spec)), np.cumsum(x, 0))
+    assert counted.traces == 2
+    fixed = meshcut.jit(counted, MESH, P("model"), P("model"))
+    for argument in (put(x, "data"), put(x, "data"), jax.device_put(x, jax.devices()[9]), x):
+        assert_close(fixed(argument), np.cumsum(x, 0))
+    assert counted.traces == 3
+
+
+def test_keys_and_weak_types_survive():
+    def function(key, count):
+        key, noise = jax.random.split(key)
+        return key, count + 1, jax.random.bits(noise, (8, 4))
+
+    partitioned = meshcut.jit(function, MESH, out_shardings=(None, None, P("data", "model")))
+    got = wanted = (jax.random.key(1), 0, None)
+    for _ in range(3):
+        got, wanted = partitioned(*got[:2]), jax.jit(function)(*wanted[:2])
+        assert (got[0].dtype, got[1].weak_type, int(got[1])) == (wanted[0].dtype, True, int(wanted[1]))
+        np.testing.assert_array_equal(got[2], wanted[2])
+
+
+def test_shapes_that_do_not_divide_are_held_in_the_axes_that_do():
+    x, w = floats(10, 7), floats(7, 6)
+    product = meshcut.jit(jnp.matmul, MESH, (P(("data", "model")), None), P("data", "model"), target=SPLIT_EVERYTHING)
+    with pytest.warns(meshcut.IgnoredAnnotation, match="does not divide"):
+        got = product(x, w)
+    assert_close(got, x @ w)
+    assert got.sharding.spec == P(None, "model")
+
+
+def test_lower_compile_and_plan_share_one_executable():
+    counted = counting_traces(lambda params, x, times: (times * step(params, x)[0], step(params, x)[1]))
+    train = meshcut.jit(counted, MESH, static_argnums=2)
+    params, x = make_params(), put(floats(8, 16), "data")
+    lowered = train.lower(params, jax.ShapeDtypeStruct(x.shape, x.dtype, sharding=x.sharding), 2)
+    compiled = lowered.compile()
+    assert "stablehlo.dot_general" in lowered.as_text()
+    assert compiled.input_shardings[0][1] == x.sharding
+    assert compiled.memory_analysis().temp_size_in_bytes < compiled.plan.peak_bytes
+    assert train.plan(params, x, 2) is lowered.plan
+    for _ in range(2):
+        assert_close(compiled(params, x), train(params, x, 2))
+    assert counted.traces == 1
+    with pytest.raises(TypeError):
+        compiled(params, put(floats(16, 16), "data"))
+
+
+def deep_gradient(weights, x):
+    def loss(weights):
+        return jax.lax.scan(lambda h, w: (jnp.sin(jnp.tanh(h @ w) @ w.T) + h, None), x, weights)[0].mean()
+
+    return jax.grad(loss)(weights)
+
+
+def test_a_memory_cap_is_met_by_rewriting_or_the_function_is_refused():
+    weights, x = floats(16, 8, 64) / 8, put(floats(4096, 8), ("data", "model"))
+    cap = meshcut.jit(deep_gradient, MESH).plan(weights, x).peak_bytes // 2
+    capped = meshcut.jit(deep_gradient, MESH, memory=cap)
+    memory = capped.lower(weights, x).compile().memory_analysis()
+    assert capped.plan(weights, x).compiled.bundle.rewrites
+    assert memory.temp_size_in_bytes + memory.argument_size_in_bytes + memory.output_size_in_bytes <= cap
+    assert_close(capped(weights, x), deep_gradient(weights, np.asarray(x)))
+    with pytest.raises(meshcut.DoesNotFit):
+        meshcut.jit(deep_gradient, MESH, memory=cap, as_written=True)(weights, x)
+
+
+def test_under_a_transformation_it_is_part_of_the_outer_function():
+    inner = meshcut.jit(lambda w, x: jnp.sin(x @ w).sum(), MESH, (None, P("data")))
+    w, x = floats(4, 4), floats(8, 4)
+    wanted = jax.grad(lambda w: jnp.sin(x @ w).sum())(w)
+    inner(w, x)
+    assert_close(jax.grad(inner)(w, x), wanted)
+    assert_close(jax.jit(jax.grad(inner))(w, x), wanted)
+    assert_close(meshcut.jit(jax.grad(inner), MESH)(w, x), wanted)
+    with jax.disable_jit():
+        assert_close(inner(w, x), np.sin(x @ w).sum())
+
+
+def test_an_index_out_of_range_is_clamped_in_a_slice_of_a_slice():
+    def function(x, outer, inner):
+        return jax.lax.dynamic_slice(jax.lax.dynamic_slice(x, (outer,), (4,)), (inner,), (2,))
+
+    np.testing.assert_array_equal(meshcut.jit(function, MESH)(np.arange(16), 1, 9), [3, 4])
+
+
+def test_a_saved_plan_is_replayed(tmp_path):
+    params, x = make_params(), floats(8, 16)
+    plan = meshcut.jit(step, MESH, target=SPLIT_EVERYTHING).plan(params, x)
+    plan.save(tmp_path / "plan")
+    replayed = meshcut.jit(step, MESH, replay=(tmp_path / "plan").read_bytes())
+    assert replayed.plan(params, x).plan_hash == plan.plan_hash
+    assert_close(replayed(params, x), step(params, x))
+
+
+@pytest.mark.parametrize(
+    ("call", "message"),
+    [
+        (lambda: meshcut.jit(jnp.sin)(1.0), "no mesh"),
+        (lambda: meshcut.jit(jnp.sin, MESH, P("expert"))(floats(8)), 'names axis "expert"'),
+        (lambda: meshcut.jit(jnp.sin, {"data": 2}, donate_argnums=0), "need a jax.sharding.Mesh"),
+        (lambda: meshcut.jit(jnp.sin, MESH, memroy="1GB"), "no option `memroy`"),
+    ],
+)
+def test_mistakes_are_explained(call, message):
+    with pytest.raises(meshcut.BadInput, match=message):
+        call()
