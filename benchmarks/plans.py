@@ -71,6 +71,7 @@ def measure(command: list[str]) -> dict:
             output = process.stdout.read()
             _, status, usage = os.wait4(process.pid, 0)
         cost = {"wall_s": time.perf_counter() - start, "resident_bytes": usage.ru_maxrss * 1024}
+        cost["cpu_s"] = usage.ru_utime + usage.ru_stime
     if code := os.waitstatus_to_exitcode(status):
         return {"fits": False, "exit_code": code} | cost
     return runs.last_json_line(output) | cost

@@ -8,7 +8,6 @@ import jax.numpy as jnp
 import numpy as np
 import optax
 import pytest
-from flax import nnx
 from jax import lax
 from jax.sharding import AxisType, Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
@@ -18,7 +17,9 @@ from meshcut.api.plan_options import compiler_options
 from meshcut.compiler import compile_job
 from meshcut.frontend.trace import trace_job
 from meshcut.ir import Constrain
+from tests.support.jax_versions import why_no_nnx
 
+NEEDS_NNX = pytest.mark.skipif(bool(why_no_nnx()), reason=why_no_nnx() or "")
 MESH = {"data": 4, "model": 2}
 ONE_DEVICE = Mesh(np.reshape(jax.devices()[:1], (1, 1)), ("data", "tensor"))
 EXPLICIT = Mesh(ONE_DEVICE.devices, ONE_DEVICE.axis_names, axis_types=(AxisType.Explicit,) * 2)
@@ -87,6 +88,8 @@ def linen_params(key):
 
 
 def nnx_params(key):
+    from flax import nnx
+
     def layer(names):
         init = nnx.with_partitioning(nnx.initializers.ones, names, eager_sharding=False)
         return nnx.Linear(8, 8, use_bias=False, kernel_init=init, rngs=nnx.Rngs(key))
@@ -102,7 +105,7 @@ def state_specs(init_params, ignore_constraints=False, **fields):
     return [leaf.spec.dims for leaf in trace_job(job, ignore_constraints)["init"].outputs]
 
 
-@pytest.mark.parametrize("init_params", [linen_params, nnx_params])
+@pytest.mark.parametrize("init_params", [linen_params, pytest.param(nnx_params, marks=NEEDS_NNX)])
 def test_flax_metadata_annotates_parameters_and_their_momentum(init_params):
     rules = [("mlp", ("model", "absent")), ("embed", "model"), ("embed", "data")]
     expected = [(("data",), ("model",)), (("model",), None), (None, None)]

@@ -1,5 +1,6 @@
 """Pallas kernels and `custom_partitioning` functions are split only where that gives one device's answer."""
 
+import contextlib
 from functools import partial
 
 import jax
@@ -9,7 +10,6 @@ import pytest
 from jax.experimental import pallas as pl
 from jax.experimental.custom_partitioning import custom_partitioning
 from jax.experimental.pallas import tpu as pltpu
-from jax.experimental.pallas.ops.gpu.attention import BlockSizes, mha
 from jax.experimental.pallas.ops.tpu import megablox
 from jax.experimental.pallas.ops.tpu import splash_attention as splash
 from jax.sharding import Mesh
@@ -137,11 +137,6 @@ CASES = {
     "start at one": (partial(matmul, start=1.0), MATRICES, [[6, 6]]),
     "activation": (partial(matmul, finish=jnp.tanh), MATRICES, [[6, 6]]),
     "split and summed outputs": (rows_and_their_sum, [normal(12, 4)], [[6]]),
-    "flash": (
-        gradients(partial(mha, segment_ids=None, causal=True, block_sizes=BlockSizes(*[16] * 6))),
-        [normal(5, 32, 3, 16) * scale for scale in (1, 0.5, -1)],
-        [[3, 5], [2, 3, 5], [3, 5]],
-    ),
     "splash": (
         gradients(in_shard_map(splash_attention)),
         [normal(3, 2, 256, 128) * scale for scale in (0.1, 0.2, -1)],
@@ -154,6 +149,14 @@ CASES = {
     ),
     "custom_partitioning": (declared, [normal(6, 2, 4)], [[2, 6]]),
 }
+with contextlib.suppress(ImportError):  # JAX 0.12 has removed it.
+    from jax.experimental.pallas.ops.gpu.attention import BlockSizes, mha
+
+    CASES["flash"] = (
+        gradients(partial(mha, segment_ids=None, causal=True, block_sizes=BlockSizes(*[16] * 6))),
+        [normal(5, 32, 3, 16) * scale for scale in (1, 0.5, -1)],
+        [[3, 5], [2, 3, 5], [3, 5]],
+    )
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -16,7 +16,7 @@ from meshcut.ir.graph import Phase, Source, installed_path
 
 FRAMEWORKS = frozenset(
     {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
-    | {"flax", "haiku", "equinox", "haliax", "keras"}
+    | {"flax", "haiku", "equinox", "haliax", "keras", "qwix", "aqt"}
     | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
 )
 """Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
