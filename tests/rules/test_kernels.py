@@ -21,6 +21,7 @@ from meshcut.frontend.trace import trace_function
 from tests.support import partitioned
 
 MESH = {"a": 3, "b": 2}
+KERNELS = ("pallas_call", "custom_partitioning")
 ONE_DEVICE = Mesh(jax.devices()[:1], ["x"])
 
 
@@ -163,12 +164,15 @@ with contextlib.suppress(ImportError):  # JAX 0.12 has removed it.
 def test_a_kernel_gives_one_devices_answer_however_it_is_split(name):
     function, arguments, factor_sizes = CASES[name]
     problem = partitioned.problem_of(function, arguments, MESH)
-    rules = [node.rule for node in problem.nodes if node.op and node.op.name in ("pallas_call", "custom_partitioning")]
+    rules = [node.rule for node in problem.nodes if node.op and node.op.name in KERNELS]
     assert rules and all(rule.factors for rule in rules)
     assert factor_sizes in (None, [sorted(factor.size for factor in rule.factors) for rule in rules])
     expected = jax.tree.leaves(jax.jit(for_one_cpu(function))(*arguments))
-    for seed in range(2 if len(rules) > 1 else 4):
-        results = partitioned.run_poisoned(partitioned.forced_program(problem, seed), arguments)
+    programs = [partitioned.one_factor_program(problem, KERNELS, n) for n in range(max(len(r.factors) for r in rules))]
+    if len(rules) == 1:  # Random strategies split several factors at once, but are slow to compile for a long program.
+        programs += [partitioned.forced_program(problem, seed) for seed in range(2)]
+    for program in programs:
+        results = partitioned.run_poisoned(program, arguments)
         for result, wanted in zip(results, expected, strict=True):
             np.testing.assert_allclose(result, wanted, rtol=1e-4, atol=1e-4, equal_nan=False)
 
@@ -184,6 +188,19 @@ def test_a_kernel_that_carries_state_is_flagged_when_small_and_refused_when_larg
     assert result.passed and "will be refused" in str(result) and "test_kernels.py:" in result.warnings[0]
     with pytest.raises(meshcut.BadInput, match="no grid axis whose steps are independent"):
         meshcut.plan(job(1 << 16))
+
+
+@pytest.mark.parametrize("kernel", [double, add_position])
+def test_microbatches_keep_a_kernels_program_ids(kernel):
+    def step(weights, x):
+        row = pl.BlockSpec((None, 4), lambda i: (i, 0))
+        call = pl.pallas_call(
+            kernel, jax.ShapeDtypeStruct(x.shape, x.dtype), grid=len(x), in_specs=[row], out_specs=row
+        )
+        return weights - 0.1 * jax.grad(lambda w: jnp.sum(jnp.tanh(x @ w) * call(x)))(weights), {}
+
+    job = meshcut.Job({"a": 2}, lambda key: jnp.eye(4), lambda step: normal(12, 4), step, {}, {"": P("a")})
+    assert meshcut.check(job, virtual=True, microbatches=2).passed
 
 
 def test_kernels_that_differ_only_in_an_index_map_are_different_programs():

@@ -26,6 +26,7 @@ from meshcut.planner import Boundary, Constraint, Problem
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.propagation import propagate
 from meshcut.planner.solver import Solver
+from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy, decomposition_for
 from meshcut.sharding import Mesh
 from meshcut.spmd import Program
@@ -76,6 +77,18 @@ def problem_of(
 
 def forced_program(problem: Problem, seed: int, target: Target = Target(), overlaps: bool = False) -> Program:
     return _program(problem, problem.random_strategies(random.Random(seed)), target, overlaps)
+
+
+def one_factor_program(problem: Problem, names: Sequence[str], factor: int) -> Program:
+    """Splits only the operations with these names, each along one of its factors and over the whole mesh if it can."""
+    strategies = [tuple(sub_axes or () for sub_axes in node.required) for node in problem.nodes]
+    for index, node in enumerate(problem.nodes):
+        if node.op and node.op.name in names:
+            slot, sub_axes = factor % len(node.rule.factors), problem.mesh.sub_axes
+            choices = [sub_axes, *((each,) for each in sub_axes), ()]
+            splits = [(*strategies[index][:slot], each, *strategies[index][slot + 1 :]) for each in choices]
+            strategies[index] = next(each for each in splits if is_valid(node.rule, each))
+    return _program(problem, strategies, Target(), overlaps=False)
 
 
 def propagated_program(problem: Problem) -> Program:

@@ -8,14 +8,14 @@ import jax.numpy as jnp
 from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import Op
-from meshcut.rules.context import ShardContext
+from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.pallas.interpreting import interpreted_on_cpu
 from meshcut.rules.pallas.kernel import Kernel
 from meshcut.rules.pallas.local_call import Share, local_call
 from meshcut.rules.pallas.splits import Split, splits_of
 from meshcut.rules.registry import rule
-from meshcut.sharding import ReduceOp, block_index, ceil_div, num_shards
+from meshcut.sharding import ReduceOp, ceil_div
 from meshcut.target import Work
 
 _REMEDY = (
@@ -38,14 +38,15 @@ def pallas_call(op: Op) -> Rule:
             dims[first_input + array][dim] = factor
 
     def lower(context: ShardContext, *blocks: jax.Array) -> Any:
-        shares = []
-        for split, factor in zip(splits, factors, strict=True):
-            if sub_axes := context.sub_axes(factor):
-                count = ceil_div(split.num_blocks, num_shards(sub_axes))
-                shares.append(Share(split, block_index(sub_axes, context.device) * count, count))
+        shards = [*map(context.operand, range(first_input, len(blocks))), *map(context.result, range(len(op.results)))]
+        shares = [
+            _share(split, shards) for split, factor in zip(splits, factors, strict=True) if context.sub_axes(factor)
+        ]
         operands = [_with_safe_padding(context, index, block) for index, block in enumerate(blocks)]
-        shapes = [context.result(index).block_shape for index in range(len(op.results))]
+        shapes = [shards[array].block_shape for array in kernel.outputs]
         operands, params = local_call(kernel, shares, operands, shapes)
+        if own := context.kernel(op.name):
+            return own(*operands, **params)
         return interpreted_on_cpu(lambda *arrays: op.primitive.bind(*arrays, **params), *operands)
 
     reduce_op = ReduceOp.SUM if any(split.accumulation for split in splits) else None
@@ -81,6 +82,13 @@ def _factor(kernel: Kernel, split: Split) -> Factor:
         return 0 if shards == 1 or all(ceil_div(size, shards) == count * block for size, block in sizes) else math.inf
 
     return Factor(split.num_blocks, forbids_partial_blocks)
+
+
+def _share(split: Split, shards: list[ShardInfo]) -> Share:
+    """Returns this device's blocks of a split. A kernel that only needs a shorter grid does not ask where they lie."""
+    array, dim = next(iter(split.dims.items()))
+    count = ceil_div(split.num_blocks, shards[array].num_shards(dim))
+    return Share(split, shards[array].index(dim) * count if split.most_steps else None, count)
 
 
 def _with_safe_padding(context: ShardContext, index: int, block: jax.Array) -> jax.Array:

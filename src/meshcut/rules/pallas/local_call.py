@@ -29,7 +29,7 @@ class Share(NamedTuple):
 
     split: Split
     first_block: Any
-    """This is traced, because it depends on the device."""
+    """This is traced, because it depends on the device. It is None if the split needs no table of steps."""
     num_blocks: int
 
 
