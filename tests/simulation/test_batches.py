@@ -88,6 +88,14 @@ def test_a_stuck_batch_is_reported_within_ten_seconds_while_the_steps_use_those_
     assert reported_steps(world)[-1] < BATCHES_AHEAD and not world.events("abort")
 
 
+def test_a_source_that_stalls_while_the_ring_is_full_is_asked_for_a_batch_after_the_next_step():
+    world = Scripted(step_s=2.0)
+    world.run(1)
+    world.machines["host1"].stuck_batch = BATCHES_AHEAD + 1
+    world.run(10)
+    assert [event["host"] for event in world.events("slow")] == ["host1"]
+
+
 def test_the_stall_limit_counts_from_when_the_batch_was_begun():
     world = Scripted(step_s=5.0, hosts=3, stall_limit_s=12.0)
     world.run(1)

@@ -22,6 +22,8 @@ from meshcut.runtime.protocol.nans import add_changes
 
 SETTLING_S = 0.5
 """The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
+REFILL_S = 0.5
+"""The loader is asked to fill free slots at least this often, so that a stalled data source is soon noticed."""
 SLOW_BATCH_FACTOR = 1.5
 """Until workers wait for it, a batch counts as late only once it has taken this many times as long as the one before.
 Otherwise a job whose batches are slow, but faster than its steps, would be reported at every step."""
@@ -62,7 +64,7 @@ class MachineProgress:
         """The saves that are on this machine's disk and are still being copied to others, by step."""
         self.saves: dict[int, SaveReport] = {}
         """The saves that are finished here and that the leader has not settled yet, by step."""
-        self.moved_at = self._began_at = now
+        self.moved_at = self._began_at = self._requested_at = now
         self._done: Counter[int] = Counter()
         self._written: dict[int, list[SaveReport]] = {}
         self._requested = start.step
@@ -150,15 +152,14 @@ class MachineProgress:
         """Returns the next request for the loader, or None if enough batches are ready or requested.
 
         The ring holds `batches_ahead` batches, and a slot is free once every worker here has finished its step. Slots
-        are refilled about half a ring at a time, which saves messages.
+        are refilled about half a ring at a time, which saves messages, but none stays free for over `REFILL_S`.
         """
         last = min(self.finished + batches_ahead, last_step)
-        if (
-            self._batches.error
-            or last <= self._requested
-            or self._requested - self.finished > max(batches_ahead // 2, 2)
-        ):
+        is_running_low = self._requested - self.finished <= max(batches_ahead // 2, 2)
+        is_due = is_running_low or now - self._requested_at >= REFILL_S
+        if self._batches.error or last <= self._requested or not is_due:
             return None
+        self._requested_at = now
         if self._batch_began_at is None:
             self._batch_began_at = now
         first, self._requested = self._requested + 1, last
