@@ -14,14 +14,12 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     finished = [line["time"] for line in record.saw("exit") if line["verb"] == "train" and line["code"] == 0]
     limit_s = PROGRESS_LIMIT_S + 2 * _commit_interval_s(record)
     for fault in record.faults:
-        all_alive_at = _whole_again(record, fault)
+        whole_at = _whole_again(record, fault)
         if fault.name == "stop-command" and not between(record.saw("start"), fault.time):
             continue
-        waited_s = (
-            min([next_commit_time(record, all_alive_at), *(t for t in finished if t > fault.time)]) - all_alive_at
-        )
+        waited_s = min([next_commit_time(record, whole_at), *(t for t in finished if t > fault.time)]) - whole_at
         detail = f"no commit came within {limit_s:.0f} s of the mesh being whole after {fault.name} on {fault.hosts}"
-        verdict.require(waited_s <= limit_s, "progress", all_alive_at, detail)
+        verdict.require(waited_s <= limit_s, "progress", whole_at, detail)
     verdict.unchecked["a fault that found nothing to strike"] += len(record.saw("miss"))
     for line in record.saw("stuck"):
         verdict.require(False, "progress", line["time"], f"the driver gave up waiting for {line['for']}")
@@ -50,11 +48,11 @@ def check_refusals(record: Record, verdict: Verdict) -> None:
 
 def _whole_again(record: Record, fault: Fault) -> float:
     """When this fault, and those that came before the next commit, had stopped standing in the way."""
-    all_alive_at = fault.time if fault.spare else fault.until
+    whole_at = fault.time if fault.spare else fault.until
     for other in record.faults:
-        if other.until >= fault.time and other.time <= next_commit_time(record, all_alive_at):
-            all_alive_at = max(all_alive_at, other.time if other.spare else other.until)
-    return all_alive_at
+        if other.until >= fault.time and other.time <= next_commit_time(record, whole_at):
+            whole_at = max(whole_at, other.time if other.spare else other.until)
+    return whole_at
 
 
 def _commit_interval_s(record: Record) -> float:
