@@ -126,12 +126,14 @@ class Bundle(msgspec.Struct, frozen=True):
     """The most resident memory that a worker may have before its first step, if `process_bytes` is to hold."""
     rewrites: tuple[str, ...] = ()
     """What the compiler changed in the step, such as recomputing activations, in words for the user."""
+    machine_sent_bytes: int = 0
+    """The payload that leaves the worst machine in a step, if each has the target's number of devices."""
 
     @property
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        figures = {name: getattr(self, name) for name in names}
+        figures = {name: getattr(self, name) for name in (*names, "machine_sent_bytes")}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 
     @property

@@ -77,6 +77,7 @@ class Builder:
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes,
+            machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
             rewrites=rewrites,

@@ -28,6 +28,7 @@ class Plan:
         self.peak_bytes = compiled.bundle.peak_bytes
         self.process_bytes = compiled.bundle.process_bytes
         self.sent_bytes = compiled.bundle.sent_bytes
+        self.machine_sent_bytes = compiled.bundle.machine_sent_bytes
         self.collectives = compiled.bundle.collectives
 
     @cached_property

@@ -27,7 +27,10 @@ def summary(plan: "Plan") -> str:
     """Returns the report that `meshcut plan` prints."""
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
-        f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [headline(plan)],
+        f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [
+            headline(plan),
+            *_between_machines(plan),
+        ],
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
@@ -36,6 +39,13 @@ def summary(plan: "Plan") -> str:
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
     }
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
+
+
+def _between_machines(plan: "Plan") -> list[str]:
+    bundle = plan.compiled.bundle
+    if not 1 < (devices := bundle.target.devices_per_machine) < bundle.mesh.size:
+        return []
+    return [f"A machine of {devices} devices sends at most {describe_bytes(plan.machine_sent_bytes)} to the others."]
 
 
 def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Sequence[str]) -> Iterator[str]:

@@ -151,7 +151,7 @@ def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]
 @lru_cache(maxsize=2048)
 def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> Ints:
     """Returns how many elements each device sends to others. The CPU backend's transport sends exactly this."""
-    if _is_even_all_to_all(transfer):
+    if is_even_all_to_all(transfer):
         # A device sends all of its source block, except the part that is also in its destination block.
         kept = math.prod(map(min, transfer.source_shape, transfer.destination_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
@@ -159,12 +159,14 @@ def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> 
     moving = pieces(transfer, mesh, phases)
     devices = np.arange(mesh.size)
     # Whatever the rounds, each device passes on its term of a piece once, unless it is the receiver.
-    terms = _totals(without(transfer.reduced, moving.sender), moving.count, mesh)[without(transfer.reduced, devices)]
-    sent = terms - _totals(moving.receiver, moving.count * (moving.receiver == moving.sender), mesh)
-    held = _totals(moving.receiver, moving.count, mesh)
+    terms = totals_by_device(without(transfer.reduced, moving.sender), moving.count, mesh)[
+        without(transfer.reduced, devices)
+    ]
+    sent = terms - totals_by_device(moving.receiver, moving.count * (moving.receiver == moving.sender), mesh)
+    held = totals_by_device(moving.receiver, moving.count, mesh)
     for sub_axes in phases.broadcast:
         sent += held * (num_shards(sub_axes) - 1)
-        held = _totals(without(sub_axes, devices), held, mesh)[without(sub_axes, devices)]
+        held = totals_by_device(without(sub_axes, devices), held, mesh)[without(sub_axes, devices)]
     sent.flags.writeable = False
     return sent
 
@@ -179,13 +181,13 @@ def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
     remaining, total = transfer.reduced, 0
     for sub_axes in phases.reduce:
         remaining = tuple(sub_axis for sub_axis in remaining if sub_axis not in sub_axes)
-        total += int(_totals(without(remaining, moving.sender), moving.count, mesh).max())
+        total += int(totals_by_device(without(remaining, moving.sender), moving.count, mesh).max())
     return total
 
 
 def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
     """Returns the sub-axes along which the sender of some piece differs from its receiver."""
-    if _is_even_all_to_all(transfer):
+    if is_even_all_to_all(transfer):
         return _moved(transfer)
     moving = pieces(transfer, mesh, phases)
     return tuple(
@@ -195,7 +197,7 @@ def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
     )
 
 
-def _is_even_all_to_all(transfer: Transfer) -> bool:
+def is_even_all_to_all(transfer: Transfer) -> bool:
     """Recognises the one common case that has too many pieces to list."""
     ends = (transfer.source, transfer.destination)
     return transfer.kind is Kind.ALL_TO_ALL and all(sharding.is_even(transfer.shape) for sharding in ends)
@@ -224,7 +226,7 @@ def agree(except_along: SubAxes, devices: Ints, device: int) -> NDArray[np.bool_
     return without(except_along, devices) == without(except_along, device)
 
 
-def _totals(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
+def totals_by_device(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
     """Adds up amounts by device."""
     totals = np.zeros(mesh.size, np.int64)
     np.add.at(totals, devices, amounts)

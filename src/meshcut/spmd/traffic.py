@@ -8,6 +8,7 @@ import numpy as np
 from meshcut.ir import Source
 from meshcut.sharding import Kind, Transfer
 from meshcut.sharding.collective_plan import sent_elements
+from meshcut.sharding.machine_traffic import leaving_elements, machines_of
 from meshcut.spmd.program import Body, Branch, Compute, Control, Program, Reshard
 from meshcut.target import Target
 
@@ -19,6 +20,8 @@ class Traffic:
     sent_bytes: int
     """The payload of the device that sends most. For a branch, the costliest case counts."""
     collectives: int
+    machine_sent_bytes: int
+    """The payload that leaves the machine which sends most to others."""
 
 
 @dataclass(frozen=True)
@@ -43,10 +46,11 @@ class Sending:
 
 def traffic(program: Program, target: Target) -> Traffic:
     """Returns the program's totals."""
+    mesh = program.mesh
 
     def total(body: Body) -> np.ndarray:
-        """Returns the bytes that each device sends, followed by the number of collectives."""
-        sums = np.zeros(program.mesh.size + 1, np.int64)
+        """Returns three rows: the bytes that each device sends, the bytes that leave each machine, and collectives."""
+        sums = np.zeros((3, mesh.size), np.int64)
         for instruction in body.instructions:
             if isinstance(instruction, Control) and instruction.bodies:
                 inner = [total(each) for each in instruction.bodies]
@@ -55,12 +59,14 @@ def traffic(program: Program, target: Target) -> Traffic:
                 for bucket in instruction.buckets:
                     moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
                     for transfer, dtype in moves:
-                        sums[:-1] += sent_elements(transfer, program.mesh, target) * dtype.itemsize
-                    sums[-1] += bool(moves)
+                        sums[0] += sent_elements(transfer, mesh, target) * dtype.itemsize
+                        leaving = leaving_elements(transfer, mesh, target) * dtype.itemsize
+                        np.add.at(sums[1], machines_of(mesh, target), leaving)
+                    sums[2] += bool(moves)
         return sums
 
-    sums = total(program.main)
-    return Traffic(int(sums[:-1].max()), int(sums[-1]))
+    sent_bytes, machine_sent_bytes, collectives = total(program.main).max(axis=1).tolist()
+    return Traffic(sent_bytes, collectives, machine_sent_bytes)
 
 
 def sendings(program: Program, target: Target) -> Iterator[Sending]:

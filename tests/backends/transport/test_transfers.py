@@ -14,6 +14,7 @@ from meshcut.backends.cpu.transport.transport import Tuning
 from meshcut.backends.executable import Bucket, Move
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, ReduceOp, Sharding, Transfer, Window, collective_plan, num_shards
+from meshcut.sharding.machine_traffic import leaving_elements
 from meshcut.target import Target
 from tests.support.ranks import Ranks
 from tests.support.transfers import all_shardings, assert_delivered, draw_terms, source_blocks
@@ -248,3 +249,18 @@ def test_a_reduction_that_the_transport_lacks_is_refused_when_tracing():
         jax.eval_shape(
             lambda token, x: Collectives(mesh, Target()).transfer(token, [(all_reduce(mesh, 4), x)]), TOKEN, block
         )
+
+
+@pytest.mark.parametrize(
+    ("sizes", "per_machine"), [({"a": 4, "b": 3}, 4), ({"a": 8, "b": 4}, 2), ({"a": 2, "b": 6}, 5)]
+)
+def test_the_bytes_that_leave_machines_are_those_of_the_messages(sizes, per_machine):
+    mesh, target, rng = Mesh.of(sizes), Target.for_machines(per_machine), np.random.default_rng(0)
+    machine = {device: position // per_machine for position, device in enumerate(target.placement(mesh))}
+    all_to_all = Transfer((96, 96), Sharding((mesh.sub_axes, ())), Sharding(((), mesh.sub_axes)))
+    for transfer in (all_to_all, *(random_transfer(mesh, [1, 5, 24, 200], rng) for _ in range(40))):
+        bucket = Bucket((Move(transfer, "int8"),))
+        for rank, predicted in enumerate(leaving_elements(transfer, mesh, target)):
+            rounds = message_plan.message_plan(bucket, mesh, target, rank).rounds
+            sends = [send for each in rounds for send in each.sends if machine[send.peer] != machine[rank]]
+            assert predicted == sum(send.regions.bytes for send in sends), transfer

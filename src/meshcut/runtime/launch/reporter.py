@@ -61,6 +61,7 @@ class Reporter:
             peak_bytes=bundle.peak_bytes,
             process_bytes=bundle.process_bytes,
             sent_bytes=bundle.sent_bytes,
+            machine_sent_bytes=bundle.machine_sent_bytes,
             collectives=bundle.collectives,
             predicted_step_s=bundle.predicted_step_s,
             committed_step=outcome.committed_step,

@@ -17,6 +17,7 @@ class TrainResult:
     peak_bytes: int
     process_bytes: int
     sent_bytes: int
+    machine_sent_bytes: int
     collectives: int
     predicted_step_s: float | None
     committed_step: int | None
