@@ -12,11 +12,14 @@ PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
 NEWEST := $(VENV)/newest
 NEWEST_INSTALLED := $(NEWEST)/.installed
 # These tests do not depend on the release of JAX, so `make test` runs them on the oldest alone.
-NOT_ON_NEWEST := checker checkpoint rpc runtime simulation
+NOT_ON_NEWEST := accelerators checker checkpoint rpc runtime simulation
+# The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
+ACCELERATORS := $(VENV)/accelerators
+ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 DEMO_RUN := runs/demo
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo quick test test-oldest test-newest run-on-newest lint system-packages clean
+.PHONY: demo quick test test-oldest test-newest test-accelerators run-on-newest lint system-packages clean
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -39,7 +42,7 @@ test: lint
 	$(MAKE) test-newest
 
 test-oldest: system-packages
-	$(call run-tests,$(VENV))
+	$(call run-tests,$(VENV),--ignore tests/accelerators)
 
 # Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
 test-newest: $(INSTALLED)
@@ -48,6 +51,10 @@ test-newest: $(INSTALLED)
 
 run-on-newest: $(NEWEST_INSTALLED)
 	$(call run-tests,$(NEWEST),$(NOT_ON_NEWEST:%=--ignore tests/%))
+
+# This compiles for GPUs and TPUs, and needs neither.
+test-accelerators: $(INSTALLED) $(ACCELERATORS_INSTALLED)
+	$(call run-tests,$(ACCELERATORS),tests/accelerators)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
@@ -69,6 +76,11 @@ $(INSTALLED): $(BUILD_INPUTS) | $(BIN)/pip
 $(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
 	test -x $(NEWEST)/bin/pip || "$(NEWEST_PYTHON)" -m venv $(NEWEST)
 	$(NEWEST)/bin/pip install -q -c constraints-newest.txt -e ".[dev]"
+	touch $@
+
+$(ACCELERATORS_INSTALLED): $(BUILD_INPUTS)
+	test -x $(ACCELERATORS)/bin/pip || $(PYTHON) -m venv $(ACCELERATORS)
+	$(ACCELERATORS)/bin/pip install -q -c constraints.txt -e ".[dev,cuda,tpu]"
 	touch $@
 
 $(BIN)/pip:

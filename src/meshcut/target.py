@@ -5,10 +5,11 @@ of the compiler and is stored with every plan, because the same inputs must alwa
 """
 
 import enum
+import re
 from dataclasses import astuple, dataclass
 from typing import NamedTuple
 
-from meshcut.sharding.mesh import Mesh, SubAxes, block_index, num_shards
+from meshcut.sharding.mesh import Mesh, SubAxes, block_index, ceil_div, num_shards, prime_factors
 
 
 class WorkKind(enum.Enum):
@@ -66,12 +67,88 @@ class Link:
 
 
 @dataclass(frozen=True)
+class Gpu:
+    """What XLA must know about an NVIDIA GPU to compile for it. All of it is in the vendor's data sheet."""
+
+    model: str
+    compute_capability: tuple[int, int]
+    multiprocessors: int
+    fp32_units: int
+    """The number of CUDA cores in one multiprocessor."""
+    clock_ghz: float
+    shared_memory_bytes: int
+    """The most shared memory that one multiprocessor can have."""
+    l2_cache_bytes: int
+    peak_memory_bytes_per_s: float
+    nvlinks: int
+
+    def __post_init__(self) -> None:
+        if not all(figure > 0 for figure in astuple(self)[2:-1]) or self.compute_capability < (7, 0):
+            raise ValueError("a GPU's figures must be above 0, and its compute capability at least 7.0")
+        if not re.fullmatch(r"[\w .-]+", self.model):
+            raise ValueError("a GPU's model may have only letters, digits, spaces, dots and dashes")
+
+
+@dataclass(frozen=True)
+class Tpu:
+    """A generation of TPU. The chips of a *slice* form a grid, in which each has links only to its neighbours."""
+
+    generation: str
+    """libtpu's name for it, such as "v4"."""
+    torus_dims: int
+    wrap_multiple: int
+    """The grid's axes close into rings, and so make a torus, if all their lengths are multiples of this."""
+    chip_config: str
+    """libtpu's name for how a chip's cores are presented. "megacore" makes one device of two cores."""
+
+    def __post_init__(self) -> None:
+        if self.torus_dims not in (2, 3) or self.wrap_multiple < 1:
+            raise ValueError("torus_dims must be 2 or 3, and wrap_multiple above 0")
+
+    def slice_shape(self, chips: int) -> tuple[int, ...]:
+        """Returns the most compact grid of whole hosts, each 2x2 chips, that has room for this many."""
+        shape = [2, 2, 1][: self.torus_dims]
+        for prime in sorted(prime_factors(ceil_div(chips, 4)), reverse=True):
+            shortest = min(reversed(range(self.torus_dims)), key=shape.__getitem__)
+            shape[shortest] *= prime
+        return tuple(shape)
+
+    def wraps(self, shape: tuple[int, ...]) -> tuple[bool, ...]:
+        """Returns, for each axis of a slice, whether its two ends are linked."""
+        return (all(length % self.wrap_multiple == 0 for length in shape),) * len(shape)
+
+
+@dataclass(frozen=True)
+class Accelerator:
+    """One GPU or one TPU chip."""
+
+    name: str
+    memory_bytes: int
+    reserved_bytes: int
+    """The part of the memory that the driver and the collectives library take, and that XLA therefore cannot use."""
+    gpu: Gpu | None = None
+    tpu: Tpu | None = None
+
+    def __post_init__(self) -> None:
+        if (self.gpu is None) == (self.tpu is None):
+            raise ValueError('an accelerator needs either "gpu" or "tpu"')
+        if not 0 <= self.reserved_bytes < self.memory_bytes:
+            raise ValueError("reserved_bytes must be at least 0, and below memory_bytes")
+
+    @property
+    def usable_bytes(self) -> int:
+        """The most that XLA can have, and so the highest memory cap."""
+        return self.memory_bytes - self.reserved_bytes
+
+
+@dataclass(frozen=True)
 class Target:
     """A cluster of like machines with like devices. By default each device is a CPU core, and all links are alike."""
 
     devices_per_machine: int = 1
+    """For TPUs, a machine is a slice: the chips that reach each other without going through their hosts."""
     inside: Link = Link()
-    """The link between two devices of one machine."""
+    """The link between two devices of one machine. For TPUs it is one direction of one link to a neighbour."""
     between: Link = Link()
     """The link between devices of different machines."""
     flops_per_s: float = 1e11
@@ -81,10 +158,21 @@ class Target:
     inner_axis: str | None = None
     """The mesh axis whose devices share machines as far as possible. None takes the last axes first."""
     work_costs: WorkCosts = WorkCosts()
+    accelerator: Accelerator | None = None
+    """The kind of device, or None for CPUs. hardware.py has the ones that `--target` names."""
 
     def __post_init__(self) -> None:
         if not (self.devices_per_machine > 0 and self.flops_per_s > 0 and self.memory_bytes_per_s > 0):
             raise ValueError("devices_per_machine, flops_per_s and memory_bytes_per_s must be above 0")
+        if self.accelerator and self.inner_axis:
+            raise ValueError("accelerators are placed in mesh order, so put the inner axis last in the mesh instead")
+
+    @property
+    def platform(self) -> str:
+        """JAX's name for the devices' platform."""
+        if self.accelerator is None:
+            return "cpu"
+        return "cuda" if self.accelerator.gpu else "tpu"
 
     @staticmethod
     def for_machines(devices_per_machine: int) -> "Target":
@@ -105,6 +193,8 @@ class Target:
         for sub_axis in sorted(mesh.sub_axes, key=lambda sub_axis: (sub_axis.axis != self.inner_axis, sub_axis.stride)):
             if self.devices_per_machine % (num_shards(chosen) * sub_axis.size) == 0:
                 chosen += (sub_axis,)
+            elif self.accelerator:
+                break  # Device i of the mesh is always device i of the hardware.
         return tuple(sorted(chosen, reverse=True))
 
     def placement(self, mesh: Mesh) -> list[int]:

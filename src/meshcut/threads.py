@@ -5,8 +5,11 @@ import ctypes
 import os
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+T = TypeVar("T")
 
 HELPER_PREFIX = "mc-"
 """The start of a helper thread's name. Helpers do none of a worker's work, so their activity is not progress."""
@@ -71,3 +74,17 @@ def read_stat(path: str) -> tuple[str, list[str]]:
     with open(path, "rb", buffering=0) as file:
         head, _, rest = file.read(1024).decode(errors="replace").rpartition(")")
     return head.partition("(")[2], rest.split()
+
+
+def in_background(function: Callable[[], T], name: str) -> Future[T]:
+    """Calls a function on a daemon thread. An executor's thread would hold up Ctrl-C until the function had ended."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name=name, daemon=True).start()
+    return future

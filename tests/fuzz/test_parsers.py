@@ -21,7 +21,6 @@ from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.formats import orbax, safetensors_header
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.shards import shard_file
-from meshcut.cli.options import read_links
 from meshcut.compiler import Options, cache, compile_function
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.rewrite_search import best_candidate
@@ -29,6 +28,7 @@ from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
+from meshcut.hardware import read_target
 from meshcut.rpc import frames
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.telemetry import events
@@ -174,7 +174,7 @@ def test_a_links_file_gives_a_plan_or_bad_input(tmp_path_factory, traced, choice
     path = tmp_path_factory.getbasetemp() / "links.json"
     path.write_bytes(garbled_json(choices, msgspec.json.encode(Target.for_machines(2))))
     with contextlib.suppress(BadInput):
-        target, mesh = read_links(path), Mesh.of(MESH)
+        target, mesh = read_target(path), Mesh.of(MESH)
         assert sorted(target.placement(mesh)) == list(range(mesh.size))
         assert best_candidate(Variant.as_written(traced["call"], mesh, target), None).lower().program
 

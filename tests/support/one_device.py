@@ -10,7 +10,7 @@ from meshcut.backends.cpu.backend import CpuBackend
 from meshcut.backends.cpu.runner import Runner
 from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Executable, Leaf
-from meshcut.backends.interface import DeviceFunction
+from meshcut.backends.interface import DeviceFunction, HeldBytes
 from meshcut.sharding import Mesh, Sharding
 from meshcut.target import Target
 
@@ -40,7 +40,7 @@ def compile_local(function: Callable, arguments: Sequence, donated: int = 0, pin
 
 
 def bundle_of(**functions: Executable) -> Bundle:
-    peak, process, _ = BACKEND.memory(functions, MESH, TARGET, 0)
+    peak, process, _ = BACKEND.memory(functions, MESH, TARGET, HeldBytes())
     return Bundle("0" * 16, "0" * 16, "native", MESH, TARGET, determinism.detect(), functions, peak, process, 0, 0)
 
 

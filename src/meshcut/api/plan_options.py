@@ -3,10 +3,11 @@
 The commands' flags are converted here too, so the same choices give the same plan from Python and from a shell.
 """
 
-from dataclasses import replace
+import os
 from typing import TYPE_CHECKING, Any, TypedDict
 
 from meshcut.errors import BadInput
+from meshcut.hardware import find_target, with_workers_per_machine
 from meshcut.target import Target
 from meshcut.units import parse_cap
 
@@ -21,14 +22,14 @@ class PlanOptions(TypedDict, total=False):
     """The cap on each device, in bytes or as text such as "32GB". None is no cap, and the default is the job's own."""
     workers_per_machine: int | None
     """How many workers share a machine. The planner then keeps the heaviest traffic inside machines."""
-    target: Target | None
-    """The hardware that the plan is priced for. By default it has typical figures for CPU machines."""
+    target: str | os.PathLike[str] | Target | None
+    """The hardware: a name such as "h100", a JSON file or a `Target`. The default, "cpu", is typical CPU machines."""
     as_written: bool
     """Whether to forbid recomputation and every other rewrite. A step that does not fit without them is refused."""
     microbatches: int | None
     """Runs the batch as this many microbatches, with the same result. By default they are a last resort for memory."""
-    engine: str
-    """Which backend runs the program: "native", which is the default, or "jax"."""
+    engine: str | None
+    """Which backend runs the program: "native", which is the default on CPUs, or "jax"."""
     ignore_constraints: bool
     """Whether to ignore the sharding constraints and partitioning metadata in the model's code."""
     replay: bytes | None
@@ -44,7 +45,10 @@ def compiler_options(given: PlanOptions) -> "Options":
 
 def engine_of(given: PlanOptions) -> str:
     """Returns the name of the engine that the user chose."""
-    return given.get("engine", "native")
+    engine, accelerator = given.get("engine"), _target(given).accelerator
+    if accelerator and engine not in (None, "jax"):
+        raise BadInput(f'The engine "{engine}" cannot run on {accelerator.name}. Leave out --engine, or choose jax.')
+    return engine or ("jax" if accelerator else "native")
 
 
 def option_fields(given: PlanOptions) -> dict[str, Any]:
@@ -65,9 +69,6 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
 
 
 def _target(given: PlanOptions) -> Target:
-    target, per_machine = given.get("target"), given.get("workers_per_machine")
-    if per_machine is None:
-        return target or Target()
-    if per_machine < 1:
-        raise BadInput(f"--workers-per-machine is {per_machine}. It must be at least 1.")
-    return Target.for_machines(per_machine) if target is None else replace(target, devices_per_machine=per_machine)
+    named, per_machine = given.get("target"), given.get("workers_per_machine")
+    target = None if named is None or named == "cpu" else find_target(named)
+    return (target or Target()) if per_machine is None else with_workers_per_machine(target, per_machine)

@@ -62,7 +62,7 @@ class Executable(msgspec.Struct, frozen=True):
     """One compiled per-device function. It takes and returns a padded block for each leaf."""
 
     code: bytes
-    """The executable, as XLA serializes it."""
+    """The executable, as XLA serializes it. For an accelerator it is the StableHLO module, as text."""
     inputs: tuple[Leaf, ...]
     outputs: tuple[Leaf, ...]
     donated: int
@@ -88,6 +88,8 @@ class Executable(msgspec.Struct, frozen=True):
     """The processor extensions that the code needs."""
     fuses_f16: bool = False
     """Whether the code multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
+    sent_bytes: int | None = None
+    """What the code's own collectives send in one call, if the platform counts that. It replaces the plan's figure."""
 
     @property
     def uses_lapack(self) -> bool:

@@ -39,8 +39,8 @@ class BuildingBackend(Protocol):
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         """Traces a function now and compiles it in the background. This needs no device and allocates no array."""
 
-    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
-        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held_bytes` besides."""
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
+        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held` besides."""
 
 
 class Backend(BuildingBackend, Protocol):
@@ -139,6 +139,22 @@ class Lowered(NamedTuple):
     """What the collectives library allocates during a call, outside XLA's buffers."""
 
 
+class HeldBytes(NamedTuple):
+    """What a worker holds besides a running function."""
+
+    snapshot: int = 0
+    """The copy of the state that is being saved, with the buffers that saving needs."""
+    batches: int = 0
+    """The batches that are made ahead."""
+    metrics: int = 0
+    scratch: int = 0
+    """What the backend's own transport and kernels keep between calls."""
+
+    @property
+    def total(self) -> int:
+        return sum(self)
+
+
 class MemoryBounds(NamedTuple):
     """The bounds on a worker's memory. `Bundle` has the same fields, and defines them."""
 
@@ -174,8 +190,8 @@ class Platform(Protocol):
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         """Compiles a module in the background, and bounds the memory of one call."""
 
-    def memory(self, functions: Mapping[str, Executable], held_bytes: int) -> MemoryBounds:
-        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held_bytes` besides."""
+    def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
+        """Bounds a worker that has loaded all the functions, runs one at a time, and holds `held` besides."""
 
     def prepare_worker(self) -> None:
         """Sets up a worker's process. It must be called before the process creates an XLA client."""

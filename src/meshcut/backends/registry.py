@@ -4,6 +4,7 @@ import importlib.util
 
 from meshcut.backends.interface import Backend, Platform
 from meshcut.errors import BadInput
+from meshcut.target import Target
 
 ENGINES = ("native", "jax")
 
@@ -19,8 +20,13 @@ def check_engine(engine: str) -> None:
         )
 
 
-def backend_for(engine: str) -> Backend:
+def backend_for(engine: str, target: Target = Target()) -> Backend:
     """Imports and returns an engine's backend. That starts no thread, so workers can still be forked afterwards."""
+    if target.accelerator:
+        from meshcut.backends.accelerator.platform import AcceleratorPlatform
+        from meshcut.backends.xla.backend import XlaBackend
+
+        return XlaBackend(AcceleratorPlatform(target))
     check_engine(engine)
     if engine == "native":
         from meshcut.backends.cpu.backend import CpuBackend

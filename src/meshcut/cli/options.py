@@ -1,14 +1,12 @@
 """Parses the values of flags, and defines the single flags that several commands share. See also plan_flags.py."""
 
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
-import msgspec
 import typer
 
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 
 EngineOption = Annotated[str, typer.Option("--engine", help="native or jax.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="End standard output with one JSON object.")]
@@ -32,25 +30,6 @@ def parse_settings(settings: list[str] | None) -> dict[str, str]:
     if bad := next((setting for setting in settings or [] if "=" not in setting[1:]), None):
         raise BadInput(f'--set has "{bad}", which is not a setting. Write it like --set size=full.')
     return {key: value for key, _, value in (setting.partition("=") for setting in settings or [])}
-
-
-def read_links(path: Path | None) -> Target:
-    """Reads the JSON file that --links names. Figures that it leaves out keep their defaults."""
-    try:
-        given = msgspec.json.decode(read_file(path, "--links") or b"{}", type=dict[str, Any])
-        _refuse_unknown_fields(given, msgspec.to_builtins(Target()))
-        return msgspec.convert(given, Target)
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
-        raise BadInput(f"{path} does not describe links: {error}. docs/planner.md has an example.") from None
-
-
-def _refuse_unknown_fields(given: dict[str, Any], known: dict[str, Any]) -> None:
-    """Raises ValueError for a misspelt key at any depth, which msgspec would ignore in a dataclass."""
-    for name, value in given.items():
-        if name not in known:
-            raise ValueError(f'"{name}" is not one of {", ".join(known)}')
-        if isinstance(value, dict) and isinstance(known[name], dict):
-            _refuse_unknown_fields(value, known[name])
 
 
 def read_file(path: Path | None, flag: str) -> bytes | None:

@@ -17,7 +17,7 @@ def plan(
     given: PlanFlags,
     save: Annotated[Path | None, typer.Option(help="Write the plan here, for --plan.")] = None,
     html: Annotated[Path | None, typer.Option(help="Write a self-contained page about the plan here.")] = None,
-    stablehlo: Annotated[Path | None, typer.Option(help="Write the per-device program here, for accelerators.")] = None,
+    stablehlo: Annotated[Path | None, typer.Option(help="Write the StableHLO module here. See --target.")] = None,
     why: Annotated[list[str] | None, typer.Option(metavar="LEAF|FILE:LINE", help="Explain a sharding.")] = None,
     against: Annotated[str | None, typer.Option(metavar="MESH", help="Compare with the plan on this mesh.")] = None,
     program: Annotated[bool, typer.Option("--program", help="Print the per-device program.")] = False,

@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from meshcut.api.plan_options import PlanOptions, compiler_options, option_fields
-from meshcut.cli.options import parse_mesh, parse_settings, read_file, read_links
+from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, option_fields
+from meshcut.cli.options import parse_mesh, parse_settings, read_file
 from meshcut.errors import BadInput
+from meshcut.hardware import TARGETS, find_target, read_target
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
@@ -35,12 +36,15 @@ class PlanFlags:
     workers_per_machine: Annotated[
         int | None, _flag("--workers-per-machine", "Tells the planner how many workers share a machine.")
     ] = None
+    target: Annotated[
+        str | None, _flag("--target", f"The hardware: {', '.join(TARGETS)}, or a JSON file.", metavar="NAME|FILE")
+    ] = None
     links: Annotated[Path | None, _flag("--links", "A JSON file that describes the machines' links.")] = None
     as_written: Annotated[bool, _flag("--as-written", "Never recompute, loop over pieces or pipeline.")] = False
     microbatches: Annotated[
         int | None, _flag("--microbatches", "Run the batch as this many microbatches, with the same result.")
     ] = None
-    engine: Annotated[str, _flag("--engine", "native or jax.")] = "native"
+    engine: Annotated[str | None, _flag("--engine", "native, which is the default on CPUs, or jax.")] = None
     ignore_constraints: Annotated[
         bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
     ] = False
@@ -49,6 +53,10 @@ class PlanFlags:
     def option_fields(self) -> dict[str, Any]:
         """Returns the compiler's options other than the engine, as a dict, without importing the compiler."""
         return option_fields(self._plan_options())
+
+    def engine_name(self) -> str:
+        """Returns the engine that the flags choose, without importing the compiler."""
+        return engine_of(self._plan_options())
 
     def options(self) -> "Options":
         """Returns the compiler's options."""
@@ -79,7 +87,7 @@ class PlanFlags:
         return PlanOptions(
             memory=self.memory,
             workers_per_machine=self.workers_per_machine,
-            target=read_links(self.links) if self.links else None,
+            target=read_target(self.links, find_target(self.target or "cpu")) if self.links else self.target,
             as_written=self.as_written,
             microbatches=self.microbatches,
             engine=self.engine,

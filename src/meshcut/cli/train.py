@@ -104,7 +104,7 @@ def train(
         run_dir=run_dir,
         settings=flags.parse_settings(given.settings),
         seed=seed,
-        engine=given.engine,
+        engine=given.engine_name(),
         compiler_options=given.option_fields(),
         commit_every=_interval("--commit-every", commit_every, "auto"),
         keep=UNSET if keep is None else keep or None,

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
-from meshcut.backends.interface import BuildingBackend
+from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
@@ -64,6 +64,7 @@ class Builder:
         plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
+        counted_bytes = executables[main_name(planned)].sent_bytes
         bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
         bundle = Bundle(
             plan_hash=plan_hash,
@@ -76,7 +77,7 @@ class Builder:
             peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
-            sent_bytes=sent.sent_bytes,
+            sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
             machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
@@ -104,16 +105,16 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
     return numerics
 
 
-def _held_by_training(executables: Mapping[str, Executable]) -> int:
+def _held_by_training(executables: Mapping[str, Executable]) -> HeldBytes:
     """Returns what a worker holds besides a running function: a snapshot, batches made ahead, and metrics."""
     if "step" not in executables:
-        return 0
+        return HeldBytes()
     state = executables["init"].outputs
     batches = [
         leaf for name in ("step", "evaluate") if name in executables for leaf in executables[name].inputs[len(state) :]
     ]
     state_bytes, batch_bytes = (sum(leaf.block_bytes for leaf in leaves) for leaves in (state, batches))
-    return state_bytes + BATCHES_AHEAD * batch_bytes + SAVE_BUFFER_BYTES + _metrics_bytes(executables)
+    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, _metrics_bytes(executables))
 
 
 def _metrics_bytes(executables: Mapping[str, Executable]) -> int:

@@ -52,11 +52,14 @@ class Compiled:
     def collectives(self) -> int:
         return self.bundle.collectives
 
-    def stablehlo(self, platform: str) -> str:
-        """Returns the main function as a StableHLO module with standard collectives."""
+    def stablehlo(self, platform: str | None = None) -> str:
+        """Returns the main function as a StableHLO module with standard collectives. See `Plan.stablehlo`."""
         from meshcut.backends.xla.build import export
 
-        return str(export(self.main.device_function, platform))
+        target, functions = self.bundle.target, self.bundle.functions
+        if target.accelerator and platform in (None, target.platform):
+            return functions[main_name(functions)].code.decode()
+        return str(export(self.main.device_function, platform or "tpu"))
 
     def text(self) -> str:
         """Returns the main function's per-device program as text."""

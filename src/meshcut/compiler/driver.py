@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
+from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
@@ -21,7 +22,7 @@ from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.mesh_search import with_inner_axis
 from meshcut.compiler.named_boundary import with_named_boundary
 from meshcut.compiler.options import Options
-from meshcut.compiler.plan_file import PlanFile
+from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import main_name
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.refusal import refusal
@@ -48,7 +49,8 @@ def _without_garbage_collection() -> Iterator[None]:
 @_without_garbage_collection()
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
-    functions = trace_job(job, options.ignore_constraints)
+    options = _settled(options)
+    functions = trace_job(job, options.ignore_constraints, options.target.platform)
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
@@ -61,7 +63,9 @@ def compile_function(
     options: Options = Options(),
 ) -> Compiled:
     """Compiles a plain function for the shapes of `arguments`. In the bundle it is named "call"."""
-    traced = trace_function(function, arguments, mesh, in_shardings, out_shardings, options.ignore_constraints)
+    options = _settled(options)
+    shardings, platform = (in_shardings, out_shardings), options.target.platform
+    traced = trace_function(function, arguments, mesh, *shardings, options.ignore_constraints, platform)
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 
@@ -73,8 +77,25 @@ def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options,
     return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
 
 
+def stand_in_bundle(compiled: Compiled) -> Bundle:
+    """Builds an accelerator's plan, with the accelerator's lowering, for CPU workers that communicate over Gloo."""
+    backend = backend_for("jax")
+    traced = {name: each.function for name, each in compiled.functions.items()}
+    builder = Builder(traced, "jax", backend, backend.platform.detect_numerics(), compiled.cap_bytes)
+    return builder.build_planned(compiled.functions).bundle
+
+
+def _settled(options: Options) -> Options:
+    """Returns the options with the target of the stored plan, if there is one, and with the engine that it needs."""
+    target = options.target if options.replay is None else PlanFile.decode(options.replay).target
+    if (asked := options.target.accelerator) and asked != target.accelerator:
+        stored = target.accelerator.name if target.accelerator else "CPUs"
+        raise PlanDoesNotApply(f"The stored plan is for {stored}, and not for this {asked.name}.")
+    return replace(options, target=target, engine="jax" if target.accelerator else options.engine)
+
+
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
-    backend = backend_for(options.engine)
+    backend = backend_for(options.engine, options.target)
     platform = backend.platform
     numerics = options.numerics or platform.detect_numerics()
     described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}

@@ -37,7 +37,7 @@ def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> di
     job = load_job(spec, Mesh.of({OWN_AXIS: devices}).sizes)
     axes = axes_named_by(job) or [OWN_AXIS]
     job = replace(job, mesh=dict.fromkeys(axes, 1) | {axes[0]: devices})
-    step = trace_job(job, options.ignore_constraints)["step"]
+    step = trace_job(job, options.ignore_constraints, options.target.platform)["step"]
     constrained = [axis for op in step.graph.walk() if isinstance(op, Constrain) for axis in op.spec.axes]
     axes = list(dict.fromkeys([*axes_named_by(job), *constrained])) or [OWN_AXIS]
     cap_bytes = options.cap_bytes(job.memory_per_device)
@@ -56,6 +56,8 @@ def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> di
 def with_inner_axis(variant: Variant) -> Variant:
     """Chooses the mesh axis whose devices share machines, unless the user has, and returns the variant placed so."""
     target, mesh = variant.target, variant.mesh
+    if target.accelerator:
+        return variant
     choices = [replace(target, inner_axis=name) for name, size in mesh.axes if size > 1]
     distinct = {each.inside_sub_axes(mesh): each for each in (*choices, target)}
     if target.inner_axis or len(distinct) == 1:

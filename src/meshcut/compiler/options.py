@@ -14,6 +14,7 @@ class Options:
     """The cap on each device's memory, in bytes. "job" takes the job's own, and None means no cap."""
     target: Target = Target()
     engine: str = "native"
+    """The engine for CPUs. Accelerators always use "jax"."""
     numerics: dict[str, str] | None = None
     """The instruction set and kernels to compile for. None takes the best that this machine has."""
     replay: bytes | None = None
@@ -27,5 +28,8 @@ class Options:
     """The number of microbatches to force. None leaves it to the search, which uses them only as a last resort."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
-        """Returns the memory cap that applies, given the job's own."""
-        return jobs_own if self.memory == "job" else self.memory
+        """Returns the memory cap that applies, given the job's own. It never exceeds what an accelerator has."""
+        cap_bytes = jobs_own if self.memory == "job" else self.memory
+        if accelerator := self.target.accelerator:
+            return accelerator.usable_bytes if cap_bytes is None else min(cap_bytes, accelerator.usable_bytes)
+        return cap_bytes

@@ -47,6 +47,9 @@ def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> It
         if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
     raise_the_cap = f"raise the cap to {describe_at_least(int(CAP_MARGIN * bundle.peak_bytes))} with --memory."
+    if (accelerator := bundle.target.accelerator) and bundle.peak_bytes > accelerator.usable_bytes:
+        usable = describe_bytes(accelerator.usable_bytes)
+        raise_the_cap = f"use a larger device, since {usable} is all that one {accelerator.name} has for arrays."
     buffer_bytes = bundle.peak_bytes - explanation.estimated_peak_bytes
     if buffer_bytes > max(cap_bytes, explanation.estimated_peak_bytes):
         yield f"Scratch, constants and message buffers alone take {describe_bytes(buffer_bytes)}, so {raise_the_cap}"

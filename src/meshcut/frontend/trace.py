@@ -27,7 +27,7 @@ from meshcut.rules import decomposition_for
 logger = logging.getLogger(__name__)
 
 
-def trace_job(job: Job, ignore_constraints: bool = False) -> dict[str, TracedFunction]:
+def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu") -> dict[str, TracedFunction]:
     """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 
         init        (key data)      -> state
@@ -35,9 +35,10 @@ def trace_job(job: Job, ignore_constraints: bool = False) -> dict[str, TracedFun
         evaluate    (state, batch)  -> metrics               only if the job has one
 
     Metrics are replicated. `ignore_constraints` leaves the job's partition rules as the only annotations.
+    `platform` chooses the branches of `lax.platform_dependent`.
     Raises BadInput if the job cannot be traced, or could not be run faithfully.
     """
-    to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints))
+    to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints), platform)
     key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
     from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
     init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
@@ -69,6 +70,7 @@ def trace_function(
     in_shardings: Any,
     out_shardings: Any,
     ignore_constraints: bool = False,
+    platform: str = "cpu",
 ) -> TracedFunction:
     """Traces a plain function for arguments like these. The shardings are pytree prefixes, as for `jax.jit`."""
     shapes = tuple(jax.tree.map(shape_of, list(arguments)))
@@ -76,11 +78,13 @@ def trace_function(
     in_shardings = tuple(in_shardings) if isinstance(in_shardings, list) else in_shardings
     inputs = by_prefix(shapes, in_shardings, "in_shardings")
     constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
-    return _to_graph(constraints, trace, inputs, by_prefix(trace.result, out_shardings, "out_shardings"), shapes[-1:])
+    outputs = by_prefix(trace.result, out_shardings, "out_shardings")
+    return _to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:])
 
 
 def _to_graph(
     constraints: ConstraintPolicy,
+    platform: str,
     trace: Trace,
     inputs: list[AnnotatedLeaf],
     outputs: list[AnnotatedLeaf],
@@ -89,7 +93,7 @@ def _to_graph(
 ) -> TracedFunction:
     """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
     ignored: list[str] = []
-    graph = import_jaxpr(trace.jaxpr, decomposition_for, warn=ignored.append, constraints=constraints)
+    graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)

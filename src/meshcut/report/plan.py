@@ -81,8 +81,11 @@ class Plan:
         """Returns the per-device program as text."""
         return self.compiled.text()
 
-    def stablehlo(self, platform: str = "tpu") -> str:
-        """The per-device program with standard collectives, for any XLA compiler: "tpu", "cuda" or "cpu"."""
+    def stablehlo(self, platform: str | None = None) -> str:
+        """Returns the per-device program as StableHLO. For an accelerator, it is the very module that was certified.
+
+        Any plan can also be lowered for another `platform`: "tpu", "cuda" or "cpu". `peak_bytes` does not hold there.
+        """
         return self.compiled.stablehlo(platform)
 
     def html(self) -> str:

@@ -16,6 +16,7 @@ from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job
+from meshcut.compiler.driver import stand_in_bundle
 from meshcut.errors import BadInput
 from meshcut.frontend import Job
 from meshcut.planner.explain.advice import unsplit_warnings
@@ -39,7 +40,8 @@ def check(
 ) -> CheckResult:
     """Runs a job on the mesh and on one device, and compares every leaf. The result is true if they agree.
 
-    `job`, `mesh`, `devices`, `settings` and `options` are as for `meshcut.plan`.
+    `job`, `mesh`, `devices`, `settings` and `options` are as for `meshcut.plan`. If the target is an accelerator,
+    CPUs stand in for it: they run its plan with its lowering, but not with its kernels.
 
     Args:
         steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
@@ -56,7 +58,8 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
     if virtual:
         virtual_devices(math.prod(job.mesh.values()))
-        options = replace(options, cache=False)  # Virtual devices run the per-device programs, which are not cached.
+    if virtual or options.target.accelerator:
+        options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
     compiled = compile_job(job, options)
     _require_enough_memory(compiled.bundle)
     with (_on_virtual_devices if virtual else _on_workers)(compiled) as call:
@@ -70,15 +73,19 @@ def _warnings(compiled: Compiled) -> list[str]:
 
 @contextlib.contextmanager
 def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
-    with LocalPool(compiled.bundle.engine) as workers:
-        workers.load(compiled.bundle)
+    bundle = stand_in_bundle(compiled) if compiled.bundle.target.accelerator else compiled.bundle
+    with LocalPool(bundle.engine) as workers:
+        workers.load(bundle)
         yield workers.call
 
 
 @contextlib.contextmanager
 def _on_virtual_devices(compiled: Compiled) -> Iterator[MeshCall]:
     """Runs the mesh in this process, with padding set to NaN so that a rule which reads it fails the check."""
-    meshes = {name: VirtualMesh(planned.program, poison_padding) for name, planned in compiled.functions.items()}
+    meshes = {
+        name: VirtualMesh(planned.program, poison_padding, target=planned.target)
+        for name, planned in compiled.functions.items()
+    }
     yield lambda inputs, function: meshes[function](*inputs)
 
 

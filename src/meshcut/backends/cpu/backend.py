@@ -7,7 +7,7 @@ from meshcut.backends.cpu.device import CpuDevice
 from meshcut.backends.cpu.platform import PinnedCpuPlatform
 from meshcut.backends.cpu.transport.message_plan import buffer_bytes
 from meshcut.backends.executable import Executable
-from meshcut.backends.interface import DeviceFunction, DeviceSetup, MemoryBounds, Numerics
+from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -24,11 +24,11 @@ class CpuBackend:
         self.platform.warm_up(numerics, 1)
         return self.platform.compile(lower(function, self.platform), function, numerics)
 
-    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
         """Adds the transport's message buffers, which outlast a call and serve all the functions."""
         buckets = [bucket for executable in functions.values() for bucket in executable.collectives]
         message_bytes = buffer_bytes(buckets, mesh, target)
-        bounds = self.platform.memory(functions, held_bytes + message_bytes)
+        bounds = self.platform.memory(functions, held._replace(scratch=message_bytes))
         return bounds._replace(loaded_process_bytes=bounds.loaded_process_bytes + message_bytes)
 
     def open_device(self, setup: DeviceSetup) -> CpuDevice:

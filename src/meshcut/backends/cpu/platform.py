@@ -10,7 +10,7 @@ from meshcut.backends.cpu import determinism, extensions, hlo, kernels, patches
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.compiler import Code
 from meshcut.backends.host.platform import HostPlatform
-from meshcut.backends.interface import Lowered, MemoryBounds, Numerics
+from meshcut.backends.interface import HeldBytes, Lowered, MemoryBounds, Numerics
 
 
 class PinnedCpuPlatform(HostPlatform):
@@ -26,11 +26,11 @@ class PinnedCpuPlatform(HostPlatform):
         """Includes the processor's extensions, because XLA uses some that the pinned instruction set lacks."""
         return super().compiler_identity(), sorted(determinism.processor_flags())
 
-    def memory(self, functions: Mapping[str, Executable], held_bytes: int) -> MemoryBounds:
+    def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
         """Adds the workspace of the matmul kernel, which outlasts a call and serves all the functions."""
         targets = {target for executable in functions.values() for target in executable.call_targets}
         workspace_bytes = _kernels.WORKSPACE_BYTES if targets & kernels.USING_THE_WORKSPACE else 0
-        return super().memory(functions, held_bytes + workspace_bytes)
+        return super().memory(functions, held._replace(scratch=held.scratch + workspace_bytes))
 
     def prepare_worker(self) -> None:
         self.has_large_loader_stacks = patches.enlarge_loader_stacks()

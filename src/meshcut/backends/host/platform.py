@@ -3,7 +3,6 @@
 import ctypes
 import io
 import platform
-import threading
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from importlib import metadata
@@ -19,9 +18,10 @@ from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host import constants, environment, memory, scratch, sub_byte
 from meshcut.backends.host.compiler import Code, Compiler
-from meshcut.backends.interface import DeviceFunction, Lowered, MemoryBounds, Numerics
+from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
 from meshcut.errors import BadInput
 from meshcut.jax_compat import LOADER_OVERFLOWS_ITS_STACK
+from meshcut.threads import in_background
 
 MAX_KERNELS_ON_A_SMALL_STACK = 1000
 """Before 0.12, jaxlib's loader can overflow its stack on more kernels than this (native/cpu_kernels/stacks.h)."""
@@ -108,10 +108,10 @@ class HostPlatform:
             )
             return self.with_requirements(executable)
 
-        return _in_background(finish)
+        return in_background(finish, "mc-compile")
 
-    def memory(self, functions: Mapping[str, Executable], held_bytes: int) -> MemoryBounds:
-        return memory.worker_bounds(functions.values(), held_bytes)
+    def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
+        return memory.worker_bounds(functions.values(), held.total)
 
     def prepare_worker(self) -> None:
         """Makes glibc give every large array a mapping of its own, which it unmaps when the array is freed.
@@ -201,17 +201,3 @@ def _check_figures(code: Code, expected_opcodes: set[str], constant_bytes: int) 
     expect(code.array_bytes >= constant_bytes, "XLA's memory analysis counts every argument")
     unexpected = scratch.OPCODES_WITH_SCRATCH.keys() & code.opcodes.keys() - expected_opcodes
     expect(not unexpected, f"XLA runs {' and '.join(sorted(unexpected))} only where its scratch has been counted")
-
-
-def _in_background(function: Callable[[], Executable]) -> Future[Executable]:
-    """Calls a function on a daemon thread. An executor's thread would hold up Ctrl-C until XLA had finished."""
-    future: Future[Executable] = Future()
-
-    def run() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run, name="mc-compile", daemon=True).start()
-    return future

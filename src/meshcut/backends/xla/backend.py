@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from concurrent.futures import Future
 
 from meshcut.backends.executable import Executable
-from meshcut.backends.interface import DeviceFunction, DeviceSetup, MemoryBounds, Numerics, Platform
+from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics, Platform
 from meshcut.backends.xla.device import XlaDevice
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -25,8 +25,8 @@ class XlaBackend:
         self.platform.warm_up(numerics, 1)
         return self.platform.compile(lower(function, self.platform), function, numerics)
 
-    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
-        peak_bytes, process_bytes, loaded_process_bytes = self.platform.memory(functions, held_bytes)
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
+        peak_bytes, process_bytes, loaded_process_bytes = self.platform.memory(functions, held)
         return MemoryBounds(peak_bytes, process_bytes + DISTRIBUTED_BYTES, loaded_process_bytes + DISTRIBUTED_BYTES)
 
     def open_device(self, setup: DeviceSetup) -> XlaDevice:

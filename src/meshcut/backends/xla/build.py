@@ -13,27 +13,37 @@ from meshcut.backends import lowering, mlir
 from meshcut.backends.assumptions import expect
 from meshcut.backends.interface import DeviceFunction, Lowered, Platform
 from meshcut.backends.xla import axes
+from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 GLOO_COPIES = 2
 """How many copies of a collective's operand Gloo is assumed to allocate at most."""
 COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "collective_permute", "reduce_scatter")
 
 
+def collectives_for(mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> ShardMapCollectives:
+    """Returns the lowering of transfers. A plan for accelerators keeps theirs when CPUs stand in for them."""
+    if target.accelerator or platform_name != "cpu":
+        return TiledCollectives(mesh, platform_name, over_gloo)
+    return ShardMapCollectives(mesh, platform_name, checksums=over_gloo)
+
+
 def lower(function: DeviceFunction, platform: Platform) -> Lowered:
     """Returns the module that workers on this platform run."""
     mesh, uses_gloo = function.mesh, platform.name == "cpu"
-    collectives = ShardMapCollectives(mesh, platform.name, checksums=uses_gloo)
+    collectives = collectives_for(mesh, function.target, platform.name, uses_gloo)
     with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
         on_stacks = _on_stacks(function, collectives)
         lowered = platform.lower(on_stacks, _stacked_inputs(function), function.donated, axes.stacked(mesh))
-    scratch_bytes = _gloo_scratch_bytes(lowered.module, mesh.size) if uses_gloo else 0
+    scratch_bytes = _gloo_scratch_bytes(lowered.module, collectives) if uses_gloo else 0
     return lowered._replace(num_devices=mesh.size, collective_scratch_bytes=scratch_bytes)
 
 
 def export(function: DeviceFunction, platform_name: str) -> ir.Module:
     """Returns a self-contained module for "cpu", "cuda" or "tpu". That platform need not be installed."""
-    on_stacks = _on_stacks(function, ShardMapCollectives(function.mesh, platform_name))
+    on_stacks = _on_stacks(function, collectives_for(function.mesh, function.target, platform_name))
     sharding, donated = axes.stacked(function.mesh), range(function.donated)
     with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
         jitted = jax.jit(on_stacks, out_shardings=sharding, donate_argnums=donated, keep_unused=True)
@@ -54,8 +64,9 @@ def _stacked_inputs(function: DeviceFunction) -> list[jax.ShapeDtypeStruct]:
     ]
 
 
-def _gloo_scratch_bytes(module: ir.Module, num_devices: int) -> int:
+def _gloo_scratch_bytes(module: ir.Module, collectives: ShardMapCollectives) -> int:
     """Estimates what Gloo allocates for the module's largest collective."""
     found = mlir.operations(module, *(f"stablehlo.{name}" for name in COLLECTIVES))
-    expect(found or num_devices == 1, "the collective that compares checksums can be found in the module")
+    may_have_none = collectives.mesh.size == 1 or isinstance(collectives, TiledCollectives)
+    expect(found or may_have_none, "the collective that compares checksums can be found in the module")
     return GLOO_COPIES * max((mlir.size_bytes(op.operands[0]) for op in found), default=0)

@@ -31,19 +31,19 @@ _ON_BOOLEANS = {
 
 def all_gather(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     """Gathers the blocks along the sub-axes that the destination no longer splits over."""
-    removed = _flat(_beyond(transfer.source, transfer.destination))
+    removed = _flat(beyond(transfer.source, transfer.destination))
     return _join(transfer, primitives.all_gather(block, removed), removed)
 
 
 def all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     """Moves sub-axes from some dimensions to others."""
-    added = _flat(_beyond(transfer.destination, transfer.source))
+    added = _flat(beyond(transfer.destination, transfer.source))
     return _join(transfer, primitives.all_to_all(_cut(transfer, block), added), added)
 
 
 def reduce_scatter(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     """Reduces partial values, and leaves each device with its piece of the result."""
-    added = _flat(_beyond(transfer.destination, transfer.source))
+    added = _flat(beyond(transfer.destination, transfer.source))
     return _combine_pieces(primitives, _cut(transfer, block), added, transfer.source.reduce_op)
 
 
@@ -74,10 +74,10 @@ def permute(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax
 def staged_elements(transfer: Transfer) -> int:
     """Returns the number of elements in the stack of pieces, including padding."""
     changed = {
-        *_flat(_beyond(transfer.source, transfer.destination)),
-        *_flat(_beyond(transfer.destination, transfer.source)),
+        *_flat(beyond(transfer.source, transfer.destination)),
+        *_flat(beyond(transfer.destination, transfer.source)),
     }
-    return num_shards(changed) * math.prod(_piece_shape(transfer))
+    return num_shards(changed) * math.prod(piece_shape(transfer))
 
 
 def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
@@ -116,8 +116,8 @@ def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], ja
 
 def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
     """Returns a stack with one piece for each device that the destination splits this block among."""
-    counts = [num_shards(sub_axes) for sub_axes in _beyond(transfer.destination, transfer.source)]
-    piece = _piece_shape(transfer)
+    counts = [num_shards(sub_axes) for sub_axes in beyond(transfer.destination, transfer.source)]
+    piece = piece_shape(transfer)
     padding = [(0, count * size - held) for count, size, held in zip(counts, piece, block.shape, strict=True)]
     grid = jnp.pad(block, padding).reshape([size for pair in zip(counts, piece, strict=True) for size in pair])
     return grid.transpose([*range(0, grid.ndim, 2), *range(1, grid.ndim, 2)]).reshape(-1, *piece)
@@ -125,7 +125,7 @@ def _cut(transfer: Transfer, block: jax.Array) -> jax.Array:
 
 def _join(transfer: Transfer, pieces: jax.Array, order: SubAxes) -> jax.Array:
     """Assembles the destination block from a stack of pieces, indexed by their senders' coordinates along `order`."""
-    removed, piece = _beyond(transfer.source, transfer.destination), pieces.shape[1:]
+    removed, piece = beyond(transfer.source, transfer.destination), pieces.shape[1:]
     grid = pieces.reshape(*(sub_axis.size for sub_axis in order), *piece)
     permutation = [
         axis for dim, sub_axes in enumerate(removed) for axis in (*map(order.index, sub_axes), len(order) + dim)
@@ -136,11 +136,12 @@ def _join(transfer: Transfer, pieces: jax.Array, order: SubAxes) -> jax.Array:
     return lax.slice(joined, [0] * joined.ndim, transfer.destination_shape)
 
 
-def _piece_shape(transfer: Transfer) -> tuple[int, ...]:
+def piece_shape(transfer: Transfer) -> tuple[int, ...]:
+    """Returns the shape of what one device sends to one other."""
     return tuple(map(min, transfer.source_shape, transfer.destination_shape))
 
 
-def _beyond(sharding: Sharding, other: Sharding) -> list[SubAxes]:
+def beyond(sharding: Sharding, other: Sharding) -> list[SubAxes]:
     """Returns, for each dimension, the minor sub-axes that `sharding` has and `other` lacks."""
     return [sub_axes[len(fewer) :] for sub_axes, fewer in zip(sharding.dims, other.dims, strict=True)]
 

@@ -34,7 +34,7 @@ class Runner:
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function to its end. It cannot be interrupted."""
         results, count = self._functions.call(name, blocks), self._output_counts[name]
-        agreed, intact = map(self.view, results[count:])  # See ShardMapCollectives.final_checks.
+        agreed, intact = [*map(self.view, results[count:])] or (True, True)  # See ShardMapCollectives.final_checks.
         if not agreed:
             raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
         if not intact:

@@ -41,7 +41,7 @@ class ShardMapCollectives:
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", checksums: bool = False) -> None:
         """With `checksums`, every message between devices carries one."""
-        self._primitives = CheckedPrimitives if checksums else Primitives
+        self._primitives: type[Primitives] = CheckedPrimitives if checksums else Primitives
         self._ordering = ordering_for(platform_name)
         self.mesh = mesh
         self._sites = itertools.count(1)
@@ -92,7 +92,7 @@ class ShardMapCollectives:
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.destination_shape:
             return jnp.zeros(transfer.destination_shape, block.dtype)
-        kind = Kind.EXCHANGE if _is_mostly_padding(transfer) else transfer.kind
+        kind = Kind.EXCHANGE if is_mostly_padding(transfer) else transfer.kind
         if kind is Kind.REDUCE_SCATTER:
             return collectives.reduce_scatter(primitives, transfer, block)
         if transfer.reduced:
@@ -109,7 +109,7 @@ class ShardMapCollectives:
         return exchange(primitives, transfer, block, self.rank())
 
 
-def _is_mostly_padding(transfer: Transfer) -> bool:
+def is_mostly_padding(transfer: Transfer) -> bool:
     """Returns whether a standard collective would mostly carry padding, as for one row that is split 512 ways."""
     if transfer.kind not in (Kind.ALL_GATHER, Kind.ALL_TO_ALL, Kind.REDUCE_SCATTER):
         return False

@@ -13,11 +13,12 @@ from jax.extend.mlir import ir
 from meshcut.backends import blocks, lowering
 from meshcut.backends.emit import emit
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
 from meshcut.rules import ShardInfo
 from meshcut.spmd.program import Array, Program
+from meshcut.target import Target
 
 KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 """Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
@@ -44,14 +45,19 @@ class VirtualMesh:
     """A per-device program that can be called with whole NumPy arrays. Typed keys go in and come out as key data.
 
     The arguments' padding is filled with NaNs or random integers. `disturb` can do the same to every other array.
+    If `target` is an accelerator, the program is lowered as it would be there.
     """
 
     def __init__(
-        self, program: Program, disturb: Disturb | None = None, compiler_options: dict[str, Any] | None = None
+        self,
+        program: Program,
+        disturb: Disturb | None = None,
+        compiler_options: dict[str, Any] | None = None,
+        target: Target = Target(),
     ):
         self.program = program
         self.sharding = axes.stacked(program.mesh, virtual_devices(program.mesh.size))
-        collectives = ShardMapCollectives(program.mesh)
+        collectives = collectives_for(program.mesh, target, "cpu")
         observe = functools.partial(disturb, collectives) if disturb else None
         on_stacks = axes.on_stacks(emit(program, collectives, observe), self.sharding)
         self.lower = jax.jit(on_stacks).lower

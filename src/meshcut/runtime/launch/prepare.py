@@ -33,6 +33,8 @@ def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Ca
     resume = ResumeCheck(training, log.run) if log.run else None
     compiled = resume.compile(job, options) if resume else compiler.compile_job(job, options)
     bundle, run = compiled.bundle, _describe_run(compiled, training.seed)
+    if bundle.target.accelerator:
+        raise BadInput(f"The job fits {bundle.target.accelerator.name}, but workers can run only on CPUs so far.")
     if resume:
         data_sample = resume.check(run, bundle, data_sample)
 

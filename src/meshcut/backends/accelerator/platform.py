@@ -1,0 +1,130 @@
+"""The `Platform` for GPUs and TPUs.
+
+An executable's `code` is the StableHLO module itself, as text, and not machine code. The machine that plans has no
+device, so whoever runs the module compiles it again, with `topology.compiler_options`.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
+from importlib import metadata
+
+import jax
+from jax.extend.mlir import ir
+from jax.sharding import NamedSharding
+
+from meshcut.backends import lowering, mlir
+from meshcut.backends.accelerator import compiler, traffic
+from meshcut.backends.executable import Bundle, Executable
+from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
+from meshcut.errors import BadInput
+from meshcut.target import Target
+from meshcut.threads import in_background
+
+HEADROOM = 0.02
+"""The fraction that is added to the compiler's figure, for what the allocator loses between its buffers."""
+ARRAY_ALIGNMENT_BYTES = 4 << 10
+"""The most that a small array can lose to a GPU's alignment, or to a TPU's tile."""
+HOST_RUNTIME_BYTES = 8 << 30
+"""The estimate for a worker's own process with the accelerator's runtime and compiler loaded. It is not measured."""
+
+
+class AcceleratorPlatform:
+    """Lowers for one kind of accelerator, and bounds device memory with that accelerator's own compiler."""
+
+    def __init__(self, target: Target) -> None:
+        assert target.accelerator
+        self._target, self._accelerator = target, target.accelerator
+        self.name = target.platform
+
+    def detect_numerics(self) -> dict[str, str]:
+        return {
+            "device": self._accelerator.name,
+            "jaxlib": metadata.version("jaxlib"),
+            "compiler": compiler.compiler_version(self._target),
+        }
+
+    def compiler_identity(self) -> object:
+        return self.detect_numerics()
+
+    def warm_up(self, numerics: Numerics, builds: int) -> None:
+        """Does nothing, because each build has a compiler of its own."""
+
+    def lower(
+        self,
+        function: Callable[..., Sequence[jax.Array]],
+        arguments: Sequence[jax.ShapeDtypeStruct],
+        donated: int,
+        sharding: NamedSharding | None = None,
+    ) -> Lowered:
+        """Returns a self-contained module, in which closed-over arrays are constants."""
+        jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
+        module = lowering.to_stablehlo(jitted.trace(*arguments), self.name)
+        with module.context, ir.Location.unknown():
+            mlir.inline_calls(module)
+        lowering.keep_slices_apart(module)
+        return Lowered(module)
+
+    def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        # MLIR is not thread-safe, so the module is read here and not in the background.
+        text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
+        sent_bytes = traffic.sent_bytes(lowered.module, lowered.num_devices)
+        constant_bytes = _constant_bytes(lowered.module)
+
+        def certify() -> Executable:
+            report = compiler.compile_module(text, self._target, lowered.num_devices)
+            # What the compiler has refused must never look as if it fits.
+            least_bytes = self._accelerator.memory_bytes if report.was_refused else 0
+            return Executable(
+                code=text.encode(),
+                inputs=function.inputs,
+                outputs=function.outputs,
+                donated=function.donated,
+                collectives=(),
+                peak_bytes=max(report.device_bytes, least_bytes),
+                embedded_bytes=constant_bytes,
+                call_targets=call_targets,
+                sent_bytes=sent_bytes,
+            )
+
+        return in_background(certify, "mc-compile")
+
+    def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
+        """Bounds the device's memory. `process_bytes` is then the host's, and is only an estimate.
+
+        Saving and restoring copy blocks straight to and from the host, where the snapshot is kept. On the device they
+        need only the state, which is part of every function's figure, and room to change one block's layout.
+        """
+        executables = functions.values()
+        state = functions["init"].outputs if "init" in functions else ()
+        copying = max((leaf.block_bytes for leaf in state), default=0) + (functions["init"].peak_bytes if state else 0)
+        running = max(copying, *(each.peak_bytes for each in executables))
+        arrays = max(len(each.inputs) + len(each.outputs) for each in executables)
+        resident = sum(each.embedded_bytes for each in executables) + held.batches + arrays * ARRAY_ALIGNMENT_BYTES
+        peak_bytes = math.ceil((running + resident) * (1 + HEADROOM))
+        return MemoryBounds(peak_bytes, HOST_RUNTIME_BYTES + held.total, HOST_RUNTIME_BYTES)
+
+    def prepare_worker(self) -> None:
+        """Does nothing, because the device's allocator is set up through its client."""
+
+    def check_machine(self, bundle: Bundle) -> None:
+        differences = [
+            f"{name} is {here} here, and the run has {bundle.numerics.get(name)}"
+            for name, here in self.detect_numerics().items()
+            if bundle.numerics.get(name) != here
+        ]
+        if differences:
+            raise BadInput(
+                f"This machine's compiler is not the one that certified the run: {'; '.join(differences)}.\n"
+                "Install the same versions on every machine."
+            )
+
+    def release_free_memory(self) -> None:
+        """Does nothing, because XLA's pool keeps its size."""
+
+
+def _constant_bytes(module: ir.Module) -> int:
+    """Returns the size of the arrays in the code, which XLA's memory analysis leaves out on GPUs."""
+    constants = mlir.operations(module, "stablehlo.constant")
+    stored = (op for op in constants if not ir.DenseElementsAttr(op.attributes["value"]).is_splat)
+    return sum(mlir.size_bytes(op.result) for op in stored)

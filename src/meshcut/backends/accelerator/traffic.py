@@ -1,0 +1,61 @@
+"""Counts the bytes that a StableHLO module sends, from its own collectives, so that padding is included.
+
+Each collective counts as the least that any algorithm must send. In a group of n devices, that is (n - 1) / n of the
+larger of its operand and its result, and twice as much for an all-reduce.
+"""
+
+import numpy as np
+from jax.extend.mlir import ir
+
+from meshcut.backends import mlir
+
+_PASSES_OVER_DATA = {
+    "stablehlo.all_gather": 1,
+    "stablehlo.reduce_scatter": 1,
+    "stablehlo.all_to_all": 1,
+    "stablehlo.all_reduce": 2,
+}
+
+
+def sent_bytes(module: ir.Module, num_devices: int) -> int:
+    """Returns what the busiest device sends in one call. The module's calls must have been inlined.
+
+    A branch counts as its costliest case, and a loop whose length depends on the data counts as one trip.
+    """
+
+    def in_region(region: ir.Region) -> np.ndarray:
+        total = np.zeros(num_devices)
+        for block in region.blocks:
+            for op in block.operations:
+                total += in_operation(op.operation)
+        return total
+
+    def in_operation(op: ir.Operation) -> np.ndarray | float:
+        if op.name in _PASSES_OVER_DATA:
+            group = ir.ShapedType(ir.DenseIntElementsAttr(op.attributes["replica_groups"]).type).shape[1]
+            larger = max(sum(map(mlir.size_bytes, values)) for values in (op.operands, op.results))
+            return _PASSES_OVER_DATA[op.name] * larger * (group - 1) / group
+        if op.name == "stablehlo.collective_permute":
+            senders, receivers = _pairs(op).T
+            return np.isin(np.arange(num_devices), senders[senders != receivers]) * mlir.size_bytes(op.operands[0])
+        if not len(op.regions):
+            return 0.0
+        inner = [in_region(region) for region in op.regions]
+        return _trips(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
+
+    return round(float(np.max(in_operation(mlir.main(module)))))
+
+
+def _pairs(permute: ir.Operation) -> np.ndarray:
+    return np.array(ir.DenseIntElementsAttr(permute.attributes["source_target_pairs"])).reshape(-1, 2)
+
+
+def _trips(loop: ir.Operation) -> int:
+    """Returns the length of a scan, whose test is `counter < length` with a counter that starts at a constant."""
+    test = loop.regions[0].blocks[0]
+    comparison = mlir.producer(mlir.returned(test)[0], "stablehlo.compare")
+    if comparison is None or "LT" not in str(comparison.attributes["comparison_direction"]):
+        return 1
+    initial = dict(zip(test.arguments, loop.operands, strict=True))
+    start, stop = (mlir.constant(initial.get(value, value)) for value in comparison.operands)
+    return 1 if start is None or stop is None else max(stop - start, 0)

@@ -1,0 +1,94 @@
+"""Plans for accelerators with their own compilers. `make test-accelerators` installs those, and runs this folder."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import jax.numpy as jnp
+import pytest
+from benchmarks.peer import hlo_traffic
+from jax import lax
+
+import meshcut
+from meshcut.backends.accelerator import compiler
+from meshcut.compiler import Options, compile_function
+from meshcut.errors import DoesNotFit, MeshcutError
+from meshcut.hardware import TARGETS
+from meshcut.jax_compat import xla_client
+
+pytest.importorskip("jax_cuda12_plugin")
+pytest.importorskip("libtpu")
+
+MESH = {"data": 4, "model": 4}
+DECODER = ["examples/decoder.py", "--set", "size=small", "--mesh", "data=4,model=4"]
+DECODER_IN_DTYPE = """
+import dataclasses, sys
+sys.path.insert(0, "{examples}")
+import decoder, jax.numpy as jnp
+
+def build(mesh):
+    decoder.SIZES["tiny"] = dataclasses.replace(decoder.SIZES["tiny"], dtype=jnp.{dtype})
+    return decoder.build("tiny", mesh)
+"""
+
+
+def run(*arguments):
+    return subprocess.run([sys.executable, "-m", "meshcut.cli", *map(str, arguments)], capture_output=True, text=True)
+
+
+def as_hlo(module):
+    """Converts StableHLO to HLO text without optimizing it, for a counter that shares no code with Meshcut's."""
+    computation = xla_client._xla.mlir.mlir_module_to_xla_computation(module, use_tuple_args=False, return_tuple=True)
+    return computation.as_hlo_module().to_string()
+
+
+@pytest.mark.parametrize("name", ["h100", "tpu-v4"])
+def test_the_exported_module_sends_and_needs_what_the_plan_says(tmp_path, name):
+    done = run("plan", *DECODER, "--target", name, "--stablehlo", tmp_path / "step.mlir", "--json")
+    figures, module = json.loads(done.stdout.splitlines()[-1]), (tmp_path / "step.mlir").read_text()
+    assert figures["sent_bytes"] == pytest.approx(hlo_traffic.traffic(as_hlo(module), 16)["bytes_sent"], rel=0.02)
+    needed_bytes = compiler.compile_module(module, TARGETS[name], 16).device_bytes
+    assert needed_bytes < figures["peak_bytes"] < 1.1 * needed_bytes + 1e6
+
+
+def test_a_step_that_does_not_fit_is_refused_with_no_device():
+    done = run("plan", *DECODER, "--target", "a100", "--memory", "1MB", "--as-written", "--json")
+    assert done.returncode == 3 and json.loads(done.stdout.splitlines()[-1]) == {"fits": False}
+
+
+def test_a_program_that_the_tpu_compiler_refuses_does_not_fit_even_without_a_cap():
+    options = Options(memory=None, target=TARGETS["tpu-v4"], as_written=True)
+    with pytest.raises(DoesNotFit, match="all that one tpu-v4 has"):
+        compile_function(lambda x: jnp.outer(x, x), [jnp.zeros(1 << 17)], {"x": 1}, options=options)
+
+
+def test_a_compiler_that_dies_is_an_error_and_not_a_crash():
+    with pytest.raises(MeshcutError, match="ended with status"):
+        compiler.compile_module("This is not StableHLO.", TARGETS["h100"], 1)
+
+
+@pytest.mark.parametrize(("name", "expected"), [("v100", "cosine"), ("tpu-v6e", "sine")])
+def test_platform_dependent_code_takes_the_branch_of_the_target(name, expected):
+    def function(x):
+        return lax.platform_dependent(x, cuda=jnp.cos, tpu=jnp.sin, cpu=jnp.tanh)
+
+    module = compile_function(function, [jnp.zeros(12)], {"x": 6}, options=Options(target=TARGETS[name])).stablehlo()
+    assert f"stablehlo.{expected}" in module and "tanh" not in module
+
+
+def test_a_stored_plan_brings_its_target_and_refuses_another(tmp_path):
+    plan = meshcut.plan("examples/quickstart.py", MESH, target="h100")
+    again = meshcut.plan("examples/quickstart.py", MESH, replay=plan.compiled.plan_file)
+    assert (again.plan_hash, again.peak_bytes, again.stablehlo()) == (plan.plan_hash, plan.peak_bytes, plan.stablehlo())
+    with pytest.raises(meshcut.BadInput, match="stored plan is for h100"):
+        meshcut.plan("examples/quickstart.py", MESH, target="a100", replay=plan.compiled.plan_file)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("flags", [[], ["--virtual"]], ids=["gloo", "virtual"])
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_the_lowering_for_accelerators_matches_one_device(tmp_path, dtype, flags):
+    (tmp_path / "job.py").write_text(DECODER_IN_DTYPE.format(examples=Path("examples").resolve(), dtype=dtype))
+    done = run("check", tmp_path / "job.py", "--mesh", "data=3,model=2", "--target", "h100", *flags)
+    assert done.returncode == 0, done.stdout + done.stderr
