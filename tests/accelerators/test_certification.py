@@ -29,7 +29,7 @@ import decoder, jax.numpy as jnp
 
 def build(mesh):
     decoder.SIZES["tiny"] = dataclasses.replace(decoder.SIZES["tiny"], dtype=jnp.{dtype})
-    return decoder.build("tiny", mesh)
+    return dataclasses.replace(decoder.build("tiny", mesh), rtol=None)  # Its own is meant for float32.
 """
 
 
