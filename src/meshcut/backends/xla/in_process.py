@@ -18,7 +18,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.backends import lowering
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
-from meshcut.backends.interface import DeviceFunction, MemoryBounds, Numerics
+from meshcut.backends.interface import DeviceFunction, HeldBytes, MemoryBounds, Numerics
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.backends.xla.virtual import KEEPS_NANS
@@ -91,9 +91,9 @@ class InProcessBackend:
         built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), _peak(compiled)))
         return built
 
-    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held_bytes: int) -> MemoryBounds:
+    def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
         """Bounds what one call holds on a device. The process is the caller's, so nothing is known of the rest."""
-        peak_bytes = max(each.peak_bytes for each in functions.values()) + held_bytes
+        peak_bytes = max(each.peak_bytes for each in functions.values()) + held.total
         return MemoryBounds(peak_bytes, peak_bytes, 0)
 
     def _on_whole_arrays(self, function: DeviceFunction, platform_name: str) -> Callable[..., Any]:
