@@ -12,6 +12,8 @@ from jax.experimental.custom_partitioning import custom_partitioning
 from jax.experimental.pallas import tpu as pltpu
 from jax.experimental.pallas.ops.tpu import megablox
 from jax.experimental.pallas.ops.tpu import splash_attention as splash
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
 from jax.sharding import Mesh
 from jax.sharding import PartitionSpec as P
 
@@ -125,10 +127,20 @@ def partition_by_rows(mesh, arguments, result):
 
 declared.def_partition(partition_by_rows, sharding_rule="... i -> ... i")
 
+foreign_p = Primitive("foreign")
+foreign_p.def_abstract_eval(lambda x: x)
+mlir.register_lowering(foreign_p, lambda context, x: mlir.lower_fun(jnp.sort, multiple_results=False)(context, x))
+foreign = custom_partitioning(lambda x: foreign_p.bind(x))
+foreign.def_partition(
+    lambda mesh, arguments, result: (mesh, foreign_p.bind, result.sharding, (result.sharding,)),
+    sharding_rule=lambda mesh, arguments, results: ("b i -> b i", {"need_replication_factors": ("i",)}),
+)
+
 MATRICES = [normal(12, 24), normal(24, 12)]
 CASES = {
     "rows": (partial(by_rows, double), [normal(12, 4)], [[6]]),
     "in place": (partial(by_rows, double, input_output_aliases={0: 0}), [normal(12, 4)], [[6]]),
+    "simulated TPU": (partial(by_rows, double, interpret=pltpu.InterpretParams()), [normal(12, 4)], [[6]]),
     "program id": (partial(by_rows, add_position), [normal(12, 4)], [[6]]),
     "reversed input": (partial(by_rows, double, index_map=lambda i: (5 - i, 0)), [normal(12, 4)], [[6]]),
     "vmap of a carry": (jax.vmap(cumulative), [normal(7, 12, 4)], [[7]]),
@@ -149,6 +161,7 @@ CASES = {
         [[2, 6], [1, 6], [2, 6]],
     ),
     "custom_partitioning": (declared, [normal(6, 2, 4)], [[2, 6]]),
+    "foreign primitive": (foreign, [normal(12, 4)], [[12]]),
 }
 with contextlib.suppress(ImportError):  # JAX 0.12 has removed it.
     from jax.experimental.pallas.ops.gpu.attention import BlockSizes, mha
@@ -201,6 +214,24 @@ def test_microbatches_keep_a_kernels_program_ids(kernel):
 
     job = meshcut.Job({"a": 2}, lambda key: jnp.eye(4), lambda step: normal(12, 4), step, {}, {"": P("a")})
     assert meshcut.check(job, virtual=True, microbatches=2).passed
+
+
+def test_a_kernel_passes_check_in_a_shard_map_that_tracks_varying_axes():
+    @jax.shard_map(mesh=ONE_DEVICE, in_specs=P("x"), out_specs=P())
+    def doubled(x):
+        shape = jax.ShapeDtypeStruct(x.shape, x.dtype, manual_axis_type=jax.typeof(x).manual_axis_type)
+        return jax.lax.psum(pl.pallas_call(double, shape)(x) + jnp.ones(4), "x")
+
+    job = meshcut.Job({"a": 2}, lambda key: jnp.zeros(4), lambda step: normal(4), lambda w, x: (w + doubled(x), {}))
+    assert meshcut.check(job, virtual=True).passed
+
+
+def test_a_kernel_that_cannot_be_interpreted_is_bad_input():
+    def draw(x, out):
+        out[...] = pltpu.prng_random_bits(x.shape).astype(x.dtype)
+
+    with pytest.raises(meshcut.BadInput, match=r"cannot compile the program for cpu.*prng_random_bits"):
+        meshcut.jit(partial(by_rows, draw), {"a": 2}).plan(normal(12, 4))
 
 
 def test_kernels_that_differ_only_in_an_index_map_are_different_programs():

@@ -12,6 +12,7 @@ from meshcut import jax_compat
 from meshcut.backends import mlir
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Leaf
+from meshcut.errors import BadInput
 
 
 def keeping_dtypes(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
@@ -22,7 +23,13 @@ def keeping_dtypes(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[
 
 def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:
     """Lowers a function for a platform, and checks that the module takes exactly the function's arguments."""
-    module = jax_compat.to_stablehlo(traced, platform)
+    try:
+        module = jax_compat.to_stablehlo(traced, platform)
+    except NotImplementedError as error:
+        raise BadInput(
+            f"JAX cannot compile the program for {platform}: {str(error).splitlines()[0]}.\n"
+            "Choose other code for this platform, with lax.platform_dependent or a setting of the job."
+        ) from error
     targets = mlir.call_targets(module)
     if not any("callback" in target for target in targets):  # Those may add a token, and are refused later.
         arguments = mlir.main(module).regions[0].blocks[0].arguments

@@ -16,7 +16,7 @@ from meshcut.ir.graph import Phase, Source, installed_path
 
 FRAMEWORKS = frozenset(
     {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
-    | {"flax", "haiku", "equinox", "haliax", "keras", "qwix", "aqt"}
+    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt"}
     | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
 )
 """Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
@@ -26,7 +26,8 @@ FRAMEWORKS = frozenset(
 def is_model_file(path: str) -> bool:
     """Tells whether a file is the user's own or an installed library's, and not part of Python or of a framework."""
     if inside := installed_path(path):
-        return inside.split(os.sep)[0].removesuffix(".py") not in FRAMEWORKS
+        parts = inside.removesuffix(".py").split(os.sep)
+        return FRAMEWORKS.isdisjoint((parts[0], ".".join(parts[:2])))
     # A framework may be installed from a checkout, as Meshcut often is.
     folders = [folder for name in FRAMEWORKS for folder in getattr(sys.modules.get(name), "__path__", ())]
     prefixes = [folder + os.sep for folder in (*folders, sysconfig.get_path("stdlib"))]

@@ -7,20 +7,31 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 from jax.extend.core import JaxprEqn, jaxpr_as_fun
-from jax.extend.core.primitives import copy_p
+from jax.extend.core.primitives import copy_p, psum_p
 
-from meshcut.jax_compat import map_equations
+from meshcut.jax_compat import map_equations, without_meshes
 from meshcut.rules.pallas.interpreting import interpreted
 
 _SUMS = {"reduce_sum", "reduce_window_sum", "cumsum", "scatter-add"}
 
 
 def for_one_cpu(function: Callable[..., Any]) -> Callable[..., Any]:
-    """Returns the function with a plain copy in place of each sharding constraint, and its kernels interpreted."""
+    """Returns the function with a plain copy in place of each sharding constraint, and its kernels interpreted.
+
+    Pallas's interpreter fails `shard_map`'s check of which values vary between devices, so that check is turned off.
+    """
 
     def replace(equation: JaxprEqn) -> JaxprEqn:
-        is_constraint = equation.primitive.name == "sharding_constraint"
-        return equation.replace(primitive=copy_p, params={}) if is_constraint else interpreted(equation)
+        match equation.primitive.name:
+            case "sharding_constraint" | "pvary":
+                return equation.replace(primitive=copy_p, params={})
+            case "psum_invariant":
+                return equation.replace(primitive=psum_p, params=equation.params | {"axis_index_groups": None})
+            case "shard_map":
+                return equation.replace(params=equation.params | {"check_vma": False})
+            case "pallas_call":
+                return interpreted(equation.replace(params=without_meshes(equation.params)))
+        return equation
 
     return _rewritten(function, replace)
 

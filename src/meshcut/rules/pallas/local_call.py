@@ -53,6 +53,7 @@ def local_call(
 
     shapes = [*(array.shape for array in inputs), *result_shapes]
     params = jax_compat.resized_pallas_call(kernel.params, grid, shapes)
+    params["interpret"] = bool(params["interpret"])  # Pallas's simulators of accelerators call back into Python.
     if scheduled:
         params = _with_schedules(kernel, params, scheduled, schedules)
     return [*(size for size in grid if not isinstance(size, int)), *tables, *schedules, *inputs], params
