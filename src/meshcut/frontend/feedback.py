@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 import jax
 
+from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region, Spec, Value
 from meshcut.ir.printer import fingerprint
@@ -49,7 +50,8 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
                 outputs[result] = outputs[result]._replace(spec=spec, origin=origin)
                 pairs[argument] = result
                 paired_results.add(result)
-    input_order = [*pairs, *(each for each in range(len(inputs)) if each not in pairs)]
+    batch = _batch_positions(arguments, inputs, pairs)
+    input_order = [*pairs, *(each for each in range(len(inputs)) if each not in pairs and each not in batch), *batch]
     output_order = [*pairs.values(), *(each for each in range(len(outputs)) if each not in paired_results)]
     old = function.graph
     graph = Region([old.params[each] for each in input_order], old.ops, [old.results[each] for each in output_order])
@@ -60,8 +62,23 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
         inputs=[inputs[each] for each in input_order],
         outputs=[outputs[each] for each in output_order],
         carried=len(pairs),
+        batch_leaves=len(batch),
     )
     return Reordered(reordered, input_order, output_order)
+
+
+def _batch_positions(arguments: Sequence[Any], inputs: Sequence[AnnotatedLeaf], state: Collection[int]) -> list[int]:
+    """Guesses which leaves are the batch, in case the step has to run as microbatches.
+
+    It is the last argument that is an array or holds one, other than state and keys, as in (state, batch, key, rate).
+    """
+    stop = len(inputs)
+    for argument in reversed(arguments):
+        start = stop - len(jax.tree.leaves(argument))
+        positions, stop = [each for each in range(start, stop) if each not in state], start
+        if any(inputs[each].type.rank and not inputs[each].type.is_key for each in positions):
+            return positions
+    return []
 
 
 def _candidates(

@@ -1,0 +1,114 @@
+"""`meshcut.jit` under `jax.distributed`, in two processes that the user starts."""
+
+import os
+import re
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import jax
+import numpy as np
+import orbax.checkpoint as ocp
+import pytest
+
+pytestmark = pytest.mark.processes
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "own_loop" / "nnx_loop.py"
+
+
+def start(script, *arguments, devices):
+    environment = os.environ | {"JAX_PLATFORMS": "cpu", "JAX_NUM_CPU_DEVICES": str(devices)}
+    command = [sys.executable, script, *map(str, arguments)]
+    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def start_two(script, *arguments):
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        group = ["--coordinator", f"127.0.0.1:{unused.getsockname()[1]}", "--processes", 2]
+    return [start(script, *arguments, *group, "--process", process, devices=2) for process in range(2)]
+
+
+def outputs(processes):
+    try:
+        streams = [process.communicate(timeout=300) for process in processes]
+    finally:
+        for process in processes:
+            process.kill()
+    assert [process.returncode for process in processes] == [0] * len(processes), [errors for _, errors in streams]
+    return [output for output, _ in streams]
+
+
+def losses(output):
+    return [float(loss) for loss in re.findall(r"loss (\S+)", output)]
+
+
+def saved(folder):
+    with ocp.CheckpointManager(folder, item_handlers=ocp.PyTreeCheckpointHandler()) as manager:
+        stored = manager.item_metadata(manager.latest_step()).tree
+        as_numpy = jax.tree.map(lambda _: ocp.RestoreArgs(restore_type=np.ndarray), stored)
+        return manager.restore(manager.latest_step(), args=ocp.args.PyTreeRestore(restore_args=as_numpy))
+
+
+def test_a_flax_loop_trains_across_two_processes_as_on_one_device_and_resumes_with_orbax(tmp_path):
+    original = tmp_path / "original.py"
+    original.write_text(EXAMPLE.read_text().replace("meshcut.jit", "jax.jit").replace("import meshcut\n", ""))
+    one_device = start(original, tmp_path / "one", "--steps", 8, devices=1)
+    before = outputs(start_two(EXAMPLE, tmp_path / "two", "--steps", 4))
+    after = outputs(start_two(EXAMPLE, tmp_path / "two", "--steps", 8))
+    wanted = losses(*outputs([one_device]))
+    assert len(wanted) == 8
+    assert wanted[-1] < 0.8 * wanted[0]
+    for first, second in zip(before, after, strict=True):
+        np.testing.assert_allclose(losses(first) + losses(second), wanted, rtol=1e-4)
+    ours, theirs = (jax.tree.leaves(saved(tmp_path / name)) for name in ("two", "one"))
+    for got, expected in zip(ours, theirs, strict=True):
+        np.testing.assert_allclose(got, expected, rtol=1e-3, atol=1e-4)
+
+
+DISAGREEING = """
+import os, sys, jax, jax.numpy as jnp, numpy as np, meshcut
+from unittest import mock
+from meshcut.compiler import driver
+own = int(sys.argv[-1])
+jax.distributed.initialize(sys.argv[2], 2, own)
+mesh = jax.sharding.Mesh(np.array(jax.devices()), ("data",))
+
+def attempt(name, function, rows=8, **options):
+    try:
+        result = meshcut.jit(function, mesh, jax.P("data"), **options)(np.ones((rows, 8), np.float32))
+        print("\\n=", name, "gave", float(result))
+    except meshcut.MeshcutError as error:
+        print("\\n=", name, type(error).__name__, repr(str(error)))
+
+attempt("constant", lambda x: (x * (own + 2)).sum())
+attempt("shape", jnp.sum, rows=8 << own)
+attempt("option", jnp.sum, memory=f"{own + 1}GB")
+attempt("error", lambda x: x.sum() + 1 / own)
+with mock.patch.object(driver, "with_named_boundary", wraps=driver.with_named_boundary) as planning:
+    planning.side_effect = meshcut.DoesNotFit("no room") if own else None
+    attempt("refusal", jnp.sum)
+if own == 0:
+    meshcut.jit(jnp.sum, mesh).plan(np.ones(8))  # Planning alone waits for nobody.
+attempt("same", jnp.sum)
+if own == 0:
+    os.environ["MESHCUT_AGREEMENT_TIMEOUT_S"] = "1"
+    attempt("alone", jnp.max)
+"""
+
+
+def test_processes_that_would_run_different_programs_all_say_so_before_any_collective(tmp_path):
+    """A collective that had been started would hang, or spoil the sum that follows."""
+    (tmp_path / "script.py").write_text(DISAGREEING)
+    first, second = (
+        dict(line.split(" ", 1) for line in re.findall("^= (.*)", output, re.MULTILINE))
+        for output in outputs(start_two(tmp_path / "script.py"))
+    )
+    for name in ("constant", "shape", "option"):
+        assert first[name] == second[name]
+        assert re.match("ProcessesDisagree.*process 0: .*process 1: ", first[name])
+    assert re.match("BadInput.*ZeroDivisionError", first["error"])
+    assert re.match("ProcessesDisagree.*process 0: failed.*ZeroDivisionError", second["error"])
+    assert re.match("ProcessesDisagree.*process 1: failed: DoesNotFit: no room", first["refusal"])
+    assert first["same"] == second["same"] == "gave 64.0"
+    assert re.match("ProcessesDisagree.*Process 1 did not report", first["alone"])
