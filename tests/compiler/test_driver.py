@@ -20,7 +20,9 @@ from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
 from meshcut.jax_compat import abstract_mesh
+from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
+from meshcut.units import parse_bytes
 
 MESH = {"data": 4, "model": 2}
 FRESH = Options(cache=False)
@@ -203,3 +205,37 @@ def test_a_dump_has_the_graph_after_each_pass_and_the_program(tmp_path):
     recomputing, keeping, with_points, program = stages.values()
     assert keeping.count("dot_general") == recomputing.count("dot_general") - 1
     assert "reshard_point" in with_points and "reshard_point" not in keeping and "/data" in program
+
+
+def test_a_new_learning_rate_needs_no_search_and_gets_the_plan_of_a_fresh_one(monkeypatch):
+    options = Options(memory=int(0.93 * compile_job(layers_job()).peak_bytes))
+    fresh = compile_job(layers_job(rate=0.3), dataclasses.replace(options, cache=False))
+    compile_job(layers_job(), options)
+    searched = []
+    prices_at = Solver._prices_at
+    monkeypatch.setattr(Solver, "_prices_at", lambda self, price: searched.append(self) or prices_at(self, price))
+    assert compile_job(layers_job(rate=0.3), options).plan_file == fresh.plan_file
+    assert not any(solver.problem.boundary.carried for solver in searched)  # Only `init` was solved again.
+    compile_job(layers_job(rate=0.3, rules=P(None, "model")), options)
+    assert any(solver.problem.boundary.carried for solver in searched)
+
+
+def test_each_piece_of_a_refusals_advice_works():
+    def job(devices=8, rules=P()):
+        def step(weights, x):
+            return weights - jax.grad(lambda w: jnp.tanh(x @ w).mean())(weights), {}
+
+        batch = np.zeros((64, 4096), np.float32)
+        return meshcut.Job({"data": devices}, lambda _: jnp.ones((4096, 16384)), lambda _: batch, step, {"": rules})
+
+    def advice(refused, cap):
+        with pytest.raises(meshcut.DoesNotFit) as refusal:
+            compile_job(refused, Options(memory=cap))
+        return str(refusal.value)
+
+    replicated = advice(job(), 200 * 10**6)
+    assert 'Without state_rules[""] it should fit' in replicated
+    assert compile_job(job(rules=None), Options(memory=200 * 10**6))
+    assert compile_job(job(), Options(memory=parse_bytes(re.search(r"raise the cap to (.*) with", replicated)[1])))
+    devices = re.search(r"needs about (\d+) devices", advice(job(rules=None), 40 * 10**6))[1]
+    assert compile_job(job(int(devices), rules=None), Options(memory=40 * 10**6))

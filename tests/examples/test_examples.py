@@ -47,7 +47,8 @@ def test_matches_one_device(example, mesh):
     )
     leaves = json.loads(output.splitlines()[-1])["leaves"]
     # An example that came close to its tolerance would pass or fail by luck.
-    assert max(leaf["error"] for leaf in leaves) < 2.5e-5
+    # An update is far smaller than its leaf, so the same rounding is a larger fraction of it.
+    assert all(leaf["error"] < {"value": 2.5e-5, "update": 1e-4}[leaf["quantity"]] for leaf in leaves)
 
 
 def test_the_quickstart_matches_one_device():

@@ -186,7 +186,7 @@ def test_a_changed_cache_entry_is_a_miss(tmp_path_factory, compiled, choices):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.getbasetemp()))
         cache.store(entry)
-        path = cache._folder() / "key"
+        path = cache.BUNDLES.path("key")
         intact = path.read_bytes()
         path.write_bytes(spliced(choices, intact))
         assert cache.load("key") == (entry if path.read_bytes() == intact else None)

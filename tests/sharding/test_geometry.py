@@ -67,9 +67,12 @@ def test_notation():
     data, high, middle, low = mesh.sub_axes
     assert Sharding(((data,), ()), (low, high, middle)).describe((6, 5)) == "[6/data, 5] partial(model)"
     assert (
-        Sharding(((high, data),), (low,), ReduceOp.MAX).describe((6,)) == "[6/(model:hi2,data)] partial(max: model:lo2)"
+        Sharding(((high, data),), (low,), ReduceOp.MAX).describe((6,), exact=True)
+        == "[6/(model:hi2,data)] partial(max: model:lo2)"
     )
-    assert describe_sub_axes((middle, low)) == "model:lo4"
+    assert describe_sub_axes((middle, low), exact=True) == "model:lo4"
+    assert Sharding(((high, data), (low, middle))).describe((6, 8)) == "[6/(2 of model,data), 8/(4 of model)]"
+    assert describe_sub_axes((low, data, high, middle)) == "model,data"
 
 
 def test_equal_shardings_have_one_spelling():

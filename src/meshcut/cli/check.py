@@ -1,6 +1,8 @@
 """Defines the command `meshcut check`, which compares a job on a mesh with the same job on one device."""
 
 import json
+import sys
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -25,12 +27,14 @@ def check(
     from meshcut.api.checking.check import check_job
     from meshcut.api.checking.table import print_check
     from meshcut.backends.xla.virtual import virtual_devices
+    from meshcut.report.planning_progress import planning_progress
     from meshcut.sharding import Mesh
 
     options = given.options()
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
-    result = check_job(given.load_job(), steps, seed, options, virtual)
+    with planning_progress(say=partial(print, file=sys.stderr)):
+        result = check_job(given.load_job(), steps, seed, options, virtual)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

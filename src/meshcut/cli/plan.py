@@ -28,12 +28,14 @@ def plan(
     from meshcut.compiler import compile_job
     from meshcut.compiler.dump import dump_stages
     from meshcut.report.plan import Plan
+    from meshcut.report.planning_progress import planning_progress
 
     for path in filter(None, (save, html, stablehlo)):
         if not path.parent.is_dir() or path.is_dir():
             raise BadInput(f"{path} cannot be written. Name a file in a folder that exists.")
     options = given.options()
-    found = Plan(compile_job(given.load_job(), options), given.job.name)
+    with planning_progress():
+        found = Plan(compile_job(given.load_job(), options), given.job.name)
     answers = [found.why(array) for array in why or []]
     if against:
         other = compile_job(given.load_job(flags.parse_mesh(against)), options)

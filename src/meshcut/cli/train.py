@@ -18,6 +18,7 @@ from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
 from meshcut.report.monitor import Monitor
+from meshcut.report.planning_progress import planning_progress
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
@@ -137,7 +138,7 @@ def train(
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     vitals = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
-    with Monitor(vitals, tensorboard=tensorboard, metrics_port=metrics_port) as monitor:
+    with Monitor(vitals, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))

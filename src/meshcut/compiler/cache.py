@@ -1,9 +1,10 @@
-"""Keeps compiled bundles on disk. Losing one only costs time, so every failure here counts as a cache miss."""
+"""Keeps compiled bundles and the solver's results on disk. Losing one only costs time, so any failure is a miss."""
 
 import contextlib
 import hashlib
 import os
 import tempfile
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
@@ -15,7 +16,6 @@ from meshcut.backends.executable import Bundle
 from meshcut.ir import Region
 from meshcut.rules.registry import RULES
 
-MOST_ENTRIES = 200
 _CHECKSUM_BYTES = 16
 
 
@@ -42,29 +42,62 @@ def can_hold(graph: Region) -> bool:
 
 def load(key: str) -> Entry | None:
     """Returns the entry for a key, or None if it is missing or damaged."""
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        data = (_folder() / key).read_bytes()
-        if data[:_CHECKSUM_BYTES] == xxhash.xxh3_128_digest(data[_CHECKSUM_BYTES:]):
-            entry = msgspec.msgpack.decode(data[_CHECKSUM_BYTES:], type=Entry)
-            (_folder() / key).touch()
-            return entry if entry.key == key else None
+    with contextlib.suppress(msgspec.DecodeError):
+        entry = msgspec.msgpack.decode(BUNDLES.get(key) or b"", type=Entry)
+        return entry if entry.key == key else None
     return None
 
 
 def store(entry: Entry) -> None:
-    """Writes an entry atomically, and deletes the least recently used ones beyond the limit."""
-    data = msgspec.msgpack.encode(entry)
-    with contextlib.suppress(OSError):
-        _folder().mkdir(mode=0o700, parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=_folder(), delete=False) as file:
-            file.write(xxhash.xxh3_128_digest(data) + data)
-        os.replace(file.name, _folder() / entry.key)
-        for stale in sorted(_folder().iterdir(), key=lambda path: path.stat().st_mtime)[:-MOST_ENTRIES]:
-            stale.unlink()
+    """Keeps an entry under its key."""
+    BUNDLES.put(entry.key, msgspec.msgpack.encode(entry))
 
 
-def _folder() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshcut" / "bundles"
+@dataclass(frozen=True)
+class DiskCache:
+    """A folder of checksummed files in the user's cache directory. Those that were used least recently are deleted."""
+
+    name: str
+    most_files: int
+
+    @property
+    def folder(self) -> Path:
+        return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshcut" / self.name
+
+    def path(self, key: str) -> Path:
+        """Returns the file for a key. Another version of Meshcut's code uses other files."""
+        return self.folder / key_for(key)
+
+    def get(self, key: str) -> bytes | None:
+        """Returns what was put under a key, or None if it is missing or damaged."""
+        with contextlib.suppress(OSError):
+            stored = self.path(key).read_bytes()
+            if stored[:_CHECKSUM_BYTES] == _checksum(key, data := stored[_CHECKSUM_BYTES:]):
+                self.path(key).touch()
+                return data
+        return None
+
+    def put(self, key: str, data: bytes) -> None:
+        """Writes a file atomically, if the disk allows it."""
+        with contextlib.suppress(OSError):
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as file:
+                file.write(_checksum(key, data) + data)
+            os.replace(file.name, self.path(key))
+            if len(files := list(self.folder.iterdir())) > self.most_files:
+                for stale in sorted(files, key=lambda path: path.stat().st_mtime)[: -self.most_files * 9 // 10]:
+                    stale.unlink()
+
+
+BUNDLES = DiskCache("bundles", most_files=200)
+SOLUTIONS = DiskCache("solutions", most_files=3000)
+"""The solver's results, which serve a program again after a change of its constants (see planner/memo.py)."""
+
+
+def _checksum(key: str, data: bytes) -> bytes:
+    checksum = xxhash.xxh3_128(key.encode())
+    checksum.update(data)
+    return checksum.digest()
 
 
 @cache

@@ -122,7 +122,8 @@ def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
             built = builder.without_cap().build_planned(planned)  # As the search does before it gives up.
     else:
-        as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target)
+        memo = cache.SOLUTIONS if options.cache else None
+        as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target, memo=memo)
         root = with_inner_axis(starting_point(as_written, options, cap_bytes))
         built = search(root, builder, cap_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import pairwise
 
+from meshcut.compiler import cache
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.rewrite_search import best_candidate
@@ -64,7 +65,7 @@ def with_inner_axis(variant: Variant) -> Variant:
         return variant
 
     def seconds(each: Target) -> float:
-        fastest = MemoryBudgetSearch(Solver(variant.problem, each), QUICK).fastest
+        fastest = MemoryBudgetSearch(Solver(variant.problem, each, variant.memo), QUICK).fastest
         return fastest.seconds * (1 if each is target else PLACEMENT_MARGIN)
 
     return replace(variant, target=min(distinct.values(), key=seconds), _children={})
@@ -82,6 +83,10 @@ def _neighbours(mesh: Mesh) -> Iterator[Mesh]:
 
 def _score(step: TracedFunction, mesh: Mesh, options: Options, cap_bytes: int | None) -> tuple[float, float]:
     """Returns a key that puts meshes which fit first, and then the faster ones."""
-    root = starting_point(Variant.as_written(step, mesh, options.target, QUICK), options, cap_bytes)
+    root = starting_point(
+        Variant.as_written(step, mesh, options.target, QUICK, memo=cache.SOLUTIONS if options.cache else None),
+        options,
+        cap_bytes,
+    )
     candidate = best_candidate(root, cap_bytes)
     return max(candidate.estimated_bytes, cap_bytes) if cap_bytes else 0, candidate.predicted_s

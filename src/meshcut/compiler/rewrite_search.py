@@ -30,9 +30,10 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     variant, cost = root, _cost(root, budget_bytes)
     untried = proposals(variant, budget_bytes)
     while (other := next(untried, None)) is not None:
-        other_cost = _cost(other, budget_bytes)
         names = ", ".join(each.name for each in other.rewrites)
-        logger.info("with %s: %s, %.5g s", names, describe_bytes(other_cost.needed_bytes), other_cost.seconds)
+        logger.info("Trying the rewrites %s", names)
+        other_cost = _cost(other, budget_bytes)
+        logger.debug("With %s: %s, %.5g s", names, describe_bytes(other_cost.needed_bytes), other_cost.seconds)
         if _is_better(other_cost, cost, budget_bytes or 0):
             variant, cost, untried = other, other_cost, proposals(other, budget_bytes)
     return replace(variant.candidate(budget_bytes), overlaps=root.target.has_slow_links(root.mesh))

@@ -21,7 +21,7 @@ from meshcut.units import describe_bytes
 
 logger = logging.getLogger(__name__)
 
-FIRST_BUDGET = 0.85
+FIRST_BUDGET = 0.87
 """The first budget, as a fraction of the cap. The rest is for what the estimate cannot see, such as scratch space."""
 WELL_USED = 0.9
 """A first plan that needs less than this fraction of the cap gets one more round, with a larger budget."""
@@ -49,9 +49,10 @@ def search(root: Variant, builder: Builder, cap_bytes: int | None) -> Built:
     """
 
     def build(candidate: Candidate, builder: Builder = builder) -> _Round:
+        logger.info("Compiling the plan with XLA, to certify its memory")
         built = builder.build(candidate)
         sizes = map(describe_bytes, (candidate.estimated_bytes, built.bundle.peak_bytes))
-        logger.info("built a plan with %d rewrites: estimated at %s, needs %s", len(candidate.rewrites), *sizes)
+        logger.debug("Built a plan with %d rewrites: estimated at %s, needs %s", len(candidate.rewrites), *sizes)
         return _Round(candidate, built)
 
     if cap_bytes is None:

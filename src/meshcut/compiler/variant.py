@@ -1,5 +1,6 @@
 """A variant is a function after some rewrites. The search moves between variants, and solves each for shardings."""
 
+import logging
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
@@ -9,10 +10,13 @@ from meshcut.ir import Region
 from meshcut.passes import AddReshardPoints, Rewrite, run_passes
 from meshcut.planner import Boundary, Problem
 from meshcut.planner.buffers import liveness_of
+from meshcut.planner.memo import Memo
 from meshcut.planner.memory_budget import Effort, MemoryBudgetSearch
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +35,8 @@ class Variant:
     """Whether the search may try further rewrites."""
     may_microbatch: bool = True
     """Whether microbatches may be among them."""
+    memo: Memo | None = None
+    """Where the solver remembers its results."""
     parent: "Variant | None" = None
     """The variant before the last rewrite."""
     _children: dict[Rewrite, "Variant"] = field(default_factory=dict)
@@ -42,9 +48,10 @@ class Variant:
         target: Target,
         effort: Effort = Effort(),
         boundary: Boundary | None = None,
+        memo: Memo | None = None,
     ) -> "Variant":
         """Returns the variant with no rewrites. `boundary` replaces the function's own annotations."""
-        return Variant(function, boundary or function.boundary(mesh), mesh, target, effort, function.graph)
+        return Variant(function, boundary or function.boundary(mesh), mesh, target, effort, function.graph, memo=memo)
 
     def frozen(self) -> "Variant":
         """Returns the same variant, with no further rewrites allowed."""
@@ -83,7 +90,8 @@ class Variant:
     @cached_property
     def solutions(self) -> MemoryBudgetSearch:
         """The search that solves the problem for any memory budget."""
-        return MemoryBudgetSearch(Solver(self.problem, self.target), self.effort)
+        logger.info("Choosing shardings for %s operations", f"{len(self.problem.nodes):,}")
+        return MemoryBudgetSearch(Solver(self.problem, self.target, self.memo), self.effort)
 
     def fits(self, budget_bytes: float) -> bool:
         """Returns whether some choice of shardings stays within the budget. It solves the problem only if it must."""

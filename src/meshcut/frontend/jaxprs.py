@@ -41,7 +41,7 @@ def make_jaxpr(function: Callable[..., Any], arguments: Sequence[Any], mesh: Map
         _require_arrays(result, name)
         return result
 
-    logger.debug("Tracing %s", name)
+    logger.info("Tracing %s", name)
     trace = jax.make_jaxpr(checked, return_shape=True)
     with user_code(f"tracing {name}"):
         try:

@@ -79,9 +79,9 @@ class ArrayType(NamedTuple):
         """Returns the type of `rows` such arrays, stacked along a new leading dimension."""
         return ArrayType((rows, *self.shape), self.dtype)
 
-    def describe(self, sharding: Sharding) -> str:
+    def describe(self, sharding: Sharding, exact: bool = False) -> str:
         """Writes the type with a sharding, such as "bf16[1024/data, 4096] partial(model)"."""
-        return self.dtype_name + sharding.describe(self.shape)
+        return self.dtype_name + sharding.describe(self.shape, exact)
 
     def __str__(self) -> str:
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"

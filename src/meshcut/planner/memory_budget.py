@@ -1,13 +1,12 @@
 """Finds the fastest solution whose estimated memory stays within a budget, by Lagrangian relaxation.
 
-Each program point that is over the budget gets a higher price per byte, and the solver runs again. Once a solution
-fits, bisection lowers the prices as far as they can go.
+Each program point that is over the budget gets a higher price per byte, and the solver runs again. Several prices
+are tried in parallel until one gives a solution that fits, and then several lower ones.
 
 Prices alone treat equal trades alike: they keep every layer's gathered weights, or none. So a last stage fills the room
 that is left, greedily, with independent pieces of faster solutions that did not fit as a whole.
 """
 
-import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -25,15 +24,18 @@ class Effort:
     """The number of local searches that start from nothing, besides those that start from propagation."""
     sweeps: int = 6
     """The most rounds of moves in one local search."""
-    bisections: int = 2
+    ladder: tuple[float, ...] = (1, 4, 32)
+    """The multiples of the next rise in price that are tried together."""
+    refinements: tuple[float, ...] = (0.15, 0.4, 0.7)
+    """Where to try again, together, between the last price that was too low (0) and the first that was enough (1)."""
     shortlist: int = 4
     """The number of solutions that are filled up to the budget."""
 
 
-QUICK = Effort(fresh_starts=2, sweeps=2, bisections=1, shortlist=2)
+QUICK = Effort(fresh_starts=2, sweeps=2, ladder=(1, 4), refinements=(0.4,), shortlist=2)
 
 FIRST_PRICE = 0.4
-"""The first price charges the fastest solution's peak this fraction of the time that it spends on reshards."""
+"""The first rise in price charges the fastest solution's peak this fraction of the time that it spends on reshards."""
 PRICE_GROWTH = 3.0
 HIGHEST_PRICE = 1e5
 """Once the peak costs this multiple of the fastest solution's time, only memory counts, and raising it is useless."""
@@ -66,9 +68,10 @@ class MemoryBudgetSearch:
         if self._best(budget_bytes).peak_bytes > budget_bytes:
             self._least_bytes = self._best(budget_bytes).peak_bytes
             return self._best(budget_bytes)
-        too_low, enough = self._bisect(too_low, enough, budget_bytes)
-        # Near the budget, very different plans cost almost the same. A far higher price shows the lean ones clearly.
-        self._solve(enough * PRICE_GROWTH**2, budget_bytes)
+        between = [too_low + fraction * (enough - too_low) for fraction in self.effort.refinements]
+        for price, solution in reversed(list(zip(between, self._solve_at(between, budget_bytes), strict=True))):
+            if solution.peak_bytes <= budget_bytes:
+                enough = price
         shortlist = self._shortlist(budget_bytes, (too_low.sum() + enough.sum()) / 2)
         with ThreadPoolExecutor() as pool:
             self._found += pool.map(lambda each: self._fit_and_fill(each, enough, budget_bytes), shortlist)
@@ -77,37 +80,36 @@ class MemoryBudgetSearch:
     def _best(self, budget_bytes: float) -> Solution:
         return min(self._found, key=lambda solution: (max(solution.peak_bytes, budget_bytes), solution.seconds))
 
-    def _solve(self, price: np.ndarray, budget_bytes: float) -> Solution:
-        starts = {id(each): each.choice for each in (self._found[-1], self._best(budget_bytes), self.fastest)}
-        self._found.append(self.solver.solve(list(starts.values()), price, self.effort.fresh_starts // 2, 2))
-        return self._found[-1]
+    def _solve_at(self, prices: list[np.ndarray], budget_bytes: float) -> list[Solution]:
+        """Solves at several prices in parallel. All start from the same solutions, so timing cannot matter."""
+        known = {id(each): each.choice for each in (self._found[-1], self._best(budget_bytes), self.fastest)}
+        starts, fresh_starts = list(known.values()), self.effort.fresh_starts // 2
+        with ThreadPoolExecutor(len(prices)) as pool:
+            solutions = list(pool.map(lambda price: self.solver.solve(starts, price, fresh_starts, 2), prices))
+        self._found += solutions
+        return solutions
 
     def _raise_price(self, budget_bytes: float) -> tuple[np.ndarray, np.ndarray]:
-        """Returns the last prices that were too low, and the first that were enough or the highest tried."""
+        """Returns the highest prices that were too low, and the lowest that were enough or else the highest tried."""
         solution = self.fastest
-        too_low = price = np.zeros_like(solution.memory)
+        too_low = np.zeros_like(solution.memory)
         # Memory is mostly traded for traffic, so that sets the scale. Arithmetic may take a thousand times longer.
         increase = FIRST_PRICE * max(solution.reshard_seconds, solution.seconds / 1000) / solution.peak_bytes
         highest = HIGHEST_PRICE * solution.seconds / solution.peak_bytes
-        while solution.peak_bytes > budget_bytes and increase < highest:
+        ladder = self.effort.ladder
+        while increase < highest:
             excess = np.maximum(solution.memory - max(budget_bytes, 0.8 * solution.peak_bytes), 0)
-            too_low, price, before = price, price + increase * excess / excess.sum(), solution
-            solution = self._solve(price, budget_bytes)
-            # If a rise has saved nothing, take larger steps, so that a refusal does not take long.
-            increase *= PRICE_GROWTH if solution.peak_bytes < 0.98 * before.peak_bytes else PRICE_GROWTH**3
-        return too_low, price
-
-    def _bisect(self, too_low: np.ndarray, enough: np.ndarray, budget_bytes: float) -> tuple[np.ndarray, np.ndarray]:
-        """Narrows the interval of prices, cutting it at its geometric mean."""
-        is_wide = 0 < too_low.sum() < enough.sum() / PRICE_GROWTH**2
-        for _ in range(self.effort.bisections + 2 * is_wide):
-            divisor = 1 + math.sqrt(enough.sum() / too_low.sum()) if too_low.any() else 2
-            price = too_low + (enough - too_low) / divisor
-            if self._solve(price, budget_bytes).peak_bytes <= budget_bytes:
-                enough = price
-            else:
+            prices = [too_low + multiple * increase * excess / excess.sum() for multiple in ladder]
+            before = solution
+            for price, solution in zip(prices, self._solve_at(prices, budget_bytes), strict=True):
+                if solution.peak_bytes <= budget_bytes:
+                    return too_low, price
                 too_low = price
-        return too_low, enough
+            increase *= ladder[-1] * 2
+            if solution.peak_bytes > 0.98 * before.peak_bytes:
+                # Higher prices have saved nothing, so take long steps from here on, and let a refusal come soon.
+                ladder, increase = (1,), increase * PRICE_GROWTH**3
+        return too_low, too_low
 
     def _shortlist(self, budget_bytes: float, seconds_per_byte: float) -> list[Solution]:
         """Picks solutions that split the heavy operations differently, whether or not they fit.

@@ -9,24 +9,29 @@ problem's.
 """
 
 import copy
+import hashlib
 import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cached_property
 from itertools import pairwise
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from meshcut import _solver
 from meshcut.ir.liveness import NEVER, memory_profile
 from meshcut.planner.buffers import copy_ranges, liveness_of
 from meshcut.planner.cost import REDUCE_OPS, native_network, numbered
+from meshcut.planner.memo import Memo, problem_digest
 from meshcut.planner.problem import Edge, Node, Problem
 from meshcut.planner.propagation import propagate
 from meshcut.planner.repeats import representatives
 from meshcut.rules import Factor, Strategy
 from meshcut.sharding import Mesh, ReduceOp, SubAxes
+from meshcut.sharding.mesh import divisors
 from meshcut.target import Target
 
 FUSED_FRACTION = 0.25
@@ -58,8 +63,8 @@ class Solution:
 class Solver:
     """Finds and evaluates strategies for one problem on one target. It holds no state between calls."""
 
-    def __init__(self, problem: Problem, target: Target):
-        self.problem, self.target = problem, target
+    def __init__(self, problem: Problem, target: Target, memo: Memo | None = None):
+        self.problem, self.target, self._memo = problem, target, memo
         self.liveness = liveness_of(problem)
         self.copy_ranges = copy_ranges(problem, self.liveness)
         self._merge_repeats()
@@ -74,6 +79,7 @@ class Solver:
             replace(node, constraint=None) if node.constraint and node.constraint.origin == annotation else node
             for node in self.nodes
         ]
+        freed._memo = None
         freed._native = freed._native_solver()
         return freed
 
@@ -94,13 +100,11 @@ class Solver:
         """
         if not any(node.is_annotated for node in self.nodes):
             fresh_starts *= 2  # Without annotations, propagation gives no useful start.
-        effort = _solver.Effort(fresh_starts=fresh_starts, sweeps=sweeps, keep_heavy=False)
-        return self.evaluate(self._native.solve(self._prices_at(memory_price), list(starts), effort))
+        return self._search(list(starts), memory_price, fresh_starts=fresh_starts, sweeps=sweeps, keep_heavy=False)
 
     def solve_light_nodes(self, solution: Solution, memory_price: np.ndarray | None) -> Solution:
         """Keeps the strategies of heavy operations, and chooses again which copies to hold and which to fetch twice."""
-        effort = _solver.Effort(fresh_starts=0, sweeps=2, keep_heavy=True)
-        return self.evaluate(self._native.solve(self._prices_at(memory_price), [solution.choice], effort))
+        return self._search([solution.choice], memory_price, fresh_starts=0, sweeps=2, keep_heavy=True)
 
     def solve_avoiding(self, solution: Solution, edge: int) -> Solution:
         """Returns the best solution nearby in which one of `self.edges` needs no reshard, if constraints allow it."""
@@ -136,6 +140,23 @@ class Solver:
         """Decodes a choice into one strategy for each of `self.nodes`."""
         sub_axes = self.problem.mesh.sub_axes
         return [tuple(tuple(sub_axes[number] for number in slot) for slot in slots) for slots in choice]
+
+    def _search(self, starts: list[Choice], memory_price: np.ndarray | None, **effort: Any) -> Solution:
+        """Runs the C++ solver, unless the memo knows what it would find."""
+        key = ""
+        if self._memo:
+            inputs = (self._digest, starts, memory_price is None or memory_price.tobytes(), effort)
+            key = hashlib.sha256(msgspec.msgpack.encode(inputs)).hexdigest()
+            if (remembered := self._memo.get(key)) is not None:
+                return self.evaluate(msgspec.msgpack.decode(remembered))
+        choice = self._native.solve(self._prices_at(memory_price), starts, _solver.Effort(**effort))
+        if self._memo:
+            self._memo.put(key, msgspec.msgpack.encode(choice))
+        return self.evaluate(choice)
+
+    @cached_property
+    def _digest(self) -> str:
+        return problem_digest(self.problem, self.target)
 
     def _merge_repeats(self) -> None:
         """Sets `nodes` and `edges`, and the number among them of each of the problem's own."""
@@ -230,7 +251,7 @@ def _native_node(node: Node, count: int, linear_slots: set[int], mesh: Mesh, tar
         return _solver.Slot(
             size=max(factor.size, 1),
             required=None if required is None else numbered(required, mesh),
-            comm_fraction={shards: sends(shards) for shards in _divisors(mesh.size)} if sends else {},
+            comm_fraction={shards: sends(shards) for shards in divisors(mesh.size)} if sends else {},
         )
 
     rule, trips = node.rule, node.trips * count
@@ -254,8 +275,3 @@ def _native_node(node: Node, count: int, linear_slots: set[int], mesh: Mesh, tar
         trips=float(trips),
         work_s=trips * target.seconds(rule.work),
     )
-
-
-@cache
-def _divisors(number: int) -> list[int]:
-    return [divisor for divisor in range(2, number + 1) if number % divisor == 0]

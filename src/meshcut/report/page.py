@@ -43,11 +43,11 @@ def framed(page: str) -> str:
 def _data(plan: "Plan") -> dict[str, Any]:
     explanation, mesh = plan.compiled.explanation, plan.compiled.bundle.mesh
     reasons = plan.reasons(plan.transfers[:EXPLAINED_COLLECTIVES])
-    reasons += [f"From {' and '.join(each.causes) or 'the search'}." for each in plan.transfers[len(reasons) :]]
+    reasons += [each.cause for each in plan.transfers[len(reasons) :]]
     memory = explanation.solution.memory
     return {
         "title": f"{plan.title} on {mesh}",
-        "headline": text.headline(plan),
+        "headline": " ".join([*plan.parallelism, text.headline(plan)]),
         "hash": plan.plan_hash,
         "mesh": mesh.axes,
         "warnings": plan.warnings,

@@ -8,6 +8,7 @@ from meshcut.compiler import Compiled
 from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import BadInput
 from meshcut.planner.explain import advice
+from meshcut.planner.explain.parallelism import describe_parallelism
 from meshcut.report import page, plan_summary, text
 from meshcut.sharding import describe_sub_axes
 from meshcut.units import describe_bytes, parse_bytes
@@ -30,6 +31,11 @@ class Plan:
         self.sent_bytes = compiled.bundle.sent_bytes
         self.machine_sent_bytes = compiled.bundle.machine_sent_bytes
         self.collectives = compiled.bundle.collectives
+
+    @cached_property
+    def parallelism(self) -> list[str]:
+        """Sentences that name the plan in the field's terms, such as FSDP and tensor parallelism."""
+        return describe_parallelism(self.compiled.explanation)
 
     @cached_property
     def warnings(self) -> list[str]:
@@ -103,10 +109,9 @@ class Plan:
         return page.framed(self.html())
 
     def _reason(self, transfer: plan_summary.Collective) -> str:
+        plan, cause = self.compiled.explanation, transfer.cause
         if transfer.edge is None:
-            return "The operation needs this itself, split as it is."
-        plan = self.compiled.explanation
-        cause = f"From {' and '.join(transfer.causes[:3])}." if transfer.causes else "The search chose both shardings."
+            return cause
         if (other := plan.next_best(transfer.edge)) is None:
             return f"{cause} The annotations leave no way round it."
         seconds, memory = other.seconds - plan.predicted_s, other.peak_bytes - plan.estimated_peak_bytes

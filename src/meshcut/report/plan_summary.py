@@ -30,6 +30,13 @@ class Collective:
     """One of the plan's edges that it serves. None where an operation communicates for itself."""
 
     @property
+    def cause(self) -> str:
+        """One sentence on why the collective is there."""
+        if self.edge is None:
+            return "The operation needs this itself, split as it is."
+        return f"From {' and '.join(self.causes[:3])}." if self.causes else "The search chose both shardings."
+
+    @property
     def sent_bytes(self) -> int:
         return self.bytes_each_time * self.trips
 
@@ -42,7 +49,8 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
     def note(source: Source, transfer: Transfer, array: ArrayType, trips: int, kind: str) -> Collective:
         key = (source, transfer, array.dtype_name)
         if key not in found:
-            before, after = array.describe(transfer.source), array.describe(transfer.destination)
+            exact = array.describe(transfer.source) == array.describe(transfer.destination)  # Only the order changes.
+            before, after = array.describe(transfer.source, exact), array.describe(transfer.destination, exact)
             sent = int(sent_elements(transfer, mesh, target).max()) * array.dtype.itemsize
             found[key] = Collective(source, kind, before, after, _axes(transfer), sent)
         found[key].trips += trips

@@ -28,6 +28,7 @@ def summary(plan: "Plan") -> str:
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [
+            *plan.parallelism,
             headline(plan),
             *_between_machines(plan),
         ],
@@ -35,7 +36,7 @@ def summary(plan: "Plan") -> str:
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
         "Costliest lines": _bars(plan_summary.sent_by(plan.transfers, "source")[:ROWS]),
-        "Costliest collectives": list(collective_lines(costliest, plan.reasons(costliest))),
+        "Costliest collectives": list(collective_lines(costliest, [each.cause for each in costliest])),
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
     }
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)

@@ -68,14 +68,23 @@ def _coordinate_by_shifts(sub_axis: SubAxis, device: Any) -> Any:
     return above & (sub_axis.size - 1) if sub_axis.size.bit_count() == 1 else above % sub_axis.size
 
 
-def describe_sub_axes(sub_axes: Iterable[SubAxis]) -> str:
-    """Names sub-axes for users, joining adjacent ones: "data,model:hi2"."""
-    return _describe_sub_axes(tuple(sub_axes))
+def describe_sub_axes(sub_axes: Iterable[SubAxis], exact: bool = False) -> str:
+    """Names sub-axes for users, by how much of each axis they are: "data,2 of model".
+
+    With `exact`, it also says which sub-axes they are and in what order, as printed programs do: "data,model:hi2".
+    """
+    return _describe_sub_axes(tuple(sub_axes), exact)
 
 
 @lru_cache(maxsize=4096)
-def _describe_sub_axes(sub_axes: SubAxes) -> str:
-    return ",".join(_describe_run(run) for run in _runs(sub_axes))
+def _describe_sub_axes(sub_axes: SubAxes, exact: bool) -> str:
+    if exact:
+        return ",".join(_describe_run(run) for run in _runs(sub_axes))
+    names = []
+    for axis, axis_size in {each.axis: each.axis_size for each in sub_axes}.items():
+        used = num_shards(each for each in sub_axes if each.axis == axis)
+        names.append(axis if used == axis_size else f"{used} of {axis}")
+    return ",".join(names)
 
 
 def _runs(sub_axes: Iterable[SubAxis]) -> list[SubAxis]:
@@ -159,3 +168,9 @@ def prime_factors(n: int) -> list[int]:
         else:
             prime += 1
     return factors
+
+
+@cache
+def divisors(n: int) -> list[int]:
+    """Returns the divisors of `n` above 1, which are the numbers of shards that a mesh of `n` devices can make."""
+    return [divisor for divisor in range(2, n + 1) if n % divisor == 0]

@@ -75,14 +75,16 @@ class Sharding:
         """Returns whether no block has padding."""
         return all(size % num_shards(sub_axes) == 0 for size, sub_axes in zip(shape, self.dims, strict=True))
 
-    def describe(self, shape: Sequence[int]) -> str:
+    def describe(self, shape: Sequence[int], exact: bool = False) -> str:
         """Writes a shape with this sharding, such as "[1024/data, 4096, 5120] partial(model)"."""
         dims = []
         for size, sub_axes in zip(shape, self.dims, strict=True):
-            names = describe_sub_axes(sub_axes)
-            dims.append(f"{size}/({names})" if "," in names else f"{size}/{names}" if names else str(size))
+            names = describe_sub_axes(sub_axes, exact)
+            dims.append(
+                f"{size}/({names})" if "," in names or " " in names else f"{size}/{names}" if names else str(size)
+            )
         text = f"[{', '.join(dims)}]"
         if self.partial:
             how = "" if self.reduce_op is ReduceOp.SUM else f"{self.reduce_op.value}: "
-            text += f" partial({how}{describe_sub_axes(self.partial)})"
+            text += f" partial({how}{describe_sub_axes(self.partial, exact)})"
         return text

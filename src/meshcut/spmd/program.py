@@ -42,7 +42,7 @@ class Array:
         return ArrayType(self.sharding.block_shape(self.value.shape), self.value.dtype)
 
     def __str__(self) -> str:
-        return self.type.describe(self.sharding)
+        return self.type.describe(self.sharding, exact=True)
 
 
 @dataclass(eq=False, slots=True)

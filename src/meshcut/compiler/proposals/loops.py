@@ -120,7 +120,7 @@ class _Chooser:
 
     def _trips(self, loop: _Loop) -> int:
         """Returns the fewest trips whose pieces fit beside everything else."""
-        room_bytes = np.maximum(self.goal_bytes - self.profile, LEAST_ROOM * self.budget_bytes)
+        room_bytes = np.maximum(self.goal_bytes - self.profile, max(LEAST_ROOM * self.budget_bytes, 1))
         size = loop.value.shape[loop.dim]
         return _next_divisor(size, min(max(math.ceil((loop.held / room_bytes).max()), 2), size))
 

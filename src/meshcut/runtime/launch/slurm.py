@@ -62,7 +62,7 @@ class Request:
 
 def job_name(run_dir: Path) -> str:
     """Returns a job name that is unique to the run directory, so that Slurm never runs two of its jobs at once."""
-    path = run_dir.absolute()
+    path = run_dir.resolve()
     name = re.sub(r"[^\w.-]", "_", path.name)
     return f"meshcut-{name}-{hashlib.blake2b(os.fsencode(path), digest_size=3).hexdigest()}"
 

@@ -1,0 +1,106 @@
+"""Names a plan's parallelism in the field's terms, such as "FSDP over 256 devices with 2-way tensor parallelism".
+
+The planner has no notion of these strategies, so they are read off afterwards, from each heavy forward operation that
+combines a weight with an activation. Every factor that the operation splits is of one kind:
+
+    x[batch, sequence, in] @ w[in, out]
+
+    in the activation only, and its first     data parallelism; FSDP if the weight is stored split along it
+    in the activation only, a later one       sequence parallelism (or spatial, for images)
+    in the weight, and not in everything      tensor parallelism
+    in weight, activation and result          expert parallelism
+"""
+
+import re
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from meshcut.ir import Value
+from meshcut.planner.explain.explanation import Explanation
+from meshcut.planner.problem import Problem
+from meshcut.sharding import SubAxes, num_shards
+
+LEAST_FRACTION = 0.05
+"""A way of splitting is mentioned only if it covers this fraction of the arithmetic on weights."""
+MOST_NAMES = 5
+
+
+class _Parallelism(NamedTuple):
+    """How many ways one operation is split, by kind."""
+
+    data: int
+    sequence: int
+    tensor: int
+    expert: int
+    gathers_weight: bool
+
+    def __str__(self) -> str:
+        kinds = {"sequence": self.sequence, "tensor": self.tensor, "expert": self.expert}
+        others = [f"{ways}-way {kind} parallelism" for kind, ways in kinds.items() if ways > 1]
+        if self.data == 1:
+            return " and ".join(others) or "no splitting"
+        first = f"{'FSDP' if self.gathers_weight else 'data parallelism'} over {self.data:,} devices"
+        return f"{first} with {' and '.join(others)}" if others else first
+
+
+def describe_parallelism(plan: Explanation) -> list[str]:
+    """Returns one sentence for each way in which the weights are used, starting with the one that has most work."""
+    leaves = _leaves_behind(plan.problem)
+    work_s: dict[_Parallelism, float] = defaultdict(float)
+    weights: dict[_Parallelism, list[str]] = defaultdict(list)
+    for index, node in enumerate(plan.problem.nodes):
+        operands = node.values[: node.num_operands]
+        is_weight = [value in leaves for value in operands[:2]]
+        if node.rule.is_heavy and not node.source.is_backward and sorted(is_weight) == [False, True]:
+            leaf = leaves[operands[is_weight.index(True)]]
+            kind = _classify(plan, index, is_weight.index(True), leaf)
+            work_s[kind] += node.trips * plan.target.seconds(node.rule.work)
+            weights[kind].append(leaf.name)
+    kinds = sorted(work_s, key=work_s.__getitem__, reverse=True)
+    kinds = [kind for kind in kinds if work_s[kind] >= LEAST_FRACTION * sum(work_s.values())]
+    short = _short_names([name for names in weights.values() for name in names])
+    phrases = [f"{kind} for {_listed([short[name] for name in weights[kind]])}" for kind in kinds]
+    return [f"{text[0].upper()}{text[1:]}." for text in (map(str, kinds) if len(kinds) == 1 else phrases)]
+
+
+def _leaves_behind(problem: Problem) -> dict[Value, Value]:
+    """Maps each value that depends on the state alone, such as a cast of a weight, to the largest leaf behind it."""
+    leaves = {leaf: leaf for leaf in problem.graph.params[: problem.boundary.carried]}
+    for node in problem.nodes:
+        operands = [value for value in node.values[: node.num_operands] if value.constant is None and value.rank]
+        if operands and all(value in leaves for value in operands):
+            leaf = max((leaves[value] for value in operands), key=lambda each: each.type.size)
+            leaves.update((value, leaf) for value in node.values[node.num_operands :] if value not in leaves)
+    return leaves
+
+
+def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _Parallelism:
+    ports, strategy = plan.problem.nodes[index].rule.ports, plan.strategies[index]
+    weight, activation, result = (
+        [slot for dim in ports[port].dims for slot in dim] for port in (weight_port, 1 - weight_port, -1)
+    )
+
+    def sub_axes(slots: list[int]) -> SubAxes:
+        return tuple(sub_axis for slot in slots for sub_axis in strategy[slot])
+
+    own = [slot for slot in activation if slot not in weight]
+    shared = [slot for slot in weight if slot in activation and slot in result]
+    splits = (own[:1], own[1:], [slot for slot in weight if slot not in shared], shared)
+    data, sequence, tensor, expert = (num_shards(sub_axes(slots)) for slots in splits)
+    stored = plan.sharding(*plan.problem.producers[leaf]).split_sub_axes
+    return _Parallelism(data, sequence, tensor, expert, gathers_weight=not set(stored).isdisjoint(sub_axes(own)))
+
+
+def _short_names(paths: list[str]) -> dict[str, str]:
+    """Shortens each path to its last informative part, so "layers/3/mlp/up/kernel" becomes "up"."""
+    parts = {path: [part for part in re.split(r"[/.]", path) if not part.isdigit()] or [path] for path in paths}
+    distinct = {tuple(each) for each in parts.values()}
+    endings = Counter(each[-1] for each in distinct)
+    return {path: each[-2] if len(each) > 1 and endings[each[-1]] > 1 else each[-1] for path, each in parts.items()}
+
+
+def _listed(names: list[str]) -> str:
+    names = list(dict.fromkeys(names))
+    if len(names) > MOST_NAMES:
+        names[MOST_NAMES - 1 :] = [f"{len(names) - MOST_NAMES + 1} other weights"]
+    return names[0] if len(names) == 1 else f"{', '.join(names[:-1])} and {names[-1]}"

@@ -1,0 +1,51 @@
+"""Shows what the compiler is doing while the user waits for a plan. The stages are its log messages at level INFO."""
+
+import logging
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+
+QUIET_FOR_S = 10
+"""Without a terminal, stages are printed only once planning has taken this long."""
+
+
+class _Stages(logging.Handler):
+    def __init__(self, show: Callable[[str, float], None]):
+        super().__init__(logging.INFO)
+        self._show, self._started_s = show, time.monotonic()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._show(record.getMessage(), time.monotonic() - self._started_s)
+
+
+@contextmanager
+def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None]:
+    """Shows the current stage beside a spinner if standard error is a terminal, and otherwise as lines there.
+
+    A command that has a display of its own passes `say`, which is then given those lines.
+    """
+
+    def say_if_slow(stage: str, elapsed_s: float) -> None:
+        if elapsed_s > QUIET_FOR_S:
+            (say or partial(print, file=sys.stderr))(f"Planning, {elapsed_s:.0f} s so far: {stage}")
+
+    loggers = [logging.getLogger(f"meshcut.{package}") for package in ("frontend", "compiler")]
+    with ExitStack() as stack:
+        if not loggers[0].isEnabledFor(logging.INFO):  # With -v, the same messages are shown already.
+            handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow)
+            for logger in loggers:
+                stack.callback(logger.setLevel, logger.level)
+                stack.callback(logger.removeHandler, handler)
+                logger.setLevel(logging.INFO)
+                logger.addHandler(handler)
+        yield
+
+
+def _spinner(stack: ExitStack) -> Callable[[str, float], None]:
+    from rich.console import Console
+    from rich.text import Text
+
+    status = stack.enter_context(Console(stderr=True).status("Loading the job"))
+    return lambda stage, _: status.update(Text(stage))
