@@ -209,7 +209,8 @@ def clock_jump(cluster: Cluster):
 def _signal_worker(cluster: Cluster, worker: Worker, number: int) -> float:
     """Where collectives are system calls, strike in the middle of one half of the time."""
     if several_machines(cluster.layout) and cluster.random.random() < 0.5:
-        return trapped(cluster, worker.machine, worker.pid, shim.SEND, number, DATA_PORTS)
+        call = shim.SEND if cluster.system.engine == "native" else shim.GLOO_HEADER
+        return trapped(cluster, worker.machine, worker.pid, call, number, DATA_PORTS)
     now = time.time()
     send_signal([worker.pid], number)
     return now
