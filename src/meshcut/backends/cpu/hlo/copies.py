@@ -9,6 +9,9 @@ from meshcut.backends.cpu.hlo.ordering import ordered_call
 
 MIN_ELEMENTS = 1 << 16
 """Arrays with fewer elements stay in the cache, where XLA's own loops are good enough."""
+MIN_PIECES = 8
+MIN_FUSED = 16
+"""A shorter computation, or one cut into fewer than `MIN_PIECES`, is quick to compile for each piece."""
 
 _KEEPS_VALUES = {f"stablehlo.{name}" for name in ("broadcast_in_dim", "reshape", "convert", "concatenate", "transpose")}
 
@@ -35,9 +38,40 @@ def store_broadcast_sines(module: ir.Module) -> None:
     """
     for op in mlir.operations(module, "stablehlo.sine", "stablehlo.cosine"):
         if _is_broadcast(op.result):
-            with ir.InsertionPoint.after(op):
-                (stored,) = mlir.ffi_call("meshcut_store", [op.result], [op.result.type], {}, {0: 0})
-            op.result.replace_all_uses_except(stored, ir.OpResult(stored).owner.operation)
+            _store(op.result)
+
+
+def store_much_sliced(module: ir.Module) -> None:
+    """Makes XLA store a computed array that is cut into many pieces, such as random weights for all layers at once.
+
+    XLA would fuse the whole computation into each slice, and so compile it once for every piece.
+    """
+    slices: dict[ir.Value, list[ir.Value]] = {}
+    for op in mlir.operations(module, "stablehlo.slice"):
+        slices.setdefault(op.operands[0], []).append(op.result)
+    for array, pieces in slices.items():
+        is_mostly_read = 2 * sum(map(mlir.size, pieces)) >= mlir.size(array)
+        if len(pieces) >= MIN_PIECES and is_mostly_read and _is_long_computation(array):
+            _store(array)
+
+
+def _store(value: ir.Value) -> None:
+    with ir.InsertionPoint.after(ir.OpResult(value).owner):
+        (stored,) = mlir.ffi_call("meshcut_store", [value], [value.type], {}, {0: 0})
+    value.replace_all_uses_except(stored, ir.OpResult(stored).owner.operation)
+
+
+def _is_long_computation(array: ir.Value) -> bool:
+    """Returns whether at least `MIN_FUSED` operations on arrays of its shape lead to an array."""
+    computed, waiting = set(), [array]
+    while waiting and len(computed) < MIN_FUSED:
+        value = waiting.pop()
+        if isinstance(value, ir.OpResult) and value not in computed and mlir.shape(value) == mlir.shape(array):
+            op = value.owner.operation
+            if op.name != "stablehlo.custom_call" and not op.regions:
+                computed.add(value)
+                waiting += op.operands
+    return len(computed) >= MIN_FUSED
 
 
 def _is_broadcast(value: ir.Value) -> bool:
