@@ -78,6 +78,7 @@ def test_the_forward_scan_feeds_the_backward_one_and_the_optimizer_follows_the_l
     ]
     assert set(backward.operands[1:]) <= {*forward.operands, *forward.results}
     assert count(variant, "stack") == 2
+    assert count(variant, "unstack") == 4, "the new weights and the gradients, but not the terms of the norm"
     assert_unchanged(variant, step, arguments)
 
 

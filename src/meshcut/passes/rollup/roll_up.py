@@ -23,6 +23,7 @@ from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.recompute import describe_lines
 from meshcut.passes.rollup.kinds import kind_of
 from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
+from meshcut.passes.rollup.unstacked import bypass_restacking, sum_whole_stacks
 from meshcut.passes.simplify import Simplify
 
 _DOES_NOT_APPLY = "The program does not have the repeated layers that the plan rolls up into loops."
@@ -57,7 +58,8 @@ class RollUp(Pass, frozen=True):
         unstacks = [op for scan in scans for op in scan.unstack(used)]
         places |= {scan.last_position: scan.finish() for scan in scans}
         region.ops = _in_dependency_order([places[key] for key in sorted(places)], [*stacks.ops, *unstacks], region)
-        _bypass_restacking(region)
+        bypass_restacking(region)
+        sum_whole_stacks(region)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:
@@ -198,13 +200,6 @@ def _are_equal_constants(series: Series) -> bool:
     if len(arrays) > 1 and series[0].type.is_key:
         return False
     return all(array.tobytes() == arrays[0].tobytes() for array in arrays[1:])
-
-
-def _bypass_restacking(region: Region) -> None:
-    """Uses an array itself wherever its rows are unstacked and then stacked again."""
-    wholes = {(*op.results, op.params["axis"]): op.operands[0] for op in region.ops if op.name == "unstack"}
-    stacks = {op.results[0]: (*op.operands, op.params["axis"]) for op in region.ops if op.name == "stack"}
-    region.substitute({stack: wholes[rows] for stack, rows in stacks.items() if rows in wholes})
 
 
 def _in_dependency_order(ops: list[Op], on_demand: list[Op], region: Region) -> list[Op]:
