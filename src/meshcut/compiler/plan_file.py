@@ -77,6 +77,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             self.overlaps,
             self.predicted_s,
             may_rewrite=self.may_rewrite,
+            earlier_graphs=variant.earlier_graphs,
         )
 
     def _strategies_for(self, problem: Problem) -> list[Strategy]:

@@ -9,8 +9,9 @@ from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
+from meshcut.ir import Region
 from meshcut.ir.keys import stored_sharding, stored_type
-from meshcut.passes import Rewrite, run_passes
+from meshcut.passes import Rewrite
 from meshcut.planner import Problem
 from meshcut.rules import Strategy
 from meshcut.sharding import Sharding
@@ -37,6 +38,8 @@ class Candidate:
     """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
     may_rewrite: bool = True
     """Whether the user allows rewrites. The auxiliary functions follow the main one in this."""
+    earlier_graphs: tuple[Region, ...] = ()
+    """The graph that each rewrite was applied to."""
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
@@ -45,11 +48,7 @@ class Candidate:
 
     def describe_rewrites(self) -> list[str]:
         """Says what each rewrite does, for the user."""
-        descriptions, graph = [], self.function.graph
-        for rewrite in self.rewrites:
-            descriptions.append(rewrite.describe(graph))
-            graph = run_passes(graph, [rewrite])
-        return descriptions
+        return [rewrite.describe(graph) for rewrite, graph in zip(self.rewrites, self.earlier_graphs, strict=True)]
 
 
 @dataclass(frozen=True, kw_only=True)

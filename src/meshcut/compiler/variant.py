@@ -69,6 +69,11 @@ class Variant:
             self._children[rewrite] = replace(self, graph=graph, rewrites=rewrites, parent=self, _children={})
         return self._children[rewrite]
 
+    @property
+    def earlier_graphs(self) -> tuple[Region, ...]:
+        """The graph that each of `rewrites` was applied to."""
+        return (*self.parent.earlier_graphs, self.parent.graph) if self.parent else ()
+
     @cached_property
     def problem(self) -> Problem:
         """The planning problem for this variant's graph, once its reshard points are added."""
@@ -107,6 +112,7 @@ class Variant:
             self.solutions.solver.strategies(solution.choice),
             self.target,
             may_rewrite=self.may_rewrite,
+            earlier_graphs=self.earlier_graphs,
             predicted_s=solution.seconds,
             estimated_bytes=solution.peak_bytes,
         )

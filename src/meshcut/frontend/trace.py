@@ -21,7 +21,7 @@ from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
 from meshcut.ir.printer import fingerprint
 from meshcut.jax_compat import abstract_mesh
-from meshcut.passes import Simplify, run_passes
+from meshcut.passes import Simplify, run_pass
 from meshcut.rules import decomposition_for
 
 logger = logging.getLogger(__name__)
@@ -99,7 +99,7 @@ def _to_graph(
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     for param, leaf in zip(graph.params, inputs, strict=True):
         param.name = leaf.name
-    graph = run_passes(graph, [Simplify()])
+    run_pass(graph, Simplify())
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
     batch_leaves = len(jax.tree.leaves(batch))
     return TracedFunction(graph, fingerprint(graph), inputs, outputs, trace.result, carried, messages, batch_leaves)

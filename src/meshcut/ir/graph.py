@@ -179,13 +179,11 @@ class Op:
 
     def clone(self, renaming: Renaming) -> Self:
         """Returns a copy that reads the renamed operands and defines new values, which it adds to `renaming`."""
-        return replace(
-            self,
-            operands=renamed(self.operands, renaming),
-            regions=tuple(region.copy() for region in self.regions),
-            results=_redefined(self.results, renaming),
-            params=dict(self.params),
-        )
+        operands, results = renamed(self.operands, renaming), _redefined(self.results, renaming)
+        if type(self) is Op:  # Nearly all are, and `replace` would take twice as long.
+            return type(self)(self.name, operands, results, dict(self.params), self.source, self.primitive)
+        regions = tuple(region.copy() for region in self.regions)
+        return replace(self, operands=operands, results=results, regions=regions, params=dict(self.params))
 
 
 @dataclass(eq=False, slots=True)

@@ -3,6 +3,7 @@
 import hashlib
 import re
 from collections.abc import Hashable, Iterator
+from functools import cache
 from typing import Any
 
 import jax
@@ -52,13 +53,14 @@ class _Printer:
     def __init__(self, sources: bool):
         self.sources = sources
         self.numbers: dict[Value, int] = {}
+        self.describe_type = cache(str)
 
     def use(self, value: Value) -> str:
         return describe_constant(value) if value.constant is not None else f"%{self.numbers[value]}"
 
     def define(self, value: Value) -> str:
         self.numbers[value] = len(self.numbers)
-        return f"{self.use(value)} : {value.type}" + (f' "{value.name}"' if value.name else "")
+        return f"{self.use(value)} : {self.describe_type(value.type)}" + (f' "{value.name}"' if value.name else "")
 
     def lines(self, region: Region, indent: str) -> Iterator[str]:
         yield f"{indent}({', '.join(map(self.define, region.params))}) {{"

@@ -9,7 +9,7 @@ Not every module here defines a `Pass`. Some, such as broadcasts.py and casts.py
 CONTRIBUTING.md shows how to add a pass.
 """
 
-from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_passes
+from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.keep_activations import KeepActivations
 from meshcut.passes.loop_over_pieces import LoopOverPieces
 from meshcut.passes.microbatches import Microbatch
@@ -38,5 +38,6 @@ __all__ = [
     "RollUp",
     "Simplify",
     "graph_after_each",
+    "run_pass",
     "run_passes",
 ]

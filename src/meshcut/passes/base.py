@@ -41,11 +41,16 @@ def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:
     """Returns the graph that results from applying `passes` in order. The original is left as it is."""
     graph = graph.copy()
     for each in passes:
-        started_s = time.perf_counter()
-        each.apply(graph)
-        verify_graph(graph, f"the pass {each.name}")
-        logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
+        run_pass(graph, each)
     return graph
+
+
+def run_pass(graph: Region, each: Pass) -> None:
+    """Applies a pass in place, and checks the graph that it leaves."""
+    started_s = time.perf_counter()
+    each.apply(graph)
+    verify_graph(graph, f"the pass {each.name}")
+    logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
 
 
 def graph_after_each(graph: Region, passes: Sequence[Pass]) -> Iterator[tuple[Pass, Region]]:

@@ -63,9 +63,9 @@ class RollUp(Pass, frozen=True):
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:
-        ops, largest = self._region_in(graph).ops, max(self.loops, key=lambda loop: len(loop.columns))
-        lines = describe_lines(ops[column[0]] for column in largest.columns)
-        return f"run the {len(largest.columns[0])} repeats of {lines} as loops"
+        ops, columns = list(graph.walk_regions())[self.region].ops, self.loops[0].columns
+        lines = describe_lines(ops[column[0]] for column in columns)
+        return f"run the {len(columns[0])} repeats of {lines} as a loop"
 
     def _region_in(self, graph: Region) -> Region:
         """Returns the region to rewrite, after checking that each column holds distinct operations of one kind."""
