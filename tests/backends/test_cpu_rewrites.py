@@ -169,3 +169,15 @@ def test_an_index_outside_a_slice_does_not_reach_its_neighbours(index):
     arrays = np.arange(12, dtype=np.float32).reshape(2, 6), np.array(2, np.int32), np.array(index, np.int32)
     for got, want in zip(run(function, *arrays), function(*map(jnp.asarray, arrays)), strict=True):
         np.testing.assert_array_equal(got, want)
+
+
+def test_a_computed_array_that_is_cut_into_rows_is_stored_so_that_it_is_compiled_once():
+    def rows(x, count):
+        for step in range(20):
+            x = jnp.maximum(x * 0.5, step)
+        return [x[row] for row in range(count)]
+
+    x = np.arange(16 * 64, dtype=np.float32).reshape(16, 64) * 2**16
+    assert "meshcut_store" in lowered(lambda x: rows(x, 16), x)
+    assert "meshcut_store" not in lowered(lambda x: rows(x, 2), x)
+    np.testing.assert_array_equal(run(lambda x: rows(x, 16), x), np.stack(rows(x, 16)))

@@ -200,6 +200,45 @@ def test_layers_inside_the_users_own_loop_roll_up():
     assert_unchanged(variant, step, arguments)
 
 
+def test_a_step_traced_op_by_op_rolls_up():
+    """As from PyTorch: the backward pass is ordinary code, and the optimizer finishes one leaf before the next."""
+
+    def step(params, x):
+        saved = []
+        for index in range(LAYERS):
+            w = params[str(index)]
+            hidden = jnp.tanh(x @ w["up"])
+            saved.append((str(index), x, hidden))
+            x = x + hidden @ w["down"]
+        dx, grads = 2 * x, {}
+        for name, x, hidden in reversed(saved):
+            dhidden = (dx @ params[name]["down"].T) * (1 - hidden * hidden)
+            grads[name] = {"down": hidden.T @ dx, "up": x.T @ dhidden}
+            dx = dx + dhidden @ params[name]["up"].T
+        return jax.tree.map(lambda w, grad: w - 0.1 * grad / (jnp.linalg.norm(grad) + 1), params, grads), dx
+
+    arguments = weights(), X
+    variant = rolled(as_written(step, *arguments))
+    assert [(scan.length, scan.reverse) for scan in scans(variant)] == [
+        (LAYERS, False),
+        (LAYERS, True),
+        (LAYERS, False),
+    ]
+    assert (count(variant, "stack"), count(variant, "unstack")) == (2, 2)
+    assert_unchanged(variant.then(RematerializeScans((0,))), step, arguments)
+
+
+def test_an_init_with_a_key_for_each_layer_gives_the_same_numbers():
+    def init(seed):
+        keys = [jax.random.fold_in(jax.random.key(seed), 7 * index) for index in range(LAYERS)]
+        return [(jax.random.normal(key, (WIDTH, 4)), jax.random.uniform(key, (4,)), jnp.zeros(3)) for key in keys]
+
+    arguments = [jnp.uint32(5)]
+    variant = rolled(as_written(init, *arguments))
+    assert [scan.length for scan in scans(variant)] == [LAYERS]
+    assert_unchanged(variant, init, arguments)
+
+
 @pytest.fixture
 def any_size(monkeypatch):
     monkeypatch.setattr(rollup, "LEAST_OPERATIONS", 0)

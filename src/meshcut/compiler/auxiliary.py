@@ -6,9 +6,8 @@ shardings, and `evaluate` must take it in them.
 
 from dataclasses import replace
 
-from meshcut.compiler.options import Options
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
-from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.proposals.rollup import rolled_up
 from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
@@ -33,6 +32,6 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
-    options = Options(as_written=not step.may_rewrite)
-    root = starting_point(auxiliary_variant(name, function, step), options, cap_bytes)
+    as_written = auxiliary_variant(name, function, step)
+    root = rolled_up(as_written, cap_bytes, is_auxiliary=True) if step.may_rewrite else as_written.frozen()
     return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

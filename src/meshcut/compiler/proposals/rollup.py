@@ -13,11 +13,12 @@ from meshcut.ir import Region, Value
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import MergeRowSlices, RollUp
 from meshcut.passes.rollup import find_tables
-from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import SubAxes
 
-LEAST_OPERATIONS = 2000
-"""A smaller function plans in a few seconds as it is, and unrolled code gives the planner and XLA more freedom."""
+LEAST_OPERATIONS = 8000
+"""A smaller function plans about as quickly as it is, and the planner can then treat each layer differently."""
+LEAST_AUXILIARY_OPERATIONS = 2000
+"""The same limit for `init` and `evaluate`, which run so seldom that only the time to compile them matters."""
 LEAST_REMOVED = 200
 """How many operations rolling up one family of layers must remove."""
 LEAST_COLUMNS_PER_COPY = 2
@@ -38,16 +39,17 @@ class _Copies(NamedTuple):
     moved_bytes: int
 
 
-def rolled_up(variant: Variant, cap_bytes: int | None) -> Variant:
+def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False) -> Variant:
     """Returns the variant with each family of repeated layers rolled up, as far as that pays."""
-    if sum(1 for _ in variant.graph.walk()) < LEAST_OPERATIONS:
+    least_operations = LEAST_AUXILIARY_OPERATIONS if is_auxiliary else LEAST_OPERATIONS
+    if sum(1 for _ in variant.graph.walk()) < least_operations:
         return variant
     if MergeRowSlices.applies_to(variant.graph):
         variant = variant.then(MergeRowSlices())
     before = _copies_in(variant.graph)
     while True:
-        affordable = (each for each in _alternatives(variant) if _is_affordable(each, before, cap_bytes))
-        if (rolled := next(affordable, None)) is None:
+        fitting = (each for each in _alternatives(variant) if _holds_little(each, before, cap_bytes))
+        if (rolled := next((each for each in fitting if is_auxiliary or _is_quick(each, before)), None)) is None:
             return variant
         variant = rolled
 
@@ -72,14 +74,15 @@ def _annotations(variant: Variant) -> dict[Value, tuple[SubAxes | None, ...]]:
     return {leaf: constraint.dims for leaf, constraint in leaves}
 
 
-def _is_affordable(rolled: Variant, before: _Copies, cap_bytes: int | None) -> bool:
-    after, share = _copies_in(rolled.graph), _device_share(rolled)
-    if cap_bytes is not None and share * (after.held_bytes - before.held_bytes) > MOST_MEMORY * cap_bytes:
-        return False
-    seconds = 2 * share * (after.moved_bytes - before.moved_bytes) / rolled.target.memory_bytes_per_s
-    # `init` and `evaluate` are searched quickly because they run seldom, and so their copies take no notable time.
-    runs_seldom = rolled.effort is QUICK and not rolled.boundary.carried
-    return runs_seldom or seconds <= NEGLIGIBLE_S or seconds <= MOST_TIME * rolled.work_s
+def _holds_little(rolled: Variant, before: _Copies, cap_bytes: int | None) -> bool:
+    added_bytes = _copies_in(rolled.graph).held_bytes - before.held_bytes
+    return cap_bytes is None or _device_share(rolled) * added_bytes <= MOST_MEMORY * cap_bytes
+
+
+def _is_quick(rolled: Variant, before: _Copies) -> bool:
+    added_bytes = _copies_in(rolled.graph).moved_bytes - before.moved_bytes
+    seconds = 2 * _device_share(rolled) * added_bytes / rolled.target.memory_bytes_per_s
+    return seconds <= NEGLIGIBLE_S or seconds <= MOST_TIME * rolled.work_s
 
 
 def _device_share(variant: Variant) -> float:

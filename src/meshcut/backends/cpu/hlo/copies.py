@@ -63,7 +63,7 @@ def _store(value: ir.Value) -> None:
 
 def _is_long_computation(array: ir.Value) -> bool:
     """Returns whether at least `MIN_FUSED` operations on arrays of its shape lead to an array."""
-    computed, waiting = set(), [array]
+    computed, waiting = set[ir.Value](), [array]
     while waiting and len(computed) < MIN_FUSED:
         value = waiting.pop()
         if isinstance(value, ir.OpResult) and value not in computed and mlir.shape(value) == mlir.shape(array):
