@@ -23,8 +23,8 @@ LEAST_REMOVED = 200
 """How many operations rolling up one family of layers must remove."""
 LEAST_COLUMNS_PER_COPY = 2
 """The loops' bodies must have this many operations for each stack that is copied, or the copies are all they gain."""
-MOST_TIME = 0.02
-"""The most time that the copies may take, as a fraction of the function's arithmetic."""
+MOST_TIME = 0.005
+"""The most time that the copies may take, as a fraction of the arithmetic. They can take 5 times the estimate."""
 NEGLIGIBLE_S = 1e-3
 """Copies that take less than this are always allowed."""
 MOST_MEMORY = 0.15
