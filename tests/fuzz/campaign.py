@@ -59,11 +59,15 @@ def main() -> int:
                 continue
             total.add(result)
             by_mode[mode] += result.passed
-            print(f"{time.monotonic() - started:5.0f} s: {total.passed} cases passed", flush=True)
+            print(
+                f"{time.monotonic() - started:5.0f} s: {total.passed} cases passed, {total.rewritings} rewritings",
+                flush=True,
+            )
 
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
     rarest = sorted(claimed, key=lambda name: total.primitives[name])[:5]
     print(f"{total.passed} passed ({len(total.distinct)} distinct, {total.operations} operations): {dict(by_mode)}")
     print(f"{total.without_reference} more could not run on one device. {failures} batches failed.")
     print(f"Rarest of {len(claimed)} primitives:", {name: total.primitives[name] for name in rarest})
+    print(f"{total.rewritings} rewritten programs were among them:", dict(total.rewrites))
     return int(failures > 0)

@@ -5,7 +5,7 @@ import math
 import random
 import warnings
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import jax
@@ -16,6 +16,7 @@ from jax.sharding import PartitionSpec
 import tests.fuzz.generators  # noqa: F401  (registers them)
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored
+from meshcut.passes import Pass
 from tests.fuzz.draws import Draws, Generator, Var
 from tests.fuzz.generators.dense import draw_spec
 from tests.support.partitioned import without_complex_infinities
@@ -37,6 +38,8 @@ class Case:
     out_shardings: list[PartitionSpec | None]
     seed: int
     """The seed for whatever else a check draws, such as strategies."""
+    rewritings: list[list[Pass]] = field(default_factory=list)
+    """The rewrites behind each version of the program that the latest check ran."""
 
     def arguments(self) -> list[Any]:
         """Returns the program's inputs as JAX takes them."""

@@ -14,13 +14,23 @@ import meshcut
 from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
 from meshcut.ir.keys import to_stored
+from meshcut.ir.printer import fingerprint, print_region
 from meshcut.planner import Problem
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Program, overlap
 from meshcut.target import Link, Target
 from tests.fuzz.cases import Case, precision
 from tests.fuzz.draws import COMPLEX, INTEGERS, WIDE_FLOATS
+from tests.fuzz.rewrites import rewrite_at_random
 from tests.support import native, partitioned
+from tests.support.interpreter import interpret
+
+REWRITINGS = 8
+"""How many rewritings of each program the mode "rewritten" draws. They share its tracing and its right answer."""
+
+
+class NothingToRewrite(Exception):
+    """No rewrite changes this program, so it does not count in a mode that rewrites."""
 
 
 class NoReference(Exception):
@@ -102,10 +112,22 @@ def _even_sharding(shape: tuple[int, ...], mesh: jax.sharding.Mesh, rng: random.
     return jax.NamedSharding(mesh, jax.P(*dividing))
 
 
-MODES = {
-    mode.__name__: mode
-    for mode in (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax, stand_in)
-}
+def rewritten_forced(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs random rewrites, and then random strategies, on virtual devices."""
+    problem = _rewritten_problem(case)
+    program = partitioned.forced_program(problem, case.seed, _target(case), _overlaps(case))
+    return partitioned.run_poisoned(program, case.arguments(), functools.partial(_perturb, case)), program
+
+
+def rewritten_native(case: Case) -> tuple[list[np.ndarray], Program]:
+    """Runs random rewrites, with the planner's own strategies, on real workers of the CPU backend."""
+    program = partitioned.planned_program(_rewritten_problem(case), _target(case), None, _overlaps(case))
+    return native.run_on_workers(program, case.arguments(), _target(case), native.shared_workers("native")), program
+
+
+_AS_WRITTEN = (forced, forced_unpoisoned, planned, forced_native, compiled_native, compiled_jax, stand_in)
+_RUNNERS = {mode.__name__: mode for mode in (*_AS_WRITTEN, rewritten_forced, rewritten_native)}
+MODES = (*_RUNNERS, "rewritten")
 
 
 def check(case: Case, mode: str) -> None:
@@ -115,10 +137,13 @@ def check(case: Case, mode: str) -> None:
             wanted = partitioned.run_on_one_device(case.every_value, case.arguments())
         except Exception as error:
             raise NoReference from error
+        case.rewritings.clear()
+        if mode == "rewritten":
+            return _check_without_a_mesh(case, wanted)
         # Among arrays as small as these, there would be no room to overlap.
         with mock.patch.object(overlap, "MEMORY_FRACTION", 2):
-            got, program = MODES[mode](case)
-        case.assert_right(got, wanted, partitioned.outline(program))
+            got, program = _RUNNERS[mode](case)
+        case.assert_right(got, wanted, "\n".join([*map(repr, case.rewritings), partitioned.outline(program)]))
 
 
 def _perturb(case: Case, backend: Any, array: Array, block: jax.Array) -> jax.Array:
@@ -141,6 +166,29 @@ def _problem(case: Case) -> Problem:
     return partitioned.problem_of(
         case.function, case.arguments(), case.mesh, case.shardings, case.out_shardings, keeps_activations
     )
+
+
+def _check_without_a_mesh(case: Case, wanted: list[np.ndarray]) -> None:
+    """Interprets several random rewritings of the program on one device. This is the quickest test of the passes."""
+    graph, rng = partitioned.graph_of(case.function, case.arguments()), random.Random(case.seed)
+    seen = set()
+    for _ in range(REWRITINGS):
+        rewritten, applied = rewrite_at_random(graph, rng)
+        if applied and fingerprint(rewritten) not in seen:
+            seen.add(fingerprint(rewritten))
+            case.rewritings.append(applied)
+            got = partitioned.run_on_one_device(functools.partial(interpret, rewritten), case.arguments())
+            case.assert_right(got, wanted, f"{applied}\n{print_region(rewritten)}")
+    if not seen:
+        raise NothingToRewrite
+
+
+def _rewritten_problem(case: Case) -> Problem:
+    graph, applied = rewrite_at_random(partitioned.graph_of(case.function, case.arguments()), random.Random(case.seed))
+    if not applied:
+        raise NothingToRewrite
+    case.rewritings.append(applied)
+    return partitioned.problem_for(graph, case.mesh, case.shardings, case.out_shardings)
 
 
 def _overlaps(case: Case) -> bool:

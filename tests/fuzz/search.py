@@ -10,9 +10,14 @@ from hypothesis import HealthCheck, Phase, strategies
 from hypothesis.internal.conjecture import providers
 
 from tests.fuzz.cases import draw_case, precision
-from tests.fuzz.checks import NoReference, check
+from tests.fuzz.checks import NoReference, NothingToRewrite, check
+from tests.fuzz.draws import GENERATORS
 
 cases = strategies.randoms(use_true_random=False).map(draw_case)
+cases_to_rewrite = strategies.randoms(use_true_random=False).map(
+    lambda source: draw_case(source, GENERATORS["training_step"] if source.randint(0, 5) == 5 else None)
+)
+"""One in six is a training step, since few random programs have activations to recompute."""
 
 
 @dataclass
@@ -25,6 +30,10 @@ class Tally:
     """For each primitive, the number of cases in which it appeared."""
     operations: int = 0
     distinct: set[bytes] = field(default_factory=set)
+    rewritings: int = 0
+    """The number of rewritten programs that were run. One case may have several."""
+    rewrites: Counter[str] = field(default_factory=Counter)
+    """For each pass, the number of rewritten programs that it had a part in."""
 
     def add(self, other: "Tally") -> None:
         """Adds another run's counts to these."""
@@ -45,7 +54,7 @@ def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
         suppress_health_check=list(HealthCheck),
         report_multiple_bugs=False,
     )
-    @hypothesis.given(cases)
+    @hypothesis.given(cases_to_rewrite if mode.startswith("rewritten") else cases)
     def matches_one_device(case):
         hypothesis.assume(case.outputs)
         try:
@@ -53,10 +62,13 @@ def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
         except NoReference:
             tally.without_reference += 1
             hypothesis.reject()
+        except NothingToRewrite:
+            hypothesis.reject()
         with precision(case.has_64_bits):
             names = case.primitives()
         name = hashlib.sha256(f"{mode} {case.seed} {case!r}".encode()).digest()
-        tally.add(Tally(1, 0, Counter(set(names)), len(names), {name}))
+        passes = Counter(each for applied in case.rewritings for each in {rewrite.name for rewrite in applied})
+        tally.add(Tally(1, 0, Counter(set(names)), len(names), {name}, len(case.rewritings), passes))
 
     # Hypothesis also draws numbers that it finds in our source, so any edit or import would change what a seed means.
     with mock.patch.object(providers, "_get_local_constants", providers.Constants):

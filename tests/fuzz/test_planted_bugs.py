@@ -1,5 +1,6 @@
 """Plants bugs in the compiler, and checks that the program fuzzer finds each of them."""
 
+import contextlib
 import random
 
 import jax.numpy as jnp
@@ -9,6 +10,7 @@ from jax import lax
 from meshcut.backends import emit
 from meshcut.backends.blocks import ReplicasDiffer
 from meshcut.backends.xla import collectives, exchange
+from meshcut.passes.pieces import Cut, loops
 from meshcut.planner import reshard_path
 from meshcut.rules import ShardInfo
 from meshcut.rules.ops.elementwise import additive, elementwise
@@ -17,7 +19,7 @@ from meshcut.sharding import Kind
 from meshcut.spmd import partitioner
 from meshcut.spmd.verifier import InvalidProgram
 from tests.fuzz.cases import draw_case
-from tests.fuzz.checks import check
+from tests.fuzz.checks import NothingToRewrite, check
 from tests.fuzz.draws import GENERATORS
 
 MOST_CASES = 60
@@ -97,3 +99,29 @@ def test_the_fuzzer_finds(plant, generator, monkeypatch):
             check(case := draw_case(random.Random(seed), GENERATORS[generator]), "forced")
     monkeypatch.undo()
     check(case, "forced")
+
+
+def number_pieces_as_if_contiguous(patch):
+    patch.setattr(Cut, "positions", lambda cut, in_piece, trip: in_piece + trip * in_piece.max())
+
+
+def keep_only_the_last_term(patch):
+    patch.setattr(loops, "_accumulate", lambda reduce_op, total, term: term.astype(total.dtype))
+
+
+@pytest.mark.parametrize(
+    ("plant", "generator"),
+    [
+        (skip_padding_masks, "dot"),
+        (number_pieces_as_if_contiguous, "random_numbers"),
+        (keep_only_the_last_term, "total"),
+    ],
+)
+def test_the_fuzzer_finds_in_a_rewrite(plant, generator, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(AssertionError):
+        for seed in range(MOST_CASES):
+            with contextlib.suppress(NothingToRewrite):
+                check(case := draw_case(random.Random(seed), GENERATORS[generator]), "rewritten")
+    monkeypatch.undo()
+    check(case, "rewritten")

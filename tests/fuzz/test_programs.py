@@ -12,7 +12,7 @@ from tests.fuzz.search import search
 from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
-ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax")
+ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
 
 
 def test_every_rule_has_a_generator():

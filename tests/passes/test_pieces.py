@@ -151,6 +151,24 @@ def test_a_token_count_costs_no_second_forward_pass():
     assert split.least_bytes < plain.least_bytes / 3
 
 
+def test_the_gradient_of_weights_that_a_scan_shares_is_held_once():
+    def loss(w, x):
+        return jax.lax.scan(lambda h, _: (jnp.tanh(h @ w), None), x, length=50)[0].sum()
+
+    function, arguments = jax.grad(loss), (draw(32, 32), draw(4, 32))
+    split = with_microbatches(as_written(function, *arguments), 2)
+    assert largest(split.graph) < 50 * 32 * 32 / 4
+    assert_unchanged(split, function, arguments)
+
+
+def test_a_rule_that_finds_its_block_from_the_device_number_is_not_cut():
+    def function(sizes, x, experts):
+        return jax.lax.ragged_dot(x, experts, sizes) + experts.sum((0, 1))
+
+    arguments = np.array([1, 3, 0, 4], np.int32), draw(8, 3), draw(4, 3, 5)
+    assert_unchanged(with_microbatches(as_written(function, *arguments), 2), function, arguments)
+
+
 def test_the_search_falls_back_on_microbatches():
     def loss(params, x):
         return jax.lax.scan(lambda x, w: (jnp.tanh(x @ w), None), x, params)[0].sum()

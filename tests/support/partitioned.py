@@ -18,7 +18,7 @@ from jax.sharding import PartitionSpec
 
 from meshcut.backends.xla.virtual import KEEPS_NANS, Disturb, VirtualMesh, poison_padding
 from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.ir import Spec
+from meshcut.ir import Region, Spec
 from meshcut.ir.keys import to_stored
 from meshcut.passes import AddReshardPoints, KeepActivations, Simplify, run_passes
 from meshcut.passes.keep_activations import find_recomputations
@@ -58,10 +58,17 @@ def problem_of(
     out_shardings: Shardings = None,
     keeps_activations: bool = False,
 ) -> Problem:
-    graph, grid = import_jaxpr(jax.make_jaxpr(function)(*arguments), decomposition_for), Mesh.of(mesh)
-    graph = run_passes(graph, [Simplify()])
+    graph = graph_of(function, arguments)
     kept = tuple(range(len(find_recomputations(graph)))) if keeps_activations else ()
-    graph = run_passes(graph, [KeepActivations(kept), AddReshardPoints()])
+    return problem_for(run_passes(graph, [KeepActivations(kept)]), mesh, shardings, out_shardings)
+
+
+def graph_of(function: Callable[..., Any], arguments: Sequence[Any]) -> Region:
+    return run_passes(import_jaxpr(jax.make_jaxpr(function)(*arguments), decomposition_for), [Simplify()])
+
+
+def problem_for(graph: Region, mesh: Mapping[str, int], shardings: Shardings, out_shardings: Shardings) -> Problem:
+    graph, grid = run_passes(graph, [AddReshardPoints()]), Mesh.of(mesh)
 
     def constraints(values: Sequence[Any], specs: Shardings) -> list[Constraint]:
         parsed = [

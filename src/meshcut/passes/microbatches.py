@@ -39,5 +39,8 @@ class Microbatch(Pass, frozen=True):
             raise PassDoesNotApply(f"the batch has {examples} examples")
         split = Split(Sites(graph, opens=True), self.count, [(graph.params[index], dim) for index, dim in self.batch])
         if not split.closing:
-            raise PassDoesNotApply("none of its operations can work on part of the batch")
+            raise PassDoesNotApply(
+                f"none of its operations can work on part of the batch, as when it reshapes the {examples} examples "
+                f"into groups whose size {self.count} does not divide"
+            )
         return split

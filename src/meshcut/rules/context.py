@@ -97,6 +97,10 @@ class ShardContext:
         """Returns the sub-axes of the mesh that split a factor, major first."""
         return tuple(sub_axis for factor in factors for sub_axis in self.strategy[self.rule.factors.index(factor)])
 
+    def is_first(self, sub_axes: SubAxes) -> Any:
+        """Returns whether this device is the first along some sub-axes. That one adds in what must count only once."""
+        return block_index(sub_axes, self.device) == 0
+
     def apply(self, *blocks: jax.Array, **changed_params: Any) -> Any:
         """Applies the operation's own primitive to blocks, with some of its parameters replaced."""
         params = self.op.params | changed_params

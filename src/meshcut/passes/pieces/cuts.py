@@ -68,10 +68,10 @@ class Cut:
         return None
 
     def take(self, whole: jax.Array, trip: jax.Array) -> jax.Array:
-        """Returns one trip's piece. The padding repeats real elements, since not every dtype has a zero."""
+        """Returns one trip's piece."""
         piece_shape = self.piece_type(ArrayType(whole.shape, whole.dtype)).shape
         if padding := -whole.shape[self.dim] % self.trips:
-            whole = lax.concatenate([whole, lax.slice_in_dim(whole, 0, padding, axis=self.dim)], self.dim)
+            whole = lax.concatenate([whole, _padding(whole, self.dim, padding)], self.dim)
         dealt = lax.reshape(
             whole, self._with_dims(whole.shape, piece_shape[self.dim] // self.run, self.trips, self.run)
         )
@@ -89,3 +89,8 @@ class Cut:
 
     def _with_dims(self, shape: Shape, *sizes: int) -> Shape:
         return (*shape[: self.dim], *sizes, *shape[self.dim + 1 :])
+
+
+def _padding(whole: jax.Array, dim: int, size: int) -> jax.Array:
+    """Padding may hold anything. This repeats real elements, because not every dtype has a zero."""
+    return lax.slice_in_dim(whole, 0, size, axis=dim)

@@ -96,6 +96,11 @@ def _accumulate(reduce_op: ReduceOp, total: jax.Array, term: jax.Array) -> jax.A
     return _COMBINE[reduce_op](total, lax.convert_element_type(term, total.dtype))
 
 
+def _in_first_trip(whole: jax.Array, trip: jax.Array) -> jax.Array:
+    """Returns a trip's term of an array that is already complete."""
+    return lax.select(trip == 0, whole, lax.full_like(whole, 0))
+
+
 def _rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
     """Converts an accumulator back. Each device may round its own term, so that what it then sends is narrow."""
     if total.dtype == dtype:
@@ -174,10 +179,15 @@ class _Writer:
         return self._taken[value, cut]
 
     def _operand(self, site: Site, port: int) -> Value:
-        return self._read(*list(self.split.uses(site))[port], site.op.source)
+        value, piecewise, source = site.operands[port], self.split.piecewise.get(site), site.op.source
+        if piecewise is None or port not in piecewise.linear:
+            return self._read(value, piecewise.cuts[port] if piecewise else None, source)
+        if value in self.pieces and self.split.is_term(value):
+            return self.pieces[value]
+        return _call(_in_first_trip, [self.whole(value), self.trip], source, self.ops)
 
     def _operands(self, site: Site) -> list[Value]:
-        return [self._read(value, cut, site.op.source) for value, cut in self.split.uses(site)]
+        return [self._operand(site, port) for port in range(len(site.operands))]
 
     def _define(self, old: Value) -> Value:
         """Returns a new value for the result of a link."""

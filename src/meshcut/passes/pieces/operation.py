@@ -7,7 +7,6 @@ before it reaches a sum, and a rule that the user registers works here as well.
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 import jax
@@ -16,10 +15,12 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import ArrayType, Op, Region, Value
+from meshcut.ir.printer import signature
+from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.tracing import trace
 from meshcut.rules import Rule, ShardContext, ShardInfo
-from meshcut.sharding import Mesh, ReduceOp
+from meshcut.sharding import Mesh, ReduceOp, SubAxes
 
 TRIP = ArrayType((), np.dtype(np.int32))
 """The type of a trip's number."""
@@ -34,12 +35,12 @@ class Piecewise(NamedTuple):
     """Combines the trips' terms of a result that has no cut."""
     code: Region | None = None
     """Takes the trip's number and its pieces of the operands, and returns its pieces or terms of the results."""
+    linear: Sequence[int] = ()
+    """The operands of which each trip reads one term of a sum, because the operation is linear in them."""
 
 
 def cut_operation(op: Op, rule: Rule, port: int, cut: Cut) -> Piecewise | None:
     """Returns how to compute an operation if the array at `port` has this cut, or None if trips would have to talk."""
-    if any(value.type.size == 0 for value in (*op.operands, *op.results)):
-        return None
     if op.name == "reshape":
         return _cut_reshape(op, port, cut)
     factor = next((each for each in rule.ports[port].dims[cut.dim] if _is_independent(op, rule, each)), None)
@@ -52,12 +53,16 @@ def cut_operation(op: Op, rule: Rule, port: int, cut: Cut) -> Piecewise | None:
         return None
     types = [piece_type(value, each) for value, each in zip((*op.operands, *op.results), cuts, strict=True)]
     if rule.lower is None and not (terms and rule.factors[factor].size % cut.trips):
-        return Piecewise(cuts, rule.reduce_op, _resized(op, types))
+        return Piecewise(cuts, rule.reduce_op, resized(op, types))
     try:
-        code = trace(partial(_run_trip, op, rule, factor, cut), [TRIP, *types[: len(op.operands)]])
+        code = _lowered(op, rule, factor, cut, types)
     except NotImplementedError:
         return None
-    return Piecewise(cuts, rule.reduce_op, code)
+    # `lower` will run again on each device's block. If it only applies the primitive to the piece, once is enough.
+    plain = resized(op, types)
+    applies_it = any(signature(each) == signature(plain.ops[0]) for each in code.ops)
+    is_plain = applies_it and not terms and code.params[0] not in code.users()
+    return Piecewise(cuts, rule.reduce_op, plain if is_plain else code)
 
 
 def piece_type(value: Value, cut: Cut | None) -> ArrayType:
@@ -81,22 +86,27 @@ def _can_accumulate(reduce_op: ReduceOp | None, term: ArrayType) -> bool:
 def _cut_reshape(op: Op, port: int, cut: Cut) -> Piecewise | None:
     """A reshape's rule must keep blocks contiguous. Pieces need not be, so they pass through more reshapes."""
     values = (*op.operands, *op.results)
-    if (other := cut.reshaped(values[port].shape, values[1 - port].shape)) is None:
+    if not values[0].type.size or (other := cut.reshaped(values[port].shape, values[1 - port].shape)) is None:
         return None
     cuts = [other, cut] if port else [cut, other]
     types = list(map(piece_type, values, cuts))
-    return Piecewise(cuts, None, _resized(op, types, new_sizes=types[1].shape))
+    return Piecewise(cuts, None, resized(op, types, new_sizes=types[1].shape))
 
 
-def _resized(op: Op, types: list[ArrayType], **changed_params: Any) -> Region:
+def resized(op: Op, types: list[ArrayType], **changed_params: Any) -> Region:
     """Returns code that applies the same primitive to arrays of other types."""
     values = [Value(each) for each in types]
     operands, results = values[: len(op.operands)], values[len(op.operands) :]
-    resized = replace(op, operands=operands, results=results, params=op.params | changed_params)
-    return Region([Value(TRIP), *operands], [resized], results)
+    copy = replace(op, operands=operands, results=results, params=op.params | changed_params)
+    return Region([Value(TRIP), *operands], [copy], results)
 
 
-def _run_trip(op: Op, rule: Rule, factor: int, cut: Cut, trip: jax.Array, *pieces: jax.Array) -> list[jax.Array]:
+def _lowered(op: Op, rule: Rule, factor: int, cut: Cut, types: list[ArrayType]) -> Region:
+    """Traces the rule's `lower` for one trip. Raises NotImplementedError if it works only for devices.
+
+    A rule that reads the device's number may work out from it where a contiguous block lies, so it must not.
+    """
+
     def own_primitive(name: str) -> Callable[..., Any] | None:
         """Keeps the primitive in the graph, where `lower` would otherwise write it out for want of a kernel."""
 
@@ -107,7 +117,14 @@ def _run_trip(op: Op, rule: Rule, factor: int, cut: Cut, trip: jax.Array, *piece
 
     sub_axes = Mesh.of({"trips": cut.trips}).sub_axes
     strategy = tuple(sub_axes if slot == factor else () for slot in range(len(rule.factors) + len(rule.linear)))
-    return _TripContext(op, rule, strategy, trip, _needs_a_mesh, own_primitive, _needs_a_mesh, cut.run).run(pieces)
+
+    def run(device: jax.Array, trip: jax.Array, *pieces: jax.Array) -> list[jax.Array]:
+        context = _TripContext(op, rule, strategy, device, _needs_a_mesh, own_primitive, _needs_a_mesh, trip, cut.run)
+        return context.run(pieces)
+
+    code = trace(run, [TRIP, TRIP, *types[: len(op.operands)]])
+    remove_dead_code(code)
+    return _needs_a_mesh() if code.params.pop(0) in code.users() else code
 
 
 def _needs_a_mesh(*arguments: Any) -> NoReturn:
@@ -133,10 +150,17 @@ class _PieceInfo(ShardInfo):
 class _TripContext(ShardContext):
     """Shows a rule's `lower` one trip as if it were one device."""
 
+    trip: Any = None
     positions_in_run: int = 1
 
+    def is_first(self, sub_axes: SubAxes) -> Any:
+        return self.trip == 0
+
     def operand(self, index: int = 0) -> ShardInfo:
-        return _PieceInfo(**vars(super().operand(index)), run=self.positions_in_run)
+        return self._piece(super().operand(index))
 
     def result(self, index: int = 0) -> ShardInfo:
-        return _PieceInfo(**vars(super().result(index)), run=self.positions_in_run)
+        return self._piece(super().result(index))
+
+    def _piece(self, shard: ShardInfo) -> ShardInfo:
+        return _PieceInfo(shard.shape, shard.sharding, self.trip, self.positions_in_run)

@@ -12,19 +12,20 @@ Each loop recomputes any other piece that it needs, so each value closes in the 
 """
 
 from collections import Counter, deque
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Sequence
 
 from meshcut.ir import Value
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.pieces.cuts import Cut
-from meshcut.passes.pieces.operation import Piecewise
+from meshcut.passes.pieces.operation import Piecewise, resized
 from meshcut.passes.pieces.sites import Site, Sites
+from meshcut.sharding import ReduceOp
 
 
 class Split:
     """The sites that are computed piece by piece, and the loops that do it.
 
-    Loops are numbered by their *level*, which counts down to 0 for the last one.
+    Loops are numbered by their *level*, which counts down to 1 for the last one.
     """
 
     def __init__(
@@ -40,6 +41,9 @@ class Split:
         self.needed_at = Counter[Value]()
         """The level of the first loop that needs each value, directly or not."""
         self._spread([(value, Cut(dim, trips)) for value, dim in seeds], members)
+        for site in reversed(sites.all):
+            if site.is_link and len(site.operands) == 2 and site not in self.piecewise:
+                self._sum_in_carry(site)
         self._find_levels()
 
     @property
@@ -51,10 +55,10 @@ class Split:
         """Returns the values that one loop closes, in program order."""
         return [value for value in reversed(self.closing) if self.closing[value] == level]
 
-    def uses(self, site: Site) -> Iterator[tuple[Value, Cut | None]]:
-        """Yields each operand of a site, with the cut in which the site reads it."""
-        cuts = self.piecewise[site].cuts if site in self.piecewise else [None] * len(site.operands)
-        return zip(site.operands, cuts, strict=False)
+    def is_term(self, value: Value) -> bool:
+        """Returns whether each trip makes one term of a sum that is this value."""
+        is_uncut = value in self.made and self.made[value] is None
+        return is_uncut and self.piecewise[self.sites.producers[value]].reduce_op is ReduceOp.SUM
 
     def sites_for(self, wanted: Iterable[Value], level: int) -> set[Site]:
         """Returns the sites that must run to compute `wanted` at a level.
@@ -93,17 +97,60 @@ class Split:
                             seen.add((other, its_cut))
                             waiting.append((other, its_cut))
 
+    def _sum_in_carry(self, carry: Site) -> None:
+        """Lets a scan's carry add up each trip's terms, if adding things up is all that it does.
+
+        It is then, for example, the gradient of weights that all iterations share. Without this, the terms would close
+        inside the scan, and the loop would hold a copy of that gradient for each iteration.
+        """
+        param = carry.results[0]
+        path = self._linear_path(carry.operands[1], param) or {}
+        summed = [site.operands[port] for site, linear in path.items() for port in linear]
+        if param not in summed or len(self.sites.ports[param]) != 2 or not any(map(self.is_term, summed)):
+            return
+        for site, linear in (path | {carry: (0, 1)}).items():
+            code = None if site.is_link else resized(site.op, [value.type for value in site.values])
+            self.piecewise[site] = Piecewise([None] * len(site.values), ReduceOp.SUM, code, linear)
+            self.made.update(dict.fromkeys(site.results))
+
+    def _linear_path(self, value: Value, param: Value) -> dict[Site, Sequence[int]] | None:
+        """Returns the sites through which `param` or terms reach only `value`, each with its linear operands."""
+        if value is param or self.is_term(value):
+            return {}
+        site = self.sites.producers.get(value)
+        if site is None or site in self.piecewise or len(self.sites.ports[value]) != 2:
+            return None
+        rule = self.sites.rule(site)
+        passes_out = site.is_link and len(site.operands) == 1 and value in site.op.results
+        for group in [[0]] if passes_out else rule.linear if rule else ():
+            paths = [path for port in group if (path := self._linear_path(site.operands[port], param)) is not None]
+            if paths:
+                return {site: group} | {other: ports for path in paths for other, ports in path.items()}
+        return None
+
+    def _closes(self, site: Site, port: int) -> bool:
+        """Returns whether a site needs more of an operand than one trip makes."""
+        value, piecewise = site.operands[port], self.piecewise.get(site)
+        if value not in self.made or piecewise is None:
+            return value in self.made
+        if port in piecewise.linear:
+            return not self.is_term(value)
+        return piecewise.cuts[port] is None or piecewise.cuts[port] != self.made[value]
+
     def _find_levels(self) -> None:
         """Sweeps backward, counting the closings that follow each value. Carries may take several sweeps to settle."""
-        uses = [(site.results, *use) for site in self.sites.all for use in self.uses(site)]
-        uses += [([], result, None) for result in self.sites.region.results]
-        closes = [value in self.made and (cut is None or cut != self.made[value]) for _, value, cut in uses]
-        closed = {value for (_, value, _), is_closed in zip(uses, closes, strict=True) if is_closed}
+        uses = [
+            (site.results, value, self._closes(site, port))
+            for site in self.sites.all
+            for port, value in enumerate(site.operands)
+        ]
+        uses += [([], result, result in self.made) for result in self.sites.region.results]
+        closed = {value for _, value, is_closed in uses if is_closed}
         self.closing = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in closed}
         has_changed = True
         while has_changed:
             has_changed = False
-            for (results, value, _), is_closed in zip(reversed(uses), reversed(closes), strict=True):
+            for results, value, is_closed in reversed(uses):
                 level = max([self.needed_at[result] for result in results], default=0) + is_closed
                 if is_closed:
                     self.closing[value] = max(self.closing[value], level)

@@ -56,6 +56,8 @@ def _add_jaxpr(closed: ClosedJaxpr, operands: Sequence[Value], ops: list[Op]) ->
         )
         if op.name == "jit":
             results = _add_jaxpr(equation.params["jaxpr"], op.operands, ops)
+        elif op.name == "optimization_barrier":  # Only a rule's `lower` has these, and will add them again later.
+            results = op.operands
         elif op.name not in RULES:
             raise NotImplementedError(op.name)
         elif simpler := decomposition_for(op):

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import jax
+import jax.numpy as jnp
 
 from meshcut.rules.context import ShardContext
 from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, Window, block_index, num_shards
@@ -35,7 +36,7 @@ class DeviceGroup:
     @property
     def member(self) -> jax.Array:
         """This device's number within the group, traced."""
-        return block_index(self.sub_axes, self.context.device)
+        return block_index(self.sub_axes, self.context.device) if self.sub_axes else jnp.int32(0)
 
     def stages(self, most_members: int = _STAGE_MEMBERS) -> list["DeviceGroup"]:
         """Returns smaller groups such that merging within each in turn merges all the members, in order.

@@ -17,7 +17,7 @@ from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.helpers.regroup import ShardedValue, merge_dims, misalignment, reshard_dim, split_dim, with_dims
-from meshcut.rules.registry import decomposition, replicated, rule
+from meshcut.rules.registry import decomposition, rule
 
 DimGroup = tuple[dict[int, int], dict[int, int]]
 """A group's dimensions in the operand and in the result, each as a map from position to size."""
@@ -37,7 +37,7 @@ def reshape(op: Op) -> Rule:
     """Splits a reshape, choosing the factors of each group of dimensions separately."""
     operand, result = op.operands[0], op.results[0]
     if result.type.size == 0:
-        return replicated(op)
+        return Rule([[None] * operand.rank], [[None] * result.rank])
     groups = list(_groups(operand.shape, result.shape))
     old_dims: dict[int, Dim] = {}
     new_dims: dict[int, Dim] = {}

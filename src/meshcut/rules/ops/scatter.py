@@ -72,7 +72,7 @@ def scatter(op: Op) -> Rule:
         writers = DeviceGroup(context, context.sub_axes(*filter(None, free.values())))
         overwrites = op.name == "scatter"
         if writers.sub_axes and not overwrites:
-            table = where_rows(writers.member == 0, table, identity(reduce_op, table.dtype))
+            table = where_rows(context.is_first(writers.sub_axes), table, identity(reduce_op, table.dtype))
         shard = context.operand(2)
         padded = any(shard.shape[dim] % shard.num_shards(dim) for dim in addressing.free)
         if addressing.is_local(context.operand(0), shard) and not padded and not (overwrites and writers.sub_axes):
