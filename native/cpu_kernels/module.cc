@@ -12,6 +12,7 @@
 #include "spare_thread.h"
 #include "stacks.h"
 #include "threefry.h"
+#include "unstack.h"
 
 namespace nb = nanobind;
 using namespace meshcut;
@@ -39,6 +40,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
+    handlers["meshcut_unstack"] = nb::capsule(reinterpret_cast<void*>(MeshcutUnstack));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
     handlers["meshcut_store"] = handlers["meshcut_fence"];  // The same handler, but XLA may move and merge it.
     return handlers;

@@ -175,9 +175,21 @@ def test_a_computed_array_that_is_cut_into_rows_is_stored_so_that_it_is_compiled
     def rows(x, count):
         for step in range(20):
             x = jnp.maximum(x * 0.5, step)
-        return [x[row] for row in range(count)]
+        return [x[row] + row for row in range(count)]
 
     x = np.arange(16 * 64, dtype=np.float32).reshape(16, 64) * 2**16
     assert "meshcut_store" in lowered(lambda x: rows(x, 16), x)
     assert "meshcut_store" not in lowered(lambda x: rows(x, 2), x)
     np.testing.assert_array_equal(run(lambda x: rows(x, 16), x), np.stack(rows(x, 16)))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16", "complex64", "int8", "bool", "int4"])
+@pytest.mark.parametrize("shape", [(9,), (8, 3, 5)])
+def test_the_rows_of_a_stack_overwrite_donated_arguments_through_one_call(dtype, shape):
+    def reversed_rows(*rows):
+        return jnp.unstack(jnp.stack(rows))[::-1]
+
+    rows = [np.asarray(row) for row in np.random.default_rng(0).integers(0, 7, shape).astype(jnp.dtype(dtype))]
+    assert lowered(reversed_rows, *rows).count("@meshcut_unstack") == (dtype not in ("bool", "int4"))
+    got = one_device.run(one_device.compile_local(reversed_rows, rows, donated=len(rows)), rows)
+    np.testing.assert_array_equal(got, rows[::-1])

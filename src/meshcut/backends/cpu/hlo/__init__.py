@@ -21,6 +21,7 @@ def rewrite(module: ir.Module) -> None:
         mlir.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
         copies.replace_transposes(module)
         copies.store_broadcast_sines(module)
+        copies.unstack_results(module)
         copies.store_much_sliced(module)
         copies.skip_filling_stacks(module)
         reduction.stage_reductions(module)

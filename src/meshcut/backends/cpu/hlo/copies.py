@@ -41,6 +41,27 @@ def store_broadcast_sines(module: ir.Module) -> None:
             _store(op.result)
 
 
+def unstack_results(module: ir.Module) -> None:
+    """Copies all the rows of a stack into the function's results with one call, as rolled-up layers return their state.
+
+    XLA would compile a kernel for each row, and a model has thousands.
+    """
+    found: dict[ir.Value, dict[int, list[ir.Operation]]] = {}
+    for op in mlir.operations(module, "stablehlo.slice"):
+        stack, row = op.operands[0], mlir.only_user(op.result, "stablehlo.reshape")
+        is_row = mlir.shape(op.result) == (1, *mlir.shape(stack)[1:])
+        if is_row and row and all(user.name == "func.return" for user in mlir.users(row.result)):
+            found.setdefault(stack, {})[mlir.integers(op, "start_indices")[0]] = [op, row]
+    for stack, chains in found.items():
+        has_whole_bytes = mlir.bits(mlir.element(stack)) % 8 == 0
+        if len(chains) == mlir.shape(stack)[0] >= MIN_PIECES and mlir.size(stack) and has_whole_bytes:
+            in_order = [chains[row] for row in range(len(chains))]
+            with ir.InsertionPoint(next(iter(chains.values()))[0]):
+                rows = mlir.ffi_call("meshcut_unstack", [stack], [chain[-1].result.type for chain in in_order], {}, {})
+            for chain, copy in zip(in_order, rows, strict=True):
+                mlir.replace_chain(chain, copy)
+
+
 def store_much_sliced(module: ir.Module) -> None:
     """Makes XLA store a computed array that is cut into many pieces, such as random weights for all layers at once.
 
