@@ -155,6 +155,17 @@ class Recorder:
             polls += 1
 
 
+def record_history(log: Log, host: str, run_dir: Path) -> None:
+    """Records which lines of a finished run's events.jsonl a plain JSON parser rejects."""
+    rejected = []
+    for text in (run_dir / "events.jsonl").read_bytes().splitlines():
+        try:
+            json.loads(text.decode())
+        except ValueError:
+            rejected.append(text[:80].decode(errors="replace"))
+    log.write({"saw": "history", "time": time.time(), "host": host, "rejected": rejected})
+
+
 def record_export(
     log: Log,
     argv: Callable[[Path], Sequence[str]],

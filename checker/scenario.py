@@ -15,6 +15,7 @@ from checker.faults.processes import stop
 from checker.kinds import KINDS, Abort, Victims
 from checker.lab.cluster import PATIENCE_S, Cluster, Stuck
 from checker.lab.shell import run
+from checker.recorder import record_history
 from checker.schedule import LAYOUTS, Move, Scenario
 from checker.system import System
 
@@ -133,6 +134,8 @@ def _finish(cluster: Cluster) -> None:
     cluster.wait(lambda: not any(machine.is_up for machine in last), 10)
     if not cluster.etcd:
         cluster.export()
+    for machine in last:
+        record_history(cluster.log, machine.name, machine.run_dir)
 
 
 @contextlib.contextmanager

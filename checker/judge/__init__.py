@@ -27,5 +27,6 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     liveness.check_progress(record, verdict)
     liveness.check_exits(record, verdict)
     liveness.check_refusals(record, verdict)
+    liveness.check_history(record, verdict)
     verdict.violations.sort(key=lambda violation: violation.time)
     return verdict

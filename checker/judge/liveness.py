@@ -35,6 +35,12 @@ def check_exits(record: Record, verdict: Verdict) -> None:
         verdict.require(not line["pids"], "clean-stop", line["time"], f"{line['pids']} outlived their command")
 
 
+def check_history(record: Record, verdict: Verdict) -> None:
+    for line in record.saw("history"):
+        detail = f"events.jsonl on {line['host']} has lines that are not JSON: {line['rejected'][:3]}"
+        verdict.require(not line["rejected"], "history", line["time"], detail)
+
+
 def check_refusals(record: Record, verdict: Verdict) -> None:
     for fault in record.faults:
         if fault.kind.refusal is None:

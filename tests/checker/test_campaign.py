@@ -9,7 +9,7 @@ from checker.schedule import FLIPS, NOT_ON_ENGINE, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
-PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage abort
+PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage history abort
     stall no-false-abort progress exit-codes clean-stop"""
 
 

@@ -7,8 +7,10 @@ from collections import Counter
 import pytest
 
 from checker.faults import INJECTORS
+from checker.judge import judge
 from checker.kinds import KINDS
-from checker.recorder import EventFile
+from checker.record import Log, Record
+from checker.recorder import EventFile, record_history
 from checker.schedule import NOT_ON_ENGINE, draw_scenarios
 from checker.system import REPOSITORY
 
@@ -47,3 +49,10 @@ def test_the_list_of_promises_names_every_fault_and_only_checks_that_exist():
     assert [kind for kind in KINDS if f"`{kind}`" not in text] == []
     target = re.findall(r"\]\((\.\./[^)#]+)", text)
     assert [link for link in target if not (REPOSITORY / "docs" / link).exists()] == []
+
+
+def test_a_history_with_a_line_that_is_not_json_is_a_violation(tmp_path):
+    (run_dir := tmp_path / "run").mkdir()
+    (run_dir / "events.jsonl").write_bytes(b'\t{"time":1,"event":"step","step":1}\n\0\0\n')
+    record_history(Log(tmp_path / "record" / "record.jsonl"), "m0", run_dir)
+    assert [violation.promise for violation in judge(Record.read(tmp_path / "record")).violations] == ["history"]

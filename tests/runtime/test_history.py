@@ -56,6 +56,29 @@ def test_lines_that_the_history_has_are_not_added_again(tmp_path):
     assert [event.get("step") for event in events.read_events(tmp_path)] == [1, None, 2]
 
 
+@pytest.mark.parametrize(
+    "damage",
+    [bytes(80), b'{"time":1.0,"event":"step","reason":"cut ', bytes(4096) + b'ent":"step"}\n'],
+    ids=["zeros at the end", "half a line", "zeros before a later block"],
+)
+def test_every_line_is_json_again_after_a_power_cut_and_the_damage_does_not_spread(tmp_path, damage):
+    path, foreign = events.events_path(tmp_path), events.encode_event("commit", {"step": 2})
+    path.write_bytes(events.encode_event("commit", {"step": 1}) + damage)
+    follower = events.EventTail(tmp_path)
+    for _ in range(2):
+        writer = events.EventWriter(tmp_path)
+        writer.merge([foreign, damage.rstrip(b"\n") + b"\n"])
+        writer.close()
+    assert [json.loads(line)["step"] for line in path.read_text().splitlines()] == [1, 2]
+    assert follower.read()[1:] == [foreign]
+
+
+def test_a_worker_erases_what_a_full_disk_left_of_a_line(tmp_path):
+    events.events_path(tmp_path).write_bytes(b'{"time":1.0,"ev')
+    events.append_lines(tmp_path, events.encode_event("abort", {}))
+    assert json.loads(events.events_path(tmp_path).read_text())["event"] == "abort"
+
+
 @pytest.mark.parametrize("kept", [range(1, 101), range(61, 101), range(1, 81)], ids=["whole", "no start", "no end"])
 def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
     """Each step takes 1 s, and 40 s are lost after step 60."""

@@ -1,7 +1,8 @@
 """A run's history: `events.jsonl`, one JSON object a line. Many processes append to it, and anyone may follow it.
 
 The history is a record and not a promise, so a disk that cannot take it never stops the run. It is synced about once a
-second, so a power cut loses only its last moments.
+second, so a power cut loses only its last moments. What a power cut or a full disk leaves of a line is erased before
+the next one is added.
 """
 
 import contextlib
@@ -27,6 +28,8 @@ LOCK_TIMEOUT_S = 0.05
 SYNC_EVERY_S = 1.0
 MAX_QUEUED_BYTES = 64 << 20
 """While the disk is stuck, `step` events beyond this much are dropped. Other events are few, and are all kept."""
+ERASED = b"\t"
+"""What overwrites a damaged line. JSON allows it before an object, and never has it inside one that we encode."""
 
 
 def events_path(run_dir: str | Path) -> Path:
@@ -58,31 +61,49 @@ def read_events(run_dir: str | Path) -> list[Event]:
 def append_lines(run_dir: str | Path, lines: bytes) -> None:
     """Appends whole lines to the history. If the disk refuses, all but `step` events go to standard error."""
     try:
-        with _append_lock(run_dir), open(events_path(run_dir), "a+b", buffering=0) as file:
+        with _append_lock(run_dir) as is_locked, open(events_path(run_dir), "a+b", buffering=0) as file:
             size = os.fstat(file.fileno()).st_size
-            is_torn = size > 0 and os.pread(file.fileno(), 1, size - 1) != b"\n"
-            Disk().append(file.fileno(), b"\n" + lines if is_torn else lines)
+            is_torn = size > 0 and os.pread(file.fileno(), 1, size - 1) not in (b"\n", ERASED)
+            if is_torn and is_locked:  # Without the lock, the line may be one that is still being written.
+                _erase_damaged_lines(run_dir)
+            Disk().append(file.fileno(), b"\n" + lines if is_torn and not is_locked else lines)
     except OSError as error:
         for line in lines.decode(errors="replace").splitlines():
             if '"event":"step"' not in line:
                 print(f"meshcut: cannot record {line[:300]}: {error.strerror}", file=sys.stderr)
 
 
+def _erase_damaged_lines(run_dir: str | Path) -> None:
+    """Overwrites each line that is unfinished or holds zeros, which stand for blocks that never reached the disk.
+
+    The line becomes white space at the start of the next one. Nothing moves, so followers keep their offsets.
+    """
+    with open(events_path(run_dir), "r+b") as file:
+        offset = 0
+        for line in file:
+            if b"\0" in line or not line.endswith(b"}\n"):
+                os.pwrite(file.fileno(), ERASED * len(line), offset)
+            if not line.endswith(b"\n"):
+                return  # Whatever comes next was appended meanwhile, and may begin inside a line.
+            offset += len(line)
+
+
 @contextlib.contextmanager
-def _append_lock(run_dir: str | Path) -> Iterator[None]:
-    """Takes turns with other writers, because appends are not atomic on NFS.
+def _append_lock(run_dir: str | Path) -> Iterator[bool]:
+    """Takes turns with other writers, because appends are not atomic on NFS. It yields whether it got the lock.
 
     The lock is on a private file, since any reader could lock the history itself. Its holder may be paused, so after a
     short wait we append without it.
     """
+    is_locked = False
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
             file = open_lock_file(Path(run_dir) / "events.lock")
             stack.callback(os.close, file)
             deadline = time.monotonic() + LOCK_TIMEOUT_S
-            while not _try_lock(file) and time.monotonic() < deadline:
+            while not (is_locked := _try_lock(file)) and time.monotonic() < deadline:
                 time.sleep(0.002)
-        yield
+        yield is_locked
 
 
 def _try_lock(file: int) -> bool:
@@ -110,7 +131,7 @@ class EventTail:
         except OSError:
             return []
         self._offset += sum(map(len, lines))
-        return lines
+        return [line.lstrip(ERASED) for line in lines]
 
 
 class _Queued(NamedTuple):
@@ -157,7 +178,7 @@ class EventWriter:
         self._enqueue([_Queued(encode_event(event, fields), unless_contained=without_time)])
 
     def merge(self, lines: list[bytes]) -> None:
-        """Queues another machine's lines, except those that are here already."""
+        """Queues another machine's lines, except those that are here already or are damaged."""
         self._enqueue([_Queued(line, unless_repeated=True) for line in lines])
 
     def close(self) -> None:
@@ -177,6 +198,8 @@ class EventWriter:
             return self._queue_written
 
     def _keep_writing(self) -> None:
+        with contextlib.suppress(OSError):
+            self._erase_old_damage()
         while True:
             with self._changed:
                 self._changed.wait_for(lambda: self._queue or self.closed)
@@ -188,12 +211,19 @@ class EventWriter:
                 append_lines(self._run_dir, b"".join(lines))
             written.set_result(None)
 
+    def _erase_old_damage(self) -> None:
+        """A power cut can also lose a block in the middle of the file, where `append_lines` does not look."""
+        if events_path(self._run_dir).exists():
+            with _append_lock(self._run_dir) as is_locked:
+                if is_locked:
+                    _erase_damaged_lines(self._run_dir)
+
     def _without_known(self, batch: list[_Queued]) -> list[bytes]:
         if any(queued.unless_repeated for queued in batch):
             self._seen.update(map(hash, self._tail.read()))
         lines: dict[bytes, None] = {}  # The keys serve as an ordered set.
         for line, unless_repeated, part in batch:
-            if unless_repeated and hash(line) in self._seen:
+            if unless_repeated and (hash(line) in self._seen or not decode_events([line])):
                 continue
             if part and any(part in known for known in [*lines, *EventTail(self._run_dir).read()]):
                 continue
