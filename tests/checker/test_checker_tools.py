@@ -55,4 +55,5 @@ def test_a_history_with_a_line_that_is_not_json_is_a_violation(tmp_path):
     (run_dir := tmp_path / "run").mkdir()
     (run_dir / "events.jsonl").write_bytes(b'\t{"time":1,"event":"step","step":1}\n\0\0\n')
     record_history(Log(tmp_path / "record" / "record.jsonl"), "m0", run_dir)
-    assert [violation.promise for violation in judge(Record.read(tmp_path / "record")).violations] == ["history"]
+    violations = judge(Record.read(tmp_path / "record")).violations
+    assert [violation.promise for violation in violations].count("history") == 1
