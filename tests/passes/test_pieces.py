@@ -11,7 +11,7 @@ from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.errors import BadInput
 from meshcut.ir import Constrain, Scan, constrain
-from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply
+from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply, RematerializeScans
 from meshcut.passes.loop_over_pieces import Temporary
 from tests.passes.support import as_written, assert_unchanged, draw
 
@@ -98,6 +98,14 @@ def test_the_search_loops_inside_scanned_layers_and_around_the_loss():
     for rewrite in best.rewrites:
         plain = plain.then(rewrite)
     assert_unchanged(plain, function, arguments)
+
+
+def test_a_mask_that_jax_hoists_out_of_the_layers_is_made_in_pieces():
+    function, arguments = jax.value_and_grad(language_model), language_inputs(2, 512)
+    recomputed = as_written(function, *arguments).then(RematerializeScans((0,)))
+    (looped,) = propose_loops(recomputed, recomputed.least_bytes / 16)
+    assert largest(looped.graph) < 512 * 512 / 2
+    assert_unchanged(looped, function, arguments)
 
 
 def test_more_room_means_fewer_trips():
@@ -195,7 +203,6 @@ def test_microbatches_that_cannot_be_exact_are_refused_with_the_reason():
     "rewrite",
     [
         *(LoopOverPieces((Temporary(*each),)) for each in [(1, 0, 0, 2), (0, -1, 0, 2), (0, 0, 2, 2), (0, 0, 0, 0)]),
-        LoopOverPieces((Temporary(0, 0, 0, 2),) * 2),
         *(Microbatch(2, batch) for batch in [(), ((2, 0),), ((0, -1),)]),
     ],
 )

@@ -14,11 +14,12 @@ from collections.abc import Iterable
 
 import msgspec
 
-from meshcut.ir import Op, Region, Value
-from meshcut.ir.graph import Renaming, renamed
+from meshcut.ir import Region, Value
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.pieces import Site, Sites, Split, write_loops
-from meshcut.passes.recompute import describe_lines, slice_for
+from meshcut.passes.pieces.expansions import copy_expansions
+from meshcut.passes.recompute import describe_lines
 from meshcut.passes.simplify import Simplify
 
 LARGE_FRACTION = 0.5
@@ -45,12 +46,13 @@ class LoopOverPieces(Pass, frozen=True):
         for each, region, value in self._found_in(graph):
             sites = Sites(region, opens=False)
             if value not in sites.producers:
-                raise PassDoesNotApply("The plan loops twice over the same array.")
+                continue  # An earlier loop has taken it in.
             ops = {site.op for site in members_around(sites, value)}
-            ops |= _copy_expansions(sites, ops)
+            ops |= copy_expansions(graph, region, ops)
             sites = Sites(region, opens=False)
             split = Split(sites, each.trips, [(value, each.dim)], {site for site in sites.all if site.op in ops})
             write_loops(split)
+            remove_dead_code(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:
@@ -109,30 +111,3 @@ def _light_closure(sites: Sites, starts: Iterable[Site], forward: bool) -> dict[
                     found[other] = None
                     waiting.append(other)
     return found
-
-
-def _copy_expansions(sites: Sites, members: set[Op]) -> set[Op]:
-    """Gives the members their own copies of the light work that makes their operands from much smaller arrays.
-
-    A causal mask is such an operand. With a copy, the loop can make just its piece, whoever else needs the whole.
-    """
-    region = sites.region
-    source_size: dict[Value, int] = {}
-    expansions = []
-    for site in sites.all:
-        size = max((source_size.get(operand, operand.type.size) for operand in site.operands), default=0)
-        if site.op not in members and 2 * size <= site.results[0].type.size and _is_light(sites, site):
-            source_size.update(dict.fromkeys(site.results, size))
-            expansions.append(site.op)
-    wanted = set(slice_for(expansions, (operand for op in members for operand in op.operands)))
-    renaming: Renaming = {}
-    ops, copies = [], set()
-    for op in region.ops:
-        ops.append(op)
-        if op in wanted:
-            ops.append(op.clone(renaming))
-            copies.add(ops[-1])
-        elif op in members:
-            op.operands = renamed(op.operands, renaming)
-    region.ops = ops
-    return copies

@@ -8,6 +8,7 @@ operations it may reach.
     sites.py      a region's data flow, seen through scans and barriers
     split.py      spreads a cut through the data flow, and decides how many loops are needed
     loops.py      writes the loops
+    expansions.py lets a loop make its own piece of a mask
     tracing.py    turns a few lines of JAX into operations
 """
 
