@@ -52,9 +52,8 @@ class _Copies:
         for op in region.ops:
             merged.append(op)
             if isinstance(op, Barrier):
-                self.of.update(
-                    (new, self.of[old]) for old, new in zip(op.operands, op.results, strict=True) if old in self.of
-                )
+                pairs = zip(op.operands, op.results, strict=True)
+                self.of.update((new, self.of[old]) for old, new in pairs if old in self.of)
             elif op not in skipped and self._is_expansion(op):
                 merged.append(self._add(op.clone(self.of)))
         region.ops = merged
