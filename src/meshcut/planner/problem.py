@@ -21,7 +21,7 @@ from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Valu
 from meshcut.ir.printer import signature
 from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.planner.strategies import random_strategy
-from meshcut.rules import Rule, Strategy, parallel, replicated, rule_for
+from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for
 from meshcut.sharding import Mesh, Sharding, SubAxes
 from meshcut.target import Target
 
@@ -166,7 +166,7 @@ class Problem:
         if key not in self._rules:
             if (found := rule_for(op)) is None:
                 self.unsplit.append(op)
-                return replicated(op)
+                return fallback_rule(op)
             self._rules[key] = found
         return self._rules[key]
 

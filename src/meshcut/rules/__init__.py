@@ -14,7 +14,15 @@ The planner and the partitioner read only rules, and know no primitive by name. 
 from meshcut.rules import ops  # noqa: F401  (registers them)
 from meshcut.rules.context import ShardContext, ShardInfo, identity
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
-from meshcut.rules.registry import decomposition, decomposition_for, remedy_for, replicated, rule, rule_for
+from meshcut.rules.registry import (
+    decomposition,
+    decomposition_for,
+    fallback_rule,
+    remedy_for,
+    replicated,
+    rule,
+    rule_for,
+)
 
 __all__ = [
     "Dim",
@@ -26,6 +34,7 @@ __all__ = [
     "Strategy",
     "decomposition",
     "decomposition_for",
+    "fallback_rule",
     "identity",
     "parallel",
     "remedy_for",

@@ -86,8 +86,13 @@ def remedy_for(op: Op) -> str:
 
 def replicated(op: Op) -> Rule:
     """Returns a rule that splits nothing, so that every device runs the whole operation."""
-    operands, results = ([[None] * value.rank for value in values] for values in (op.operands, op.results))
-    return Rule(operands, results, lower=found.lower if (found := _own_rule(op)) and found.why_whole else None)
+    return Rule([[None] * value.rank for value in op.operands], [[None] * value.rank for value in op.results])
+
+
+def fallback_rule(op: Op) -> Rule:
+    """Returns the rule that runs a small operation whole, when `rule_for` has found none that splits it."""
+    found = _own_rule(op)
+    return replace(replicated(op), lower=found.lower if found else None)
 
 
 def _own_rule(op: Op) -> Rule | None:
