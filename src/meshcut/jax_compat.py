@@ -17,7 +17,7 @@ from jax.sharding import AbstractMesh, AxisType
 from meshcut.errors import MeshcutError
 
 try:
-    from jax._src import config, distributed, lib, tree_util
+    from jax._src import config, distributed, lib, tree_util, xla_bridge
     from jax._src.api_util import resolve_argnums
     from jax._src.core import internal_mutable_array_effect, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
@@ -73,6 +73,9 @@ INFERRED_SHARDINGS = ("sharding", "out_sharding")
 
 STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 12)
 """Whether XLA keeps a device's slice of a closed-over array as a temporary, instead of fusing it into its user."""
+
+KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
+"""Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
 
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
@@ -310,3 +313,13 @@ def coordination_client() -> Any:
 def trace_settings() -> Any:
     """Returns JAX's settings that affect tracing, such as 64-bit types and matmul precision, as a hashable value."""
     return config.trace_context()
+
+
+def plugin_client(name: str, options: Mapping[str, Any], coordination: Any) -> Any:
+    """Makes a client of a PJRT plugin such as "cuda". It is not one of JAX's own backends, which stay on the CPU."""
+    xla_bridge._discover_and_register_pjrt_plugins()
+    if not xla_client.pjrt_plugin_loaded(name):
+        raise MeshcutError(f"JAX could not load its {name} plugin. Run `meshcut doctor`, or install 'jax[cuda12]'.")
+    if not xla_client.pjrt_plugin_initialized(name):
+        xla_client.initialize_pjrt_plugin(name)
+    return xla_client.make_c_api_client(name, dict(options), coordination)

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from meshcut import checkpoint
-from meshcut.runtime.worker.nan_count import count_nans
+from meshcut.backends.host.nans import count_nans
 from tests.runtime.commands import JOB, Command, train
 
 

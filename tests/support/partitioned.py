@@ -16,10 +16,11 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.backends.xla.virtual import KEEPS_NANS, Disturb, VirtualMesh, poison_padding
+from meshcut.backends.xla.virtual import Disturb, VirtualMesh, poison_padding
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.ir import Region, Spec
 from meshcut.ir.keys import to_stored
+from meshcut.jax_compat import KEEPS_NANS
 from meshcut.passes import AddReshardPoints, KeepActivations, Simplify, run_passes
 from meshcut.passes.keep_activations import find_recomputations
 from meshcut.planner import Boundary, Constraint, Problem

@@ -130,6 +130,13 @@ class Bundle(msgspec.Struct, frozen=True):
     """What the compiler changed in the step, such as recomputing activations, in words for the user."""
     machine_sent_bytes: int = 0
     """The payload that leaves the worst machine in a step, if each has the target's number of devices."""
+    cap_bytes: int | None = None
+    """The memory cap that the plan was made for. On an accelerator, it is the size of XLA's pool."""
+
+    @property
+    def has_stand_ins(self) -> bool:
+        """Whether the plan is for accelerators, but its code is for CPUs that stand in for them."""
+        return self.target.accelerator is not None and self.numerics.get("device") == "cpu"
 
     @property
     def figures(self) -> dict[str, object]:

@@ -208,6 +208,9 @@ class Platform(Protocol):
 Block = Any
 """One device's block of an array. Only that device's methods may touch it."""
 
+BlockIndex = tuple[Any, ...]
+"""A NumPy index that selects a box of a block."""
+
 CollectiveTime = tuple[int, bool, float, float, float, int | None]
 """A collective's index, whether it ran in the background, its start, its end, its wait, and the rank it waited for."""
 
@@ -230,6 +233,8 @@ class DeviceSetup:
     """A link that is silent for this long counts as cut."""
     wakeup_s: float
     """The longest time for which `Device.progress_counter` may stay the same while the device waits for peers."""
+    slots: int = 0
+    """How many workers the machine runs at once, or 0 if that is not known."""
     workers_per_core: float = 1.0
     cores_path: str = ""
     """The file in which this machine's workers record which cores they are using."""
@@ -271,8 +276,11 @@ class Device(Protocol):
     def load(self, bundle: Bundle) -> None:
         """Makes a bundle the one to run. Raises BadInput if this machine cannot reproduce its results."""
 
-    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
-        """Joins the mesh of one generation as `rank`. The bundle's code is loaded by the time this returns."""
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
+        """Joins the mesh of one generation as `rank`. The bundle's code is loaded by the time this returns.
+
+        `slot` is the rank's position among those of its machine, and so the number of its accelerator.
+        """
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function and returns its results when they are ready. Donated blocks are gone even if it raises."""
@@ -282,6 +290,9 @@ class Device(Protocol):
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, which must be dropped before the block is donated."""
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        """Counts the NaNs in a part of each block, without moving the blocks off the device."""
 
     def sent_bytes(self) -> int:
         """Returns the bytes that the device has sent so far."""

@@ -2,6 +2,7 @@
 
 import importlib.util
 
+from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Backend, Platform
 from meshcut.errors import BadInput
 from meshcut.target import Target
@@ -35,6 +36,14 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
     from meshcut.backends.xla.backend import XlaBackend
 
     return XlaBackend(_cpu_platform())
+
+
+def check_devices(bundle: Bundle, workers: int) -> None:
+    """Raises BadInput if the bundle is for accelerators, and this machine has no such devices for this many workers."""
+    if bundle.target.accelerator:
+        from meshcut.backends.accelerator.drivers import driver_for
+
+        driver_for(bundle).check(workers)
 
 
 def worker_environment() -> dict[str, str]:

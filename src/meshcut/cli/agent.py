@@ -37,7 +37,7 @@ Ports = Annotated[
     str | None,
     typer.Option(metavar="FIRST-LAST", help="Ports that workers may listen on. By default any.", rich_help_panel=PANEL),
 ]
-EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help="What runs the per-device program.")]
+EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help="As for the run. GPUs need jax.")]
 
 
 def addresses(text: str) -> tuple[Address, ...]:

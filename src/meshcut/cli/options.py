@@ -8,7 +8,7 @@ import typer
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
 
-EngineOption = Annotated[str, typer.Option("--engine", help="native or jax.")]
+EngineOption = Annotated[str | None, typer.Option("--engine", help="native, the default on CPUs, or jax.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="End standard output with one JSON object.")]
 
 

@@ -9,13 +9,18 @@ from typing import Annotated, Any
 import typer
 
 from meshcut import rpc
+from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput, DoesNotFit
+from meshcut.hardware import find_target
 from meshcut.runtime.launch import slurm
 from meshcut.sharding import Mesh
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
+
+CPUS_PER_GPU = 4
+"""The cores for a GPU's worker, which compiles its program and saves its snapshots."""
 
 _SET_BY_SLURM = "Slurm decides where the job runs. Leave it out."
 _REFUSED = {
@@ -29,13 +34,14 @@ def submit(
     run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits, events, the script and its output.")],
     workers_per_machine: Annotated[int, typer.Option(min=1)] = 8,
     spares: Annotated[int | None, typer.Option(min=0, help="Idle machines. By default one for every 32.")] = None,
-    cpus_per_worker: Annotated[int, typer.Option(min=1)] = 1,
+    cpus_per_worker: Annotated[int | None, typer.Option(min=1, help="By default 1, or 4 for a GPU.")] = None,
     warning: Annotated[int, typer.Option(min=1, metavar="SECONDS", help="Commit this long before a time limit.")] = 120,
     sbatch: Annotated[
         list[str] | None, typer.Option(metavar="OPTION", help="One more line, such as --sbatch=--partition=cpu.")
     ] = None,
     secret_file: Annotated[Path | None, typer.Option(help="Made if it is missing. By default DIR/secret.")] = None,
-    engine: flags.EngineOption = "native",
+    engine: flags.EngineOption = None,
+    target: Annotated[str, typer.Option(metavar="NAME|FILE", help="The hardware, as for `meshcut train`.")] = "cpu",
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Print the batch script, and submit nothing.")] = False,
     as_json: flags.JsonOption = False,
 ) -> None:
@@ -49,6 +55,10 @@ def submit(
     if queued := slurm.queued_jobs(run_dir):
         raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
     arguments = [*arguments, "--workers-per-machine", str(workers_per_machine)]
+    if target != "cpu":
+        arguments += ["--target", target]
+    engine = engine_of({"engine": engine, "target": target})
+    uses_gpus = find_target(target).platform == "cuda" and "--stand-in" not in given
     if "--etcd" in given and "--etcd-name" not in given:  # DIR has one path on all nodes, so that can name the run.
         arguments += ["--etcd-name", default_etcd_name(run_dir)]
     plan = _plan([*arguments, "--run-dir", str(run_dir), "--engine", engine])
@@ -62,7 +72,8 @@ def submit(
         process_bytes=plan["process_bytes"],
         secret_file=(secret_file or run_dir / "secret").absolute(),
         spares=spares,
-        cpus_per_worker=cpus_per_worker,
+        cpus_per_worker=cpus_per_worker or (CPUS_PER_GPU if uses_gpus else 1),
+        uses_gpus=uses_gpus,
         warning_s=warning,
         has_shared_directory="--etcd" not in given,
         sbatch_options=sbatch or (),

@@ -64,6 +64,7 @@ def train(
         _remembered("A spare replaces a machine whose disk or batch is stuck longer.", "SECONDS", f"{STALL_LIMIT_S:g}"),
     ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check that the run could start.")] = False,
+    stand_in: Annotated[bool, typer.Option("--stand-in", help="Rehearse --target's run on CPUs.")] = False,
     as_json: flags.JsonOption = False,
     commit_every: Annotated[
         str | None, _remembered("Steps between commits. `auto` follows the cost of saving.", "K|auto", "auto")
@@ -106,6 +107,7 @@ def train(
         settings=flags.parse_settings(given.settings),
         seed=seed,
         engine=given.engine_name(),
+        stand_in=stand_in,
         compiler_options=given.option_fields(),
         commit_every=_interval("--commit-every", commit_every, "auto"),
         keep=UNSET if keep is None else keep or None,

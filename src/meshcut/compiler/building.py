@@ -82,6 +82,7 @@ class Builder:
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
             rewrites=rewrites,
+            cap_bytes=self.cap_bytes,
         )
         return Built(functions, bundle)
 

@@ -10,7 +10,16 @@ from meshcut import _kernels
 from meshcut.backends.cpu.runner import Runner, process_client
 from meshcut.backends.cpu.transport.transport import Transport, WorkerAddress
 from meshcut.backends.executable import Bundle
-from meshcut.backends.interface import Block, CollectiveTime, DeviceFault, DeviceSetup, FaultKind, Platform, Waits
+from meshcut.backends.interface import (
+    Block,
+    BlockIndex,
+    CollectiveTime,
+    DeviceFault,
+    DeviceSetup,
+    FaultKind,
+    Platform,
+    Waits,
+)
 from meshcut.errors import BadInput
 
 CONNECT_TIMEOUT_S = 8.0
@@ -56,7 +65,7 @@ class CpuDevice:
         self._runner = Runner(bundle, self.transport, self._platform)
         self._planned_rank = None
 
-    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
         if rank != self._planned_rank:
             self.transport.load(self._bundle, rank)
             self._runner.rank = self._planned_rank = rank
@@ -79,6 +88,9 @@ class CpuDevice:
 
     def view(self, block: Block) -> np.ndarray:
         return self._runner.view(block)
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        return self._runner.count_nans(blocks, indices)
 
     def sent_bytes(self) -> int:
         return self.transport.progress().sent_bytes

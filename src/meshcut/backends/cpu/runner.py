@@ -11,7 +11,7 @@ from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import CpuClient
 from meshcut.backends.host.loaded import Block, LoadedFunctions
-from meshcut.backends.interface import Platform
+from meshcut.backends.interface import BlockIndex, Platform
 from meshcut.errors import MeshcutError
 
 
@@ -48,3 +48,7 @@ class Runner:
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, without a copy."""
         return self._functions.view(block)
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        """Counts the NaNs in a part of each block."""
+        return self._functions.count_nans(blocks, indices)

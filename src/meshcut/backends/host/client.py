@@ -1,4 +1,4 @@
-"""A PJRT client for one CPU device. It uses jaxlib's private API, because workers run below `jax.jit`."""
+"""Wraps a PJRT client that has one local device. It uses jaxlib's private API, because workers run below `jax.jit`."""
 
 from typing import Any
 
@@ -8,23 +8,13 @@ import numpy as np
 from meshcut.jax_compat import lapack, xla_client
 
 
-class CpuClient:
-    """Loads and runs serialized executables. Its calls return only when finished, whatever JAX's settings are."""
+class LocalDevice:
+    """Moves arrays to and from a client's one local device, and runs executables on it."""
 
-    def __init__(self, **distributed: Any) -> None:
-        client: Any = xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed)
-        self._client: Any = client
+    def __init__(self, client: Any) -> None:
+        self.pjrt = client
         self._device = client.local_devices()[0]
         self._sharding = jax.sharding.SingleDeviceSharding(self._device)
-
-    def load(self, code: bytes) -> Any:
-        """Loads a serialized executable, without compiling anything."""
-        return self._client.deserialize_executable(code, [self._device])
-
-    @staticmethod
-    def load_lapack() -> None:
-        """Loads SciPy's LAPACK for XLA's custom calls. JAX does that while it lowers, which a worker never does."""
-        lapack._lapack.initialize()
 
     def put(self, array: np.ndarray, copy: bool = True) -> jax.Array:
         """Puts an array on the device. Without `copy`, an aligned array is used in place, and must never change."""
@@ -42,9 +32,30 @@ class CpuClient:
         return [result.block_until_ready() for (result,) in results]
 
     @staticmethod
-    def view(array: jax.Array) -> np.ndarray:
-        """Returns a view of an array's memory. `np.asarray` would cache it, and the array could never be donated."""
-        if array.dtype == np.float32:  # The buffer protocol takes half the time, and NaN counting views every leaf.
-            return np.frombuffer(memoryview(array), np.float32).reshape(array.shape)  # type: ignore[arg-type]
+    def read(array: jax.Array) -> np.ndarray:
+        """Returns an array's elements. `np.asarray` would cache them, and a CPU's array could then never be donated."""
         with jax.enable_x64(True):
             return array._single_device_array_to_np_array_did_copy()[0]  # type: ignore[attr-defined]
+
+
+class CpuClient(LocalDevice):
+    """Loads and runs serialized executables. Its calls return only when finished, whatever JAX's settings are."""
+
+    def __init__(self, **distributed: Any) -> None:
+        super().__init__(xla_client.make_cpu_client(asynchronous=False, num_devices=1, **distributed))
+
+    def load(self, code: bytes) -> Any:
+        """Loads a serialized executable, without compiling anything."""
+        return self.pjrt.deserialize_executable(code, [self._device])
+
+    @staticmethod
+    def load_lapack() -> None:
+        """Loads SciPy's LAPACK for XLA's custom calls. JAX does that while it lowers, which a worker never does."""
+        lapack._lapack.initialize()
+
+    @staticmethod
+    def view(array: jax.Array) -> np.ndarray:
+        """Returns a view of an array's memory."""
+        if array.dtype == np.float32:  # The buffer protocol takes half the time, and NaN counting views every leaf.
+            return np.frombuffer(memoryview(array), np.float32).reshape(array.shape)  # type: ignore[arg-type]
+        return LocalDevice.read(array)

@@ -7,9 +7,9 @@ import jax
 import numpy as np
 
 from meshcut.backends.executable import Bundle, Executable
-from meshcut.backends.host import constants, sub_byte
+from meshcut.backends.host import constants, nans, sub_byte
 from meshcut.backends.host.client import CpuClient
-from meshcut.backends.interface import Platform
+from meshcut.backends.interface import BlockIndex, Platform
 
 
 class Block(NamedTuple):
@@ -53,6 +53,11 @@ class LoadedFunctions:
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, without a copy. XLA copies a donated block whose view is still held."""
         return self._client.view(block.buffer).view(block.dtype)
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        """Counts the NaNs in a part of each block."""
+        with np.errstate(invalid="ignore"):
+            return [nans.count_nans(self.view(block)[index]) for block, index in zip(blocks, indices, strict=True)]
 
     def _load(self, executable: Executable) -> _Function:
         code = self._client.load(executable.code)

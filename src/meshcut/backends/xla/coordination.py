@@ -1,4 +1,4 @@
-"""A relay that keeps a worker alive when it loses the coordination service of `jax.distributed`.
+"""Forms a `jax.distributed` group, with a relay that keeps a worker alive when it loses the coordination service.
 
 That service runs in the worker of rank 0. JAX's client ends its process as soon as the connection to it breaks, on
 every platform and even if the workers are marked as recoverable. The other workers could then not report their aborts.
@@ -9,11 +9,46 @@ import contextlib
 import select
 import socket
 import time
+from typing import Any, NamedTuple
 
+from meshcut.jax_compat import jaxlib_core
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.threads import start_helper
 
 RETRY_S = 0.02
+NEVER_S = 2**31 - 1
+"""The longest timeout that JAX and XLA accept, which is 68 years.
+
+Meshcut's leases judge who is alive. JAX's and Gloo's own timeouts go by the wall clock, which can jump.
+"""
+
+
+def start_coordination_service(address: str, size: int) -> Any:
+    """Starts the service that `jax.distributed.initialize` would start on rank 0. It runs while the result is kept.
+
+    After the wall clock jumps back, the service finds every heartbeat overdue, whatever the timeout. Only because the
+    workers are marked as recoverable does it then leave them running.
+    """
+    return jaxlib_core.get_distributed_runtime_service(address, size, heartbeat_timeout=NEVER_S, recoverable=True)
+
+
+class Group(NamedTuple):
+    """One worker's membership of the group."""
+
+    client: Any
+    """The client of the coordination service, through which XLA's clients find each other."""
+    rank: int
+    size: int
+    own_host: str
+
+
+def join_group(service_address: str, rank: int, size: int, own_host: str) -> Group:
+    """Returns when every rank has joined. A process can join only once, because JAX cannot leave a broken group."""
+    client = jaxlib_core.get_distributed_runtime_client(
+        service_address, rank, init_timeout=NEVER_S, heartbeat_timeout=NEVER_S, shutdown_on_destruction=False
+    )
+    client.connect()
+    return Group(client, rank, size, own_host)
 
 
 def start_relay(service: Address) -> Address:

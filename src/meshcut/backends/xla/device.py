@@ -5,8 +5,8 @@ the step is aborted. The worker then reports the abort, and its agent replaces t
 """
 
 import contextlib
-import functools
 import itertools
+import math
 import os
 import socket
 import sys
@@ -20,11 +20,20 @@ import jax
 import numpy as np
 
 from meshcut.backends.executable import Bundle
-from meshcut.backends.interface import Block, CollectiveTime, DeviceFault, DeviceSetup, FaultKind, Platform, Waits
-from meshcut.backends.xla.coordination import start_relay
-from meshcut.backends.xla.gloo_client import start_coordination_service
-from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
+from meshcut.backends.interface import (
+    Block,
+    BlockIndex,
+    CollectiveTime,
+    DeviceFault,
+    DeviceSetup,
+    FaultKind,
+    Platform,
+    Waits,
+)
+from meshcut.backends.xla.coordination import join_group, start_coordination_service, start_relay
+from meshcut.backends.xla.hardware import hardware_for
 from meshcut.backends.xla.monitors.link_monitor import LinkMonitor, listen_for_probes
+from meshcut.backends.xla.monitors.overdue import Call
 from meshcut.backends.xla.monitors.paused_threads import PausedThreads
 from meshcut.backends.xla.runner import Corrupted, Diverged, Runner
 from meshcut.errors import BadInput, MeshcutError
@@ -44,7 +53,6 @@ class _Monitors(NamedTuple):
 
     links: LinkMonitor
     threads: PausedThreads
-    progress: GlooProgress
 
 
 class XlaDevice:
@@ -63,21 +71,21 @@ class XlaDevice:
         self._progress_counter = 0
         self._monitors: _Monitors | None = None
         self._call_numbers = itertools.count()
-        self._running_call: int | None = None
+        self._running_call: Call | None = None
         platform.prepare_worker()
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
     def load(self, bundle: Bundle) -> None:
-        self._platform.check_machine(bundle)
-        self._bundle = bundle
+        self._bundle, self._hardware = bundle, hardware_for(bundle, self._platform)
+        self._hardware.check(self._setup.slots or 1)
 
-    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes]) -> None:
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
-        progress = GlooProgress(addresses, calling_thread)
-        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), progress)
+        self._hardware.watch(addresses, calling_thread)
+        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads())
         if rank == 0:
             self._port.close()
             self._service = start_coordination_service(
@@ -86,12 +94,13 @@ class XlaDevice:
         else:
             listen_for_probes(self._port)  # Not sooner: on rank 0, the relays would take this socket for the service.
         relay = str(start_relay(service))
-        join = functools.partial(Runner, self._bundle, self._platform, rank, relay, self._setup.advertised_host)
-        self._runner = self._run(join, CONNECT_TIMEOUT_S)
+        membership = (relay, rank, len(endpoints), self._setup.advertised_host)
+        client = self._run("connect", lambda: self._hardware.open(join_group(*membership), slot), CONNECT_TIMEOUT_S)
+        self._runner = Runner(self._bundle, self._run("load", lambda: self._hardware.load(client)))
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         try:
-            return self._run(lambda: self._runner.call(function, blocks), float("inf"))
+            return self._run(function, lambda: self._runner.call(function, blocks))
         except (Diverged, Corrupted) as error:
             self._fault = DeviceFault(
                 FaultKind.DIVERGENCE if isinstance(error, Diverged) else FaultKind.LINK, str(error)
@@ -99,13 +108,16 @@ class XlaDevice:
             raise
 
     def put(self, array: np.ndarray) -> Block:
-        return self._runner.put(array)
+        return self._touch("put", lambda: self._runner.put(array))
 
     def view(self, block: Block) -> np.ndarray:
-        return self._runner.view(block)
+        return self._touch("view", lambda: self._runner.view(block))
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        return self._touch("count NaNs", lambda: self._runner.count_nans(blocks, indices))
 
     def sent_bytes(self) -> int:
-        return self._monitors.progress.sent_bytes() if self._monitors else 0
+        return self._hardware.sent_bytes() if self._monitors else 0
 
     def stalled_s(self) -> float:
         return 0.0
@@ -141,18 +153,23 @@ class XlaDevice:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
         # The last packet may have come at any time in the interval before the sample that saw it.
         silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
-        return Waits(silence_s, self._monitors.progress.stalled_s(elapsed_s, self._running_call))
+        return Waits(silence_s, self._hardware.stalled_s(elapsed_s, self._running_call))
 
     def progress_counter(self) -> int:
         return self._progress_counter
 
-    def _run(self, work: Callable[[], T], timeout_s: float) -> T:
+    def _touch(self, kind: str, work: Callable[[], T]) -> T:
+        """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""
+        return self._run(kind, work) if self._hardware.has_own_memory else work()
+
+    def _run(self, kind: str, work: Callable[[], T], timeout_s: float = math.inf) -> T:
         """Runs `work` on the calling thread of XLA, and waits for it until the step is aborted."""
-        deadline = time.monotonic() + timeout_s
+        began_at = time.monotonic()
+        deadline = began_at + timeout_s
         future = self._thread.submit(work)
         future.add_done_callback(self._wake)
         with self._changed:
-            self._running_call = next(self._call_numbers)
+            self._running_call = call = Call(next(self._call_numbers), kind)
             while not future.done() and self._halted is None and time.monotonic() < deadline:
                 self._progress_counter += 1
                 self._changed.wait(self._setup.wakeup_s)
@@ -160,6 +177,7 @@ class XlaDevice:
             if self._halted is None:
                 error = future.exception() if future.done() else TimeoutError("the workers did not all connect in time")
                 if error is None:
+                    self._hardware.finished(call, time.monotonic() - began_at)
                     return future.result()
                 if not is_communication_failure(error):
                     raise error
@@ -175,7 +193,8 @@ class XlaDevice:
 def is_communication_failure(error: BaseException) -> bool:
     """Returns whether an error means that a peer or a link has failed, rather than this worker's own program."""
     if isinstance(error, jax.errors.JaxRuntimeError):
-        return error.error_code_string in COMMUNICATION_CODES  # type: ignore[attr-defined]
+        # XLA reports every failure of NCCL as INTERNAL, as it does its own bugs.
+        return error.error_code_string in COMMUNICATION_CODES or "NCCL operation" in str(error)  # type: ignore[attr-defined]
     return isinstance(error, TimeoutError)
 
 

@@ -20,11 +20,11 @@ from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
 from meshcut.backends.interface import DeviceFunction, HeldBytes, MemoryBounds, Numerics
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.transfers import ShardMapCollectives
-from meshcut.backends.xla.virtual import KEEPS_NANS
+from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType, Spec
 from meshcut.ir.keys import from_stored, to_stored
+from meshcut.jax_compat import KEEPS_NANS
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -98,7 +98,9 @@ class InProcessBackend:
 
     def _on_whole_arrays(self, function: DeviceFunction, platform_name: str) -> Callable[..., Any]:
         convention = self.convention
-        on_blocks = function.trace(ShardMapCollectives(function.mesh, platform_name))
+        # Checksums would be wasted, since only Meshcut's own workers read them. But tiled sums must avoid Gloo's bug.
+        over_gloo = bool(platform_name == "cpu" and function.target.accelerator and self.mesh.is_multi_process)
+        on_blocks = function.trace(collectives_for(function.mesh, function.target, platform_name, over_gloo))
         mapped = jax.shard_map(
             lambda *blocks: tuple(on_blocks(*blocks)[: len(function.outputs)]),
             mesh=axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh,

@@ -1,13 +1,12 @@
-"""Runs the XLA backend's executables in a worker, without tracing or compiling."""
+"""Runs the XLA backend's executables in a worker."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
 from meshcut.backends.executable import Bundle
-from meshcut.backends.host.loaded import Block, LoadedFunctions
-from meshcut.backends.interface import Platform
-from meshcut.backends.xla.gloo_client import GlooClient
+from meshcut.backends.interface import Block, BlockIndex
+from meshcut.backends.xla.hardware import Functions
 from meshcut.errors import MeshcutError
 
 
@@ -20,15 +19,10 @@ class Corrupted(MeshcutError):
 
 
 class Runner:
-    """Calls a bundle's functions as one rank of a `jax.distributed` group.
+    """Calls a bundle's functions as one rank of a `jax.distributed` group. Its blocks are stacks of one."""
 
-    A process can have only one, because JAX cannot leave a group whose other members may be gone.
-    """
-
-    def __init__(self, bundle: Bundle, platform: Platform, rank: int, service_address: str, own_host: str) -> None:
-        """Joins the group, and returns when every rank has joined and this one has loaded the code."""
-        client = GlooClient(service_address, rank, bundle.mesh.size, own_host)
-        self._functions = LoadedFunctions(bundle, client, platform)
+    def __init__(self, bundle: Bundle, functions: Functions) -> None:
+        self._functions = functions
         self._output_counts = {name: len(each.outputs) for name, each in bundle.functions.items()}
 
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
@@ -48,5 +42,9 @@ class Runner:
         return self._functions.put(array[None])
 
     def view(self, block: Block) -> np.ndarray:
-        """Returns a block as a read-only array, without a copy."""
+        """Returns a block as a read-only array. On a CPU, that is not a copy."""
         return self._functions.view(block)[0, ...]
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
+        """Counts the NaNs in a part of each block."""
+        return self._functions.count_nans(blocks, [(0, *index) for index in indices])

@@ -16,12 +16,10 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
+from meshcut.jax_compat import KEEPS_NANS
 from meshcut.rules import ShardInfo
 from meshcut.spmd.program import Array, Program
 from meshcut.target import Target
-
-KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
-"""Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
 
 Disturb = Callable[[Any, Array, jax.Array], jax.Array]
 """Takes the collectives, an instruction's result and its block, and returns the block to continue with."""

@@ -30,6 +30,7 @@ def coordinator_setup(
         index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
         num_coordinators=max(len(cluster.coordinators), 1),
         stall_limit_s=policy.stall_limit_s,
+        infers_stalls=bundle.target.accelerator is not None,
         stops_on_nan=policy.on_nan == "stop",
         machine=cluster.machine,
     )

@@ -1,5 +1,6 @@
 """Compiles a job into the program that workers run, and into the description that the commit log keeps of it."""
 
+import dataclasses
 import hashlib
 from collections.abc import Callable
 
@@ -9,6 +10,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut import checkpoint, compiler
+from meshcut.backends.accelerator.drivers import require_trainable
+from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
@@ -30,11 +33,12 @@ def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Ca
     code = JobCode.capture(training.job_file) if training.job_file else None
 
     options = compiler.Options(engine=training.engine, **training.compiler_options)
+    if training.stand_in:  # It needs the per-device programs, which are not cached.
+        options = dataclasses.replace(options, cache=False)
     resume = ResumeCheck(training, log.run) if log.run else None
     compiled = resume.compile(job, options) if resume else compiler.compile_job(job, options)
-    bundle, run = compiled.bundle, _describe_run(compiled, training.seed)
-    if bundle.target.accelerator:
-        raise BadInput(f"The job fits {bundle.target.accelerator.name}, but workers can run only on CPUs so far.")
+    bundle = _runnable(compiled, training.stand_in)
+    run = _describe_run(bundle, compiled.plan_file, training.seed)
     if resume:
         data_sample = resume.check(run, bundle, data_sample)
 
@@ -76,15 +80,24 @@ def _build_job(training: Training, source: JobSource, policy: Policy) -> Job:
     return job
 
 
-def _describe_run(compiled: compiler.Compiled, seed: int) -> checkpoint.Run:
-    bundle = compiled.bundle
+def _runnable(compiled: compiler.Compiled, stand_in: bool) -> Bundle:
+    """Returns the bundle that workers are to run."""
+    if not stand_in:
+        require_trainable(compiled.bundle)
+        return compiled.bundle
+    if not compiled.bundle.target.accelerator:
+        raise BadInput("--stand-in lets CPUs stand in for accelerators. Name those with --target, or leave it out.")
+    return with_stand_ins(compiled.bundle, {name: each.device_function for name, each in compiled.functions.items()})
+
+
+def _describe_run(bundle: Bundle, plan_file: bytes, seed: int) -> checkpoint.Run:
     return checkpoint.Run(
         program_hash=bundle.program_hash,
         seed=seed,
         numerics=bundle.numerics,
         engine=bundle.engine,
         plan_hash=bundle.plan_hash,
-        plan_file=compiled.plan_file,
+        plan_file=plan_file,
         target=bundle.target,
         schema=checkpoint.Schema.of(bundle.mesh, bundle.state),
     )
@@ -97,7 +110,7 @@ def _program_id(
 
     Agents outlive a command that is killed, and they keep its program unless the next command's id differs.
     """
-    compiled = bundle.program_hash, bundle.numerics, bundle.engine, bundle.plan_hash
+    compiled = bundle.program_hash, bundle.numerics, bundle.engine, bundle.plan_hash, bundle.cap_bytes
     job = training.job_file, invocation.settings, invocation.code_hash, invocation.data_sample
     start = training.seed, policy.init_from, training.from_step
     steps = training.steps, policy.eval_every, policy.step_deadline_s

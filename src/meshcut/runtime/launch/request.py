@@ -40,6 +40,8 @@ class Training:
     settings: Mapping[str, str] = field(default_factory=dict)
     seed: int = 0
     engine: str = "native"
+    stand_in: bool = False
+    """Whether CPUs stand in for the target's accelerators, to rehearse a run where there are none."""
     compiler_options: Mapping[str, Any] = field(default_factory=dict)
     """Keyword arguments for `compiler.Options`, such as the memory cap, the target, or a plan to replay."""
     commit_every: int | UnsetType | None = UNSET

@@ -56,7 +56,13 @@ class ResumeCheck:
         if self._is_from_other_version:
             self._refuse_other_version()
             return compiler.compile_job(job, options)
-        if "numerics" not in training.allow_changes and recorded.engine == training.engine:
+        if (accelerator := options.target.accelerator) and accelerator != recorded.target.accelerator:
+            before = recorded.target.accelerator.name if recorded.target.accelerator else "cpu"
+            self._refuse({"numerics": f"the run is for {before}, and this --target is {accelerator.name}"})
+            return compiler.compile_job(job, options)
+        # An accelerator's numerics are versions, which cannot be chosen. They are compared afterwards.
+        can_be_pinned = recorded.engine == training.engine and not recorded.target.accelerator
+        if "numerics" not in training.allow_changes and can_be_pinned:
             options = dataclasses.replace(options, numerics=recorded.numerics)
         if "plan" in training.allow_changes or recorded.schema.mesh != mesh or options.replay:
             return compiler.compile_job(job, options)

@@ -41,6 +41,8 @@ class Request:
     spares: int | None = None
     """How many spare machines to ask for. By default it is one for every `MACHINES_PER_SPARE`, or part of that."""
     cpus_per_worker: int = 1
+    uses_gpus: bool = False
+    """Whether each worker needs a GPU."""
     warning_s: int = 120
     """How long before the time limit Slurm should send SIGTERM, so that the run can commit."""
     has_shared_directory: bool = True
@@ -76,6 +78,7 @@ def batch_script(request: Request) -> str:
         (f"--nodes={request.machines + request.spare_machines}", f"{request.spare_machines} of them spare"),
         ("--ntasks-per-node=1", "an agent, which starts the node's workers"),
         (f"--cpus-per-task={request.workers_per_machine * request.cpus_per_worker}", ""),
+        *[(f"--gpus-per-node={request.workers_per_machine}", "one for each worker")] * request.uses_gpus,
         (f"--mem={memory_mib}M", "from the plan's bound on each worker"),
         ("--no-kill", "a node that fails is replaced by a spare"),
         ("--requeue", "after preemption, resume from the last commit"),

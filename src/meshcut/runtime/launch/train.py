@@ -15,7 +15,7 @@ import msgspec
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
-from meshcut.backends.registry import check_engine
+from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import JobSource
@@ -139,6 +139,8 @@ def _prepare_and_record(
     from meshcut.runtime.launch.prepare import prepare_run  # This imports JAX and the compiler, which takes seconds.
 
     prepared = prepare_run(training, cluster, source, reporter.note)
+    if workers := cluster.local_workers(training):
+        check_devices(prepared.program.bundle, workers)
     stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
     while (log := record_run(training, cluster, prepared)) is None:
         prepared = prepare_run(training, cluster, source, reporter.note)  # A standby won, so adopt its plan.

@@ -85,7 +85,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
                 case LoadBundle(generation, rank, endpoints):
                     bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
                     device.load(bundle)
-                    device.connect(setup.agent, generation, rank, endpoints)
+                    device.connect(setup.agent, generation, rank, endpoints, slot=rank)
                     channel.send(Returned())
                 case Call() as call:
                     channel.send(_call(device, bundle, call))

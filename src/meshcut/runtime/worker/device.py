@@ -26,6 +26,7 @@ def open_device(setup: ChildSetup) -> Device:
         heartbeat_s=timing.heartbeat_s,
         silence_s=timing.silence_s,
         wakeup_s=timing.wakeup_s,
+        slots=setup.slots,
         workers_per_core=setup.workers_per_core,
         cores_path=setup.cores_path,
     )

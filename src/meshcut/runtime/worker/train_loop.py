@@ -93,8 +93,9 @@ class Worker:
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         with self._agent_link.blocking_io(), span("connect", start.step + 1):
-            self._device.connect(self._program.id, generation, rank, start.endpoints)
-        if not self._is_memory_limited:
+            self._device.connect(self._program.id, generation, rank, start.endpoints, join.machine_ranks.index(rank))
+        # On an accelerator the bound is on the device's memory, and XLA's pool enforces it.
+        if not self._is_memory_limited and not self._bundle.target.accelerator:
             check_idle_memory(self._bundle)
             # The limit is set only now, because the stacks of the threads that connecting starts would count.
             processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
@@ -104,7 +105,7 @@ class Worker:
                 self._restore(generation, rank, start.checkpoint)
             else:
                 self._initialise(generation, rank)
-        nans = NanCounter(self._schema, rank, self._device.view)
+        nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # NaNs that the state starts with are not gained.
         step, saved = start.step, False
         while True:

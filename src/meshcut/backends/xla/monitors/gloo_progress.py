@@ -9,7 +9,7 @@ It makes two assumptions, and tests/runtime/test_xla_gloo_progress.py holds real
    processor time while they wait in a collective. Gloo's and gRPC's own threads do, so they are not counted.
 2. Gloo's bytes travel over TCP sockets of this process, to the peers' hosts.
 
-Neither holds on an accelerator, which needs its own class with the methods of `GlooProgress`.
+Neither holds on an accelerator, where `overdue` is used instead.
 """
 
 import contextlib

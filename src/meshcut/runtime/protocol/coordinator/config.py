@@ -22,6 +22,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     num_coordinators: int = 1
     timing: Timing = Timing()
     stall_limit_s: float = STALL_LIMIT_S
+    infers_stalls: bool = False
+    """Whether workers only infer a stall, from how long steps took before, as they must on accelerators."""
     stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""

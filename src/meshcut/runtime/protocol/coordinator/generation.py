@@ -63,15 +63,16 @@ class GenerationState:
         nan = self.unlogged_nans[0] if self.unlogged_nans else None
         return nan if nan and all(save >= nan.step for save in self.window.saves) else None
 
-    def stall(self) -> Stall | None:
+    def stall(self, excused_s: float) -> Stall | None:
         """Returns the whole mesh's stall in the earliest unfinished step, once every machine has reported on
-        that step.
+        that step. Its first `excused_s` are left out.
         """
         step = self.window.finished + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
         if len(stalls) < len(self._stalls):
             return None
-        return Stall(step, min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls))
+        lasted_s, since = min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls)
+        return Stall(step, max(lasted_s - excused_s, 0.0), since + excused_s)
 
     def complete_save(self) -> SaveReport | None:
         """Returns the mesh's report on the oldest unsettled save, once every machine has reported on it."""

@@ -194,7 +194,7 @@ class Coordinator:
         if self._state and self.phase is Phase.RUNNING:
             # Every lease ends in time to abort for a fault that began just after the oldest sign of life.
             all_alive_at = min(member.all_alive_at for member in self._membership.working)
-            if stall := self._state.stall():
+            if stall := self._state.stall(self._excused_s):
                 all_alive_at = min(all_alive_at, stall.since)
             lease_s = min(lease_s, all_alive_at + self._timing.abort_by_s - self._now)
         for member in members:
@@ -445,6 +445,11 @@ class Coordinator:
 
     # Time.
 
+    @property
+    def _excused_s(self) -> float:
+        """The part of a stall that is ignored, because the step seemed to hang before and may only be slow."""
+        return (self._retries.patience() - 1) * self._timing.deadlock_s if self._config.infers_stalls else 0.0
+
     def _tick(self) -> None:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
             self._membership.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
@@ -452,7 +457,7 @@ class Coordinator:
         for member in list(self._membership.members.values()):
             if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
-        stall = self._state.stall() if self._state and self.phase is Phase.RUNNING else None
+        stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
             self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
         if self.generation:

@@ -51,6 +51,10 @@ class RetryPolicy:
             return STORAGE_BACKOFF_S
         return 0.0 if cause in ALLOWED else min(max(0.5 * (self.count(cause) - 2), 0.0), MAX_BACKOFF_S)
 
+    def patience(self) -> int:
+        """Returns the factor by which to wait longer for a step that seemed to hang before, in case it is only slow."""
+        return 4 ** self.count(Cause.HANG)
+
     def progress(self, committed: int, finished: int) -> None:
         """Resets the counts if the run has committed or finished a step that it had never reached. Replay does not
         count.

@@ -1,0 +1,72 @@
+"""Asks NVIDIA's driver about this machine's GPUs. XLA says nothing about a GPU until it has taken its memory."""
+
+import ctypes
+from functools import cache
+from typing import Any, NamedTuple
+
+from meshcut.errors import BadInput
+
+_OUT_OF_MEMORY = 2
+_CAPABILITY_ATTRIBUTES = (75, 76)
+"""CU_DEVICE_ATTRIBUTE_COMPUTE_CAPABILITY_MAJOR and _MINOR."""
+
+
+class VisibleGpu(NamedTuple):
+    """One of the GPUs that CUDA_VISIBLE_DEVICES lets this process use."""
+
+    model: str
+    compute_capability: tuple[int, ...]
+    memory_bytes: int
+
+
+def visible_gpus() -> list[VisibleGpu]:
+    """Lists the GPUs in CUDA's order. This takes none of their memory."""
+    gpus = []
+    for index in range(_read("cuDeviceGetCount", ctypes.c_int)):
+        device, name = _read("cuDeviceGet", ctypes.c_int, index), ctypes.create_string_buffer(256)
+        _check(_driver().cuDeviceGetName(name, len(name), device), "cuDeviceGetName")
+        capability = tuple(_read("cuDeviceGetAttribute", ctypes.c_int, each, device) for each in _CAPABILITY_ATTRIBUTES)
+        gpus.append(VisibleGpu(name.value.decode(), capability, _read("cuDeviceTotalMem_v2", ctypes.c_size_t, device)))
+    return gpus
+
+
+def free_bytes(index: int) -> int:
+    """Returns a GPU's free memory, once this process has a context on it. XLA later uses the same context."""
+    context, total = ctypes.c_void_p(), ctypes.c_size_t()
+    status = _driver().cuDevicePrimaryCtxRetain(ctypes.byref(context), _read("cuDeviceGet", ctypes.c_int, index))
+    if status == _OUT_OF_MEMORY:
+        return 0
+    _check(status, "cuDevicePrimaryCtxRetain")
+    _check(_driver().cuCtxPushCurrent_v2(context), "cuCtxPushCurrent")
+    try:
+        return _read("cuMemGetInfo_v2", ctypes.c_size_t, ctypes.byref(total))
+    finally:
+        _driver().cuCtxPopCurrent_v2(ctypes.byref(context))
+
+
+@cache
+def _driver() -> ctypes.CDLL:
+    try:
+        driver = ctypes.CDLL("libcuda.so.1")
+    except OSError:
+        raise BadInput(
+            "This machine has no NVIDIA driver, and so no GPU to run on.\n"
+            "Use `meshcut submit` or a machine with GPUs. To rehearse on CPUs, add --stand-in."
+        ) from None
+    _check(driver.cuInit(0), "cuInit")
+    return driver
+
+
+def _read(function: str, kind: Any, *arguments: Any) -> int:
+    """Calls a function of the driver whose first parameter receives the result."""
+    result = kind()
+    _check(getattr(_driver(), function)(ctypes.byref(result), *arguments), function)
+    return int(result.value)
+
+
+def _check(status: int, function: str) -> None:
+    if status:
+        raise BadInput(
+            f"NVIDIA's driver answered {function} with error {status}.\n"
+            "Check that nvidia-smi lists the GPUs, and that CUDA_VISIBLE_DEVICES does not hide them."
+        )

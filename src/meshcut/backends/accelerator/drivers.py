@@ -1,0 +1,137 @@
+"""Opens the device of a worker whose plan is for accelerators.
+
+This is the only part of such a worker that depends on the device. So with `StandInDriver` in place of `CudaDriver`, the
+tests run all the rest on CPUs.
+"""
+
+import os
+import time
+from typing import Any, NamedTuple, Protocol
+
+from meshcut import jax_compat
+from meshcut.backends.accelerator import cuda, topology
+from meshcut.backends.accelerator.platform import AcceleratorPlatform
+from meshcut.backends.executable import Bundle
+from meshcut.backends.xla.coordination import Group
+from meshcut.backends.xla.gloo_client import GlooClient
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.units import describe_bytes
+
+SHARING_VARIABLE = "MESHCUT_SHARE_GPUS"
+"""Set to 1, it lets a machine run more workers than it has GPUs. That is slow, and meant for trying things out."""
+
+NCCL_SETTINGS = {
+    "NCCL_ALGO": "Ring",
+    "NCCL_PROTO": "Simple",
+    "NCCL_MIN_NCHANNELS": "16",
+    "NCCL_MAX_NCHANNELS": "16",
+    "NCCL_NVLS_ENABLE": "0",
+    "NCCL_COLLNET_ENABLE": "0",
+}
+"""These fix the order in which NCCL adds, on machines that are wired alike. The user's own values take precedence."""
+
+MEMORY_WAIT_S = 90.0
+"""How long a worker waits for its GPU's memory. The paused worker that it replaces may hold that for a minute."""
+
+
+class OpenDevice(NamedTuple):
+    """A PJRT client whose one local device is this worker's, and how to compile for it."""
+
+    client: Any
+    platform_name: str
+    compiler_options: dict[str, Any]
+
+
+class Driver(Protocol):
+    """One kind of device, for one bundle."""
+
+    def check(self, workers: int) -> None:
+        """Raises BadInput unless this machine can run this many of the bundle's workers. It claims no device."""
+
+    def open(self, group: Group, slot: int) -> OpenDevice:
+        """Claims the machine's device number `slot`. It returns when every rank of the group has claimed its own."""
+
+
+def driver_for(bundle: Bundle) -> Driver:
+    """Returns the driver that runs an accelerator's bundle."""
+    if bundle.has_stand_ins:
+        return StandInDriver()
+    require_trainable(bundle)
+    return CudaDriver(bundle)
+
+
+def require_trainable(bundle: Bundle) -> None:
+    """Refuses TPUs, whose chips have fixed places in a torus. Meshcut gives any rank to any machine."""
+    if bundle.target.platform == "tpu" and not bundle.has_stand_ins:
+        raise BadInput(
+            "The job fits, but `meshcut train` cannot start workers on TPUs.\n"
+            "Call meshcut.jit from your own training loop there (docs/jit.md), or rehearse on CPUs with --stand-in."
+        )
+
+
+class StandInDriver:
+    """Gives each worker a CPU device, and runs the collectives over Gloo."""
+
+    def check(self, workers: int) -> None:
+        """Accepts any machine."""
+
+    def open(self, group: Group, slot: int) -> OpenDevice:
+        return OpenDevice(GlooClient(group).pjrt, "cpu", jax_compat.KEEPS_NANS)
+
+
+class CudaDriver:
+    """Gives each worker one NVIDIA GPU, on which XLA's pool is as large as the memory cap and cannot grow."""
+
+    def __init__(self, bundle: Bundle) -> None:
+        assert bundle.target.accelerator and bundle.target.accelerator.gpu and bundle.cap_bytes
+        self._bundle, self._gpu, self._pool_bytes = bundle, bundle.target.accelerator.gpu, bundle.cap_bytes
+
+    def check(self, workers: int) -> None:
+        gpus = cuda.visible_gpus()
+        if workers > len(gpus) and not (gpus and os.environ.get(SHARING_VARIABLE) == "1"):
+            raise BadInput(
+                f"This machine is to run {workers} workers, and has {len(gpus)} GPUs. "
+                f"Give it --workers {len(gpus)}, and add machines for the rest."
+            )
+        for index, gpu in enumerate(gpus[:workers]):
+            if gpu.compute_capability != self._gpu.compute_capability:
+                raise BadInput(
+                    f"GPU {index} is a {gpu.model}, and the plan is for a {self._gpu.model}. Change --target."
+                )
+            sharers = len(range(index, workers, len(gpus)))
+            if sharers * self._pool_bytes > gpu.memory_bytes:
+                raise BadInput(
+                    f"GPU {index} has {describe_bytes(gpu.memory_bytes)}, and is to hold {sharers} x "
+                    f"{describe_bytes(self._pool_bytes)}. Lower the cap with --memory."
+                )
+        AcceleratorPlatform(self._bundle.target).check_machine(self._bundle)
+
+    def open(self, group: Group, slot: int) -> OpenDevice:
+        gpus = cuda.visible_gpus()
+        index = slot % len(gpus)
+        self._wait_for_memory(index)
+        for name, value in NCCL_SETTINGS.items():
+            os.environ.setdefault(name, value)
+        if os.environ.get(SHARING_VARIABLE) == "1":  # NCCL refuses two ranks on one GPU, unless their hosts differ.
+            os.environ["NCCL_HOSTID"] = f"meshcut-rank-{group.rank}"
+        options = {
+            "platform_name": "cuda",
+            "visible_devices": [index],
+            "allocator": "bfc",
+            "preallocate": True,
+            "memory_fraction": self._pool_bytes / gpus[index].memory_bytes,
+            "node_id": group.rank,
+            "num_nodes": group.size,
+        }
+        client = jax_compat.plugin_client("cuda", options, group.client)
+        return OpenDevice(client, "cuda", topology.compiler_options(self._bundle.target))
+
+    def _wait_for_memory(self, index: int) -> None:
+        deadline = time.monotonic() + MEMORY_WAIT_S
+        while (free_bytes := cuda.free_bytes(index)) < self._pool_bytes:
+            if time.monotonic() > deadline:
+                raise MeshcutError(
+                    f"GPU {index} has {describe_bytes(free_bytes)} free, and the cap is "
+                    f"{describe_bytes(self._pool_bytes)}. Stop whatever else uses it, or lower the cap with --memory."
+                )
+            time.sleep(0.1)

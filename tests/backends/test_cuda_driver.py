@@ -1,0 +1,55 @@
+"""What `CudaDriver` asks of NVIDIA's driver and of XLA, both of which are faked here."""
+
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from meshcut import jax_compat
+from meshcut.backends.accelerator import cuda, drivers
+from meshcut.backends.accelerator.platform import AcceleratorPlatform
+from meshcut.backends.xla.coordination import Group
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.hardware import TARGETS
+
+H100 = cuda.VisibleGpu("H100", (9, 0), 80 * 10**9)
+
+
+@pytest.fixture
+def driver(monkeypatch):
+    monkeypatch.setattr(os, "environ", {})
+    monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, H100])
+    monkeypatch.setattr(AcceleratorPlatform, "check_machine", lambda *_: None)
+    monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)
+    return drivers.CudaDriver(SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9))
+
+
+def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, monkeypatch):
+    free_bytes = {1: [0, 31 * 10**9, 79 * 10**9]}
+    monkeypatch.setattr(cuda, "free_bytes", lambda index: free_bytes[index].pop(0))
+    opened = driver.open(Group(None, rank=5, size=8, own_host=""), slot=1)
+    wanted = {"visible_devices": [1], "memory_fraction": 0.4, "preallocate": True, "node_id": 5, "num_nodes": 8}
+    assert wanted.items() <= opened.client.items()
+    assert opened.compiler_options["xla_gpu_exclude_nondeterministic_ops"]
+    assert os.environ["NCCL_ALGO"] == "Ring"
+    assert free_bytes == {1: []}
+
+
+def test_a_gpu_that_stays_full_is_an_error(driver, monkeypatch):
+    monkeypatch.setattr(cuda, "free_bytes", lambda index: 10**9)
+    monkeypatch.setattr(drivers, "MEMORY_WAIT_S", 0)
+    with pytest.raises(MeshcutError, match=r"GPU 0 has .* free"):
+        driver.open(Group(None, 0, 1, ""), slot=0)
+
+
+def test_a_machine_needs_enough_gpus_of_the_right_kind(driver, monkeypatch):
+    driver.check(2)
+    with pytest.raises(BadInput, match="3 workers, and has 2 GPUs"):
+        driver.check(3)
+    os.environ[drivers.SHARING_VARIABLE] = "1"
+    driver.check(4)
+    with pytest.raises(BadInput, match="is to hold 3 x"):
+        driver.check(5)
+    monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, cuda.VisibleGpu("A100", (8, 0), 80 * 10**9)])
+    with pytest.raises(BadInput, match="GPU 1 is a A100"):
+        driver.check(2)

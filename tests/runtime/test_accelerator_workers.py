@@ -1,0 +1,114 @@
+"""`meshcut train --target`, with CPUs standing in for the GPUs. All of the workers' code runs but `CudaDriver`."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from meshcut.threads import thread_states
+from tests.runtime.commands import JOB, RANKS, files_of, train
+from tests.runtime.test_faults import strike
+from tests.support.without_compiler import PREFIX
+
+pytestmark = pytest.mark.processes
+
+STEPS = 200
+
+
+def rehearse(run_dir, *arguments, prefix=(), steps=STEPS, **more):
+    return train(run_dir, "--target", "h100", "--stand-in", *arguments, prefix=(*prefix, *PREFIX), steps=steps, **more)
+
+
+@pytest.fixture(scope="module")
+def rehearsed(tmp_path_factory) -> dict:
+    with rehearse(tmp_path_factory.mktemp("rehearsed"), "--eval-every", 50) as run:
+        return run.result() | {"losses": [event["metrics"]["loss"] for event in run.events("step")]}
+
+
+def test_it_trains_as_cpus_do_and_the_run_belongs_to_its_target(tmp_path, rehearsed):
+    with train(tmp_path / "cpu", steps=20) as run:
+        run.result()
+        losses = [step["metrics"]["loss"] for step in run.events("step")]
+    np.testing.assert_allclose(rehearsed["losses"][:20], losses, 1e-4)
+    with rehearse(tmp_path / "run", steps=7) as run:
+        run.result()
+    with train(tmp_path / "run", "--target", "a100", "--stand-in", prefix=PREFIX) as run:
+        assert "the run is for h100" in run.refusal()
+    with train(tmp_path / "run", "--target", "h100", prefix=PREFIX) as run:
+        assert "numerics" in run.refusal()
+    with rehearse(tmp_path / "run") as run:
+        assert run.result()["state_digest"] == rehearsed["state_digest"]
+
+
+@pytest.mark.parametrize(("target", "message"), [("h100", "NVIDIA"), ("tpu-v4", "meshcut.jit")])
+def test_without_the_devices_it_is_refused_and_nothing_is_written(tmp_path, target, message):
+    with train(tmp_path, "--target", target, prefix=("env", "CUDA_VISIBLE_DEVICES=", *PREFIX)) as run:
+        assert message in run.refusal()
+    assert not files_of(tmp_path)
+
+
+def test_a_kill_a_pause_and_a_deadlock_each_abort_in_time_and_change_no_bit(tmp_path, slowly, hurry, rehearsed):
+    """In the deadlock, a signal's handler puts XLA's threads to sleep. Only the clock can show that."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import ctypes, signal\nlibc = ctypes.CDLL(None)\nlibc.signal(signal.SIGUSR1, libc.pause)\n"
+    )
+    with_handler = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with rehearse(tmp_path / "run", *slowly, prefix=with_handler) as run:
+        run.await_event("commit")
+        for rank, number in ((2, signal.SIGKILL), (0, signal.SIGSTOP)):
+            struck_at = strike(run.pid("worker_started", rank=rank), number)
+            assert {abort["suspect"] for abort in run.await_aborts(RANKS - {rank}, struck_at)} == {rank}
+            run.await_recovery(struck_at)
+        # The new workers must have timed a step, and the run must be past the one at which it was last aborted.
+        run.await_event("commit", run.events("commit")[-1]["time"] + 0.01)
+        pid, struck_at = run.pid("worker_started", rank=1), time.time()
+        in_xla = [thread.id for thread in thread_states(pid) if thread.name.startswith("tf_XLA")]
+        assert in_xla and not any(ctypes.CDLL(None).tgkill(pid, thread, signal.SIGUSR1) for thread in in_xla)
+        run.await_aborts(RANKS, struck_at)
+        run.await_recovery(struck_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == rehearsed["state_digest"]
+
+
+def test_a_step_that_is_only_far_longer_than_the_others_is_given_more_time(tmp_path):
+    """Its workers sleep for 12 s, which looks exactly like a deadlock. The replay waits for 26 s."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, time\n"
+        "def slow_down():\n"
+        "    from meshcut.backends.xla.runner import Runner\n"
+        "    call = Runner.call\n"
+        "    def slow_call(self, name, blocks):\n"
+        "        time.sleep(12 * (name == 'step' and self.view(blocks[0]) == 5))\n"
+        "        return call(self, name, blocks)\n"
+        "    Runner.call = slow_call\n"
+        "import sys\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and slow_down())\n"
+    )
+    with_sleep = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with rehearse(tmp_path / "run", "--commit-every", 100, prefix=with_sleep, steps=8, mesh="data=2,model=1") as run:
+        assert run.result()["failures"] == 1
+        assert "no worker can go on" in run.events("abort")[0]["reason"]
+
+
+def test_nans_are_counted_on_the_device_without_those_in_padding(tmp_path):
+    with rehearse(tmp_path, "--set", "nan_at=8", job=JOB.with_name("nan_job.py"), mesh="data=4", steps=20) as run:
+        assert "step 8" in run.refusal(exit_code=1)
+        assert [(event["step"], event["leaf"]) for event in run.events("nan")] == [(8, "weights")]
+
+
+def test_slurm_is_asked_for_a_gpu_for_each_worker(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from meshcut.backends.accelerator import compiler\n"
+        "compiler.compiler_version = lambda target: 'none 0'\n"
+        "compiler.compile_module = lambda *_: compiler.Report(device_bytes=1 << 20)\n"
+    )
+    command = [sys.executable, "-m", "meshcut.cli", "submit", JOB, "--mesh", "data=8,model=2", "--steps", "5"]
+    command += ["--target", "h100", "--run-dir", tmp_path / "run", "--dry-run"]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
+    script = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert all(part in script for part in ("--gpus-per-node=8", "--cpus-per-task=32", "--engine jax", "--target h100"))
