@@ -33,6 +33,7 @@ COMMANDS = {
     "submit": "submit",
     "status": "status",
     "calibrate": "calibrate",
+    "doctor": "doctor",
 }
 """Maps each subcommand to the module of this package that defines a function of the same name."""
 

@@ -1,0 +1,56 @@
+"""Checks this machine's software and devices, without starting a worker."""
+
+import os
+import platform
+from collections import Counter
+from collections.abc import Iterator
+
+import jax
+
+import meshcut
+from meshcut.backends.accelerator import compiler, cuda
+from meshcut.backends.registry import check_engine
+from meshcut.doctor.findings import Finding
+from meshcut.errors import BadInput
+from meshcut.jax_compat import NEWEST_TESTED, OLDEST_TESTED
+from meshcut.target import Target
+from meshcut.units import describe_bytes
+
+CPU_WORKERS = 4
+"""How many workers the doctor starts on a machine of CPUs, unless it is told."""
+
+
+def examine(target: Target, engine: str, uses_gpus: bool) -> Iterator[Finding]:
+    """Yields a finding about the versions, and one about the devices."""
+    for check, look in (("versions", lambda: _versions(target, engine)), ("devices", _gpus if uses_gpus else _cores)):
+        try:
+            yield look()
+        except BadInput as error:
+            yield Finding(check, "failed", str(error))
+
+
+def default_workers(uses_gpus: bool) -> int:
+    """Returns how many workers to try on each machine."""
+    return len(cuda.visible_gpus()) if uses_gpus else CPU_WORKERS
+
+
+def _versions(target: Target, engine: str) -> Finding:
+    check_engine(engine)
+    found = f"Meshcut {meshcut.__version__}, Python {platform.python_version()}, JAX {jax.__version__}"
+    if target.accelerator:
+        found += f", {compiler.compiler_version(target)}"
+    if OLDEST_TESTED <= jax.__version_info__[:3] <= NEWEST_TESTED:
+        return Finding("versions", "ok", found)
+    return Finding("versions", "warning", f"{found}. This JAX has not been tested; see docs/jax-versions.md.")
+
+
+def _cores() -> Finding:
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    cores = len(os.sched_getaffinity(0))
+    return Finding("devices", "ok", f"{cores} {platform.machine()} cores, and {describe_bytes(memory_bytes)} of memory")
+
+
+def _gpus() -> Finding:
+    kinds = Counter(cuda.visible_gpus())
+    found = ", ".join(f"{count} x {gpu.model} with {describe_bytes(gpu.memory_bytes)}" for gpu, count in kinds.items())
+    return Finding.judged("devices", len(kinds) == 1, found or "no GPU", "Choose like GPUs with CUDA_VISIBLE_DEVICES.")
