@@ -15,7 +15,7 @@ BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL |
 
 @pytest.mark.processes
 @pytest.mark.parametrize(
-    "page", ["README.md", "docs/tutorial.md", "docs/api.md", "docs/recovery.md", "CONTRIBUTING.md"]
+    "page", ["README.md", "docs/tutorial.md", "docs/api.md", "docs/jit.md", "docs/recovery.md", "CONTRIBUTING.md"]
 )
 def test_the_examples_run(page, tmp_path):
     """A block with a title is saved under that name. Shell blocks run in order, and then the Python as one script."""

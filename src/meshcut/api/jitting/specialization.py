@@ -20,7 +20,7 @@ from meshcut import jax_compat
 from meshcut.api.jitting import boundary
 from meshcut.api.jitting.calls import Call, Parameters
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded
+from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded, platform_of
 from meshcut.compiler import compile_for_jax_arrays
 from meshcut.frontend.feedback import with_state_first
 from meshcut.frontend.jaxprs import shape_of
@@ -65,6 +65,7 @@ class Specialization:
                 in_shardings,
                 definition.out_shardings,
                 self._options.ignore_constraints,
+                platform_of(mesh),
             )
         self._follows_argument = [not leaf.origin for leaf in traced.inputs]
         """For each leaf, whether `in_shardings` is silent about it."""

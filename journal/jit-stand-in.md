@@ -1,0 +1,59 @@
+# `meshcut.jit` as a stand-in for `jax.jit`
+
+**The problem.** `meshcut.jit` copied whole arrays through NumPy to CPU workers. A researcher with a working loop on accelerators
+could not try Meshcut without rewriting it as a job. A prototype had shown that the per-device program runs as a `shard_map`
+under the user's own `jax.jit`.
+
+## Who dispatches
+
+The options were weighed by reading JAX. Only the third was built.
+
+1. **Plan while an outer `jax.jit` traces.** This needs no private name. But a tracer does not show how its array is sharded, and
+   `jax.jit` does not trace again when that changes, so a loop that gives no `in_shardings` would lose its annotations. The results'
+   shardings would have to be fixed before their shapes are known. The module could not be edited, and the barrier after each
+   dynamic slice is such an edit. And the executable that was measured against the cap would not be the one that runs.
+2. **Look the call up in Python,** and then call a compiled function. That flattens every call's arguments twice.
+3. **Use `jax.jit`'s C++ dispatcher with our own handler for misses.** It already keys on shapes, shardings and static values. The
+   handler plans, compiles ahead of time, and hands back the shortcut that JAX's own `Compiled` uses.
+
+The third costs two small functions in `jax_compat.py`, whose private names are the same in JAX 0.10.2 and 0.12.2. In 200
+alternating rounds on a busy machine (`benchmarks/dispatch.py`):
+
+| devices | arrays | `jax.jit`, µs | `meshcut.jit`, µs | ratio of medians |
+|--:|--:|--:|--:|--:|
+| 1 | 1 | 5.9 | 6.4 | 1.08 |
+| 8 | 1 | 283 | 289 | 1.02 |
+| 8 | 30 | 841 | 815 | 0.97 |
+| 8 | 300 | 5,344 | 5,082 | 0.95 |
+
+The half microsecond is one Python `__call__`. The other rows differ only by noise.
+
+## Arguments that JAX can hold
+
+The planner uses halves of axes and uneven blocks, and a `NamedSharding` on the user's mesh can express neither. We could have
+returned arrays on a finer mesh, but Orbax and the user's own assertions expect theirs. So if any dimension is open, the function is
+planned once without building, each argument and result is rounded to whole axes that divide it, and it is planned again. That
+doubles the solver's time. It also fixes those shardings at the first memory budget.
+
+## Which results are state
+
+A job declares its state, and a plain function does not. If a result is left free, the planner likes to return it scattered, and the
+next call then needs another plan. Matching by shape alone, as donation does, goes wrong in two ways that now have tests:
+
+- `x @ w` with square operands was going to be moved to `x`'s sharding. So a lone array that is not donated is matched only if an
+  elementwise path leads from it to the result.
+- Our first version also matched the tuple of all the arguments, which tied `(params, momentum)` to a returned `(momentum, params)`.
+  Now the order of arguments is no evidence. A result that is an update of fewer arguments chooses first.
+
+## Agreement between processes
+
+One process could plan and send its plan to the rest. But they must compare programs anyway, and all would wait for that one. So each
+plans, and they compare twice through the key-value store: the traced program before planning, and the plan after. The first
+comparison gives the useful message, and it precedes the GPU autotuner, which waits for all processes. A process that raises publishes its
+error, so that the others do not wait for a timeout.
+
+## What we checked
+
+The fuzzer's `stand_in` mode shuffles the devices, donates some arguments, starts others in shardings of their own, and calls twice.
+The first 400 programs all passed. We had expected trouble with typed keys in the dispatcher's shortcut, and with meshes whose axes
+are explicit, and met neither.
