@@ -59,9 +59,10 @@ class LoopOverPieces(Pass, frozen=True):
         loops = []
         for each, region, value in self._found_in(graph):
             sites = Sites(region, opens=False)
-            lines = describe_lines(site.op for site in members_around(sites, value))
-            loops.append(f"the {value.type} of {lines} in {each.trips} pieces along dimension {each.dim}")
-        return f"compute {', and '.join(dict.fromkeys(loops))}"
+            ops = [site.op for site in members_around(sites, value)]
+            when = ", in the backward pass" if all(op.source.is_backward for op in ops) else ""
+            loops.append(f"{value.type} at {describe_lines(ops)} ({each.trips} along dimension {each.dim}{when})")
+        return f"loop over pieces of {', and of '.join(dict.fromkeys(loops))}"
 
     def _found_in(self, graph: Region) -> list[tuple[Temporary, Region, Value]]:
         regions, found = dict(enumerate(graph.walk_regions())), []
