@@ -91,6 +91,8 @@ with mock.patch.object(driver, "with_named_boundary", wraps=driver.with_named_bo
 if own == 0:
     meshcut.jit(jnp.sum, mesh).plan(np.ones(8))  # Planning alone waits for nobody.
 attempt("same", jnp.sum)
+step = meshcut.jit(lambda count, x: (count + 1, x.sum(0)), mesh, (None, jax.P("data")))
+print("\\n= metric", np.asarray(step(0, np.ones((8, 16000), np.float32))[1]).sum())
 if own == 0:
     os.environ["MESHCUT_AGREEMENT_TIMEOUT_S"] = "1"
     attempt("alone", jnp.max)
@@ -111,4 +113,5 @@ def test_processes_that_would_run_different_programs_all_say_so_before_any_colle
     assert re.match("ProcessesDisagree.*process 0: failed.*ZeroDivisionError", second["error"])
     assert re.match("ProcessesDisagree.*process 1: failed: DoesNotFit: no room", first["refusal"])
     assert first["same"] == second["same"] == "gave 64.0"
+    assert first["metric"] == second["metric"] == "128000.0"
     assert re.match("ProcessesDisagree.*Process 1 did not report", first["alone"])

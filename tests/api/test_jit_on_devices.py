@@ -210,6 +210,7 @@ def test_lower_compile_and_plan_share_one_executable():
     assert counted.traces == 1
     with pytest.raises(TypeError):
         compiled(params, put(floats(16, 16), "data"))
+    assert train.trace(params, x, 2).lower().plan is lowered.plan
 
 
 def deep_gradient(weights, x):

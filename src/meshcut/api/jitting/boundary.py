@@ -9,6 +9,7 @@ from typing import Any
 import jax
 from jax.sharding import NamedSharding, PartitionSpec
 
+from meshcut.backends.executable import MAX_METRIC_SIZE
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.annotations import AnnotatedLeaf, leaf_shardings
 from meshcut.frontend.function import TracedFunction
@@ -88,6 +89,17 @@ def dividing_evenly(function: TracedFunction, mesh: jax.sharding.Mesh) -> Traced
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     return replace(function, inputs=inputs, outputs=outputs, warnings=(*function.warnings, *messages))
+
+
+def with_readable_metrics(function: TracedFunction) -> TracedFunction:
+    """Replicates a step's small results that are left open, since a process can read only the shards that it holds."""
+
+    def readable(leaf: AnnotatedLeaf) -> AnnotatedLeaf:
+        is_metric = not leaf.origin and leaf.type.size <= MAX_METRIC_SIZE
+        return leaf._replace(spec=Spec.replicated(leaf.type.rank)) if is_metric else leaf
+
+    state, others = function.outputs[: function.carried], function.outputs[function.carried :]
+    return replace(function, outputs=[*state, *map(readable, others)]) if state else function
 
 
 def _dividing(names: tuple[str, ...], size: int, mesh: jax.sharding.Mesh) -> tuple[str, ...]:

@@ -9,7 +9,7 @@ import threading
 import types
 from collections import defaultdict
 from collections.abc import Callable, Hashable
-from typing import Any
+from typing import Any, NamedTuple
 
 import jax
 
@@ -49,6 +49,12 @@ class JitFunction:
             specialization = self._find(call, mesh) or Specialization(self._definition, call, mesh)
             self._remember(call, specialization)
         return Lowered(specialization, call)
+
+    def trace(self, /, *args: Any, **kwargs: Any) -> "Traced":
+        """Traces the function for these arrays or `jax.ShapeDtypeStruct`s, as it is written and without planning."""
+        call = Call(self._definition.parameters, args, kwargs)
+        traced = jax.jit(call.bind(self._definition.function)).trace(*jax.tree.map(shape_of, call.arguments))
+        return Traced(traced.jaxpr, traced.out_info, functools.partial(self.lower, *args, **kwargs))
 
     def eval_shape(self, /, *args: Any, **kwargs: Any) -> Any:
         """Returns the shapes and dtypes of the results, without planning."""
@@ -96,6 +102,14 @@ class JitFunction:
         known = self._specializations[specialization.mesh, call.signature]
         if specialization.plan and specialization not in known:  # One that does not fit raises, and is not kept.
             known.append(specialization)
+
+
+class Traced(NamedTuple):
+    """The counterpart of `jax.stages.Traced`."""
+
+    jaxpr: Any
+    out_info: Any
+    lower: Callable[[], "Lowered"]
 
 
 class Lowered:

@@ -75,6 +75,8 @@ class Specialization:
         arguments = [each or other for each, other in zip(given, held, strict=True)]
         results = boundary.spelled(traced.result_shapes, definition.out_shardings, mesh)
         self._traced, input_order, output_order = with_state_first(traced, shapes, call.donated)
+        if mesh.is_multi_process:
+            self._traced = boundary.with_readable_metrics(self._traced)
         for argument, result in zip(input_order[: self._traced.carried], output_order, strict=False):
             results[result] = results[result] or arguments[argument]
         self._convention = CallingConvention(
