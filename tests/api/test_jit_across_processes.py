@@ -12,6 +12,8 @@ import numpy as np
 import orbax.checkpoint as ocp
 import pytest
 
+from tests.support.jax_versions import why_no_nnx
+
 pytestmark = pytest.mark.processes
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "own_loop" / "nnx_loop.py"
@@ -50,6 +52,7 @@ def saved(folder):
         return manager.restore(manager.latest_step(), args=ocp.args.PyTreeRestore(restore_args=as_numpy))
 
 
+@pytest.mark.skipif(bool(why_no_nnx()), reason=why_no_nnx() or "")
 def test_a_flax_loop_trains_across_two_processes_as_on_one_device_and_resumes_with_orbax(tmp_path):
     original = tmp_path / "original.py"
     original.write_text(EXAMPLE.read_text().replace("meshcut.jit", "jax.jit").replace("import meshcut\n", ""))
