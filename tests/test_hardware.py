@@ -86,7 +86,7 @@ def test_accelerators_are_placed_in_mesh_order(sizes):
 )
 def test_slices_have_the_published_shapes(name, chips, shape, wraps):
     tpu = TARGETS[name].accelerator.tpu
-    assert tpu.slice_shape(chips) == shape and set(tpu.wraps(shape)) == {wraps}
+    assert tpu.slice_shape(chips) == shape and tpu.wraps(shape) == wraps
 
 
 @pytest.mark.parametrize(("name", "extra"), [("h100", "cuda"), ("tpu-v4", "tpu")])

@@ -26,12 +26,20 @@ EncodedChoice encode(const Solver& solver, const Choice& choice) {
   return encoded;
 }
 
+SubAxisSet as_set(const std::vector<int>& sub_axes) {
+  SubAxisSet set = 0;
+  for (int sub_axis : sub_axes) set |= bit(sub_axis);
+  return set;
+}
+
+void make_torus_axis(TorusAxis* self, const std::vector<int>& sub_axes, bool wraps) {
+  new (self) TorusAxis{as_set(sub_axes), wraps};
+}
+
 void make_network(Network* self, std::vector<int> sizes, const std::vector<int>& inside_sub_axes, Link inside,
-                  Link between) {
+                  Link between, bool shares_fetches, std::vector<TorusAxis> torus) {
   if (sizes.size() > kMaxSubAxes) throw std::invalid_argument("the mesh has too many prime factors");
-  SubAxisSet inside_set = 0;
-  for (int sub_axis : inside_sub_axes) inside_set |= bit(sub_axis);
-  new (self) Network{std::move(sizes), inside_set, inside, between};
+  new (self) Network{std::move(sizes), as_set(inside_sub_axes), inside, between, shares_fetches, std::move(torus)};
 }
 
 void make_sharding(Sharding* self, const Slots& slots, int reduce_op) {
@@ -59,8 +67,10 @@ Measurement measure(const Solver& solver, const Prices& prices, const EncodedCho
 
 void bind_costs(nb::module_& module) {
   nb::class_<Link>(module, "Link").def(nb::init<double, double>(), "bytes_per_s"_a, "latency_s"_a);
+  nb::class_<TorusAxis>(module, "TorusAxis").def("__init__", make_torus_axis, "sub_axes"_a, "wraps"_a);
   nb::class_<Network>(module, "Network")
-      .def("__init__", make_network, "sub_axis_sizes"_a, "inside_sub_axes"_a, "inside"_a, "between"_a);
+      .def("__init__", make_network, "sub_axis_sizes"_a, "inside_sub_axes"_a, "inside"_a, "between"_a, "shares_fetches"_a,
+           "torus"_a);
   nb::class_<ArrayType>(module, "ArrayType").def(nb::init<std::vector<std::int64_t>, int>(), "shape"_a, "item_bytes"_a);
   nb::class_<Sharding>(module, "Sharding").def("__init__", make_sharding, "slots"_a, "reduce_op"_a);
   module.def("transfer_seconds", transfer_seconds, "network"_a, "type"_a, "source"_a, "destination"_a);

@@ -71,11 +71,48 @@ double bytes_from_outside(const Network& network, const Tiling& from, const Tili
   return to.block_bytes / copies * (terms - fraction_held(network, from, to, apart));
 }
 
-double latency_seconds(const Network& network, const Tiling& from, const Tiling& to) {
+// Returns the sub-axes along which blocks change places.
+SubAxisSet moved_sub_axes(const Tiling& from, const Tiling& to) {
   SubAxisSet moved = 0;
   for_each_sub_axis(from.split,
                     [&](int sub_axis) { moved |= from.digits[sub_axis] == to.digits[sub_axis] ? 0 : bit(sub_axis); });
-  const SubAxisSet involved = moved | (from.partial & ~to.partial);
+  return moved;
+}
+
+// Returns how many links of a torus a group that spans these sub-axes can use at once.
+//
+// Take an axis of 8 chips that wraps. A group of all 8 is a ring, and sends both ways at once. Chips 0 to 3 are a line,
+// whose ends have only one link. Chips 0, 2, 4 and 6 are a ring again, but share each link with the group 1, 3, 5, 7.
+double torus_links(const Network& network, SubAxisSet group) {
+  double links = 0;
+  for (const TorusAxis& axis : network.torus) {
+    const SubAxisSet along = group & axis.sub_axes;
+    if (!along) continue;
+    // Sub-axes are numbered from the most significant, so the higher bits are the smaller strides.
+    const SubAxisSet finer = axis.sub_axes & ~(bit(std::bit_width(along)) - 1);
+    const bool is_ring = axis.wraps && (along | finer) == axis.sub_axes;
+    links += (is_ring ? 2.0 : 1.0) / static_cast<double>(network.num_shards(finer));
+  }
+  return links;
+}
+
+// Returns the rate at which a device sends inside its machine. On a torus there is one collective for each dimension of
+// the array (backends/xla/tiled.py), and the one with the largest group carries nearly all the bytes.
+double inside_bytes_per_s(const Network& network, const Tiling& from, const Tiling& to, SubAxisSet involved) {
+  if (network.torus.empty()) return network.inside.bytes_per_s;
+  auto dim_of = [&](int sub_axis) { return (from.split & bit(sub_axis) ? from : to).digits[sub_axis].dim; };
+  SubAxisSet largest = 0;
+  for (SubAxisSet rest = involved & network.inside_sub_axes; rest;) {
+    const int dim = dim_of(std::countr_zero(rest));
+    SubAxisSet group = 0;
+    for_each_sub_axis(rest, [&](int sub_axis) { group |= dim_of(sub_axis) == dim ? bit(sub_axis) : 0; });
+    if (network.num_shards(group) > network.num_shards(largest)) largest = group;
+    rest &= ~group;
+  }
+  return network.inside.bytes_per_s * (largest ? torus_links(network, largest) : 1);
+}
+
+double latency_seconds(const Network& network, const Tiling& to, SubAxisSet moved, SubAxisSet involved) {
   const Link& slowest = involved & ~network.inside_sub_axes ? network.between : network.inside;
   const double messages = static_cast<double>(network.num_shards(moved & to.split) - 1);
   auto rounds = [](SubAxisSet sub_axes) { return sub_axes ? 1 + kRoundsPerSubAxis * std::popcount(sub_axes) : 0; };
@@ -87,12 +124,15 @@ double latency_seconds(const Network& network, const Tiling& from, const Tiling&
 double seconds(const Network& network, const Tiling& from, const Tiling& to) {
   const double received = bytes_from_outside(network, from, to, ~SubAxisSet{0});
   if (received <= 0) return 0;
-  const double crossing = std::min(received, bytes_from_outside(network, from, to, ~network.inside_sub_axes));
+  const SubAxisSet moved = moved_sub_axes(from, to);
+  const SubAxisSet involved = moved | (from.partial & ~to.partial);
+  const SubAxisSet together = network.inside_sub_axes & (network.shares_fetches ? ~SubAxisSet{0} : involved);
+  const double crossing = std::min(received, bytes_from_outside(network, from, to, ~together));
   // Where some blocks are empty, the devices that have data do all of the sending.
   const double skew = std::max(1.0, from.block_bytes * static_cast<double>(network.num_shards(from.split)) /
                                         (to.block_bytes * static_cast<double>(network.num_shards(to.split))));
-  return skew * (crossing / network.between.bytes_per_s + (received - crossing) / network.inside.bytes_per_s) +
-         latency_seconds(network, from, to);
+  const double inside_s = (received - crossing) / inside_bytes_per_s(network, from, to, involved);
+  return skew * (crossing / network.between.bytes_per_s + inside_s) + latency_seconds(network, to, moved, involved);
 }
 
 // Returns the tiling into which a partial array is best reduce-scattered on its way to `to`. It follows the splits of

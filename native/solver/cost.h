@@ -14,12 +14,22 @@ struct Link {
   double latency_s;
 };
 
+// One axis of a grid of chips, in which each chip has a link only to its two neighbours.
+struct TorusAxis {
+  SubAxisSet sub_axes;
+  bool wraps;  // Whether its two ends are linked too.
+};
+
 // The mesh, and the links between its devices.
 struct Network {
   std::vector<int> sub_axis_sizes;
   SubAxisSet inside_sub_axes;  // Devices that differ only along these share a machine.
   Link inside;
   Link between;
+  // Whether the devices of a machine share the fetching of data that they all need. Meshcut's transport for CPUs does.
+  // An accelerator's collectives share only within a group.
+  bool shares_fetches;
+  std::vector<TorusAxis> torus;  // Empty if a switch joins the devices of a machine. Otherwise `inside` is one link.
 
   std::int64_t num_shards(SubAxisSet sub_axes) const;
 };
@@ -42,7 +52,7 @@ struct Sharding {
 
 double block_bytes(const Network& network, const ArrayType& type, const Sharding& sharding);
 
-// Returns the time of one direct transfer. Data that several devices of a machine need crosses the slow link only once.
+// Returns the time of one direct transfer.
 double transfer_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to);
 
 // Estimates the time of the best sequence of transfers (planner/reshard.py), without searching for it.

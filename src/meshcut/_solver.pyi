@@ -11,9 +11,18 @@ _Strategy = list[list[int]]
 class Link:
     def __init__(self, bytes_per_s: float, latency_s: float) -> None: ...
 
+class TorusAxis:
+    def __init__(self, sub_axes: Sequence[int], wraps: bool) -> None: ...
+
 class Network:
     def __init__(
-        self, sub_axis_sizes: Sequence[int], inside_sub_axes: Sequence[int], inside: Link, between: Link
+        self,
+        sub_axis_sizes: Sequence[int],
+        inside_sub_axes: Sequence[int],
+        inside: Link,
+        between: Link,
+        shares_fetches: bool,
+        torus: Sequence[TorusAxis],
     ) -> None: ...
 
 class ArrayType:

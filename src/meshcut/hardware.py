@@ -19,6 +19,9 @@ KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 GPU_RESERVE_BYTES = 9 * GIB // 4
 """What a GPU loses to the driver, the CUDA context and its kernels (about 1 GiB), and to NCCL's buffers."""
 
+EXPOSED_FRACTION = 0.3
+"""Overlap is never free: collectives take cores and memory bandwidth, and some outlast the arithmetic beside them."""
+
 ACCELERATOR_WORK = WorkCosts(factorization=100, butterfly=100, comparison=2000, candidate=500, hash=1500)
 """Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU."""
 
@@ -28,10 +31,11 @@ def _gpu_cluster(name: str, gpu: Gpu, gib: int, flops_per_s: float, nvlink: floa
     return Target(
         devices_per_machine=8,
         inside=Link(nvlink, 5e-6),
-        between=Link(network, 3e-5),
+        between=Link(network, 1e-4),
         flops_per_s=flops_per_s,
         memory_bytes_per_s=0.8 * gpu.peak_memory_bytes_per_s,
         work_costs=ACCELERATOR_WORK,
+        exposed_fraction=EXPOSED_FRACTION,
         accelerator=Accelerator(name, gib * GIB, GPU_RESERVE_BYTES, gpu=gpu),
     )
 
@@ -61,6 +65,7 @@ TARGETS = {
         45e9,
     ),
     # 275 TFLOP/s and 1,200 GB/s of memory. A slice is a three-dimensional torus, of up to 4,096 chips.
+    # By default its compiler overlaps no gathers or sums with arithmetic.
     "tpu-v4": Target(
         devices_per_machine=4096,
         inside=Link(40e9, 5e-6),
@@ -78,6 +83,7 @@ TARGETS = {
         flops_per_s=550e12,
         memory_bytes_per_s=1280e9,
         work_costs=ACCELERATOR_WORK,
+        exposed_fraction=EXPOSED_FRACTION,
         accelerator=Accelerator("tpu-v6e", 32 * GIB, 800 * MIB, tpu=Tpu("v6e", 2, 16, "default")),
     ),
 }
@@ -92,6 +98,12 @@ def find_target(given: str | os.PathLike[str] | Target) -> Target:
     if not os.path.isfile(given):
         raise BadInput(f'There is no target "{given}". Choose one of {", ".join(TARGETS)}, or name a JSON file.')
     return read_target(Path(given))
+
+
+def target_for_device_kind(device_kind: str) -> Target | None:
+    """Returns the named target for a `jax.Device.device_kind`, such as "NVIDIA H100 PCIe", if there is one."""
+    names = {"V100": "v100", "A100": "a100", "H100": "h100", "TPU v4": "tpu-v4", "TPU v6": "tpu-v6e"}
+    return next((TARGETS[name] for word, name in names.items() if word in device_kind), None)
 
 
 def read_target(path: Path, base: Target = Target()) -> Target:

@@ -113,9 +113,16 @@ class Tpu:
             shape[shortest] *= prime
         return tuple(shape)
 
-    def wraps(self, shape: tuple[int, ...]) -> tuple[bool, ...]:
-        """Returns, for each axis of a slice, whether its two ends are linked."""
-        return (all(length % self.wrap_multiple == 0 for length in shape),) * len(shape)
+    def wraps(self, shape: tuple[int, ...]) -> bool:
+        """Returns whether the two ends of each axis are linked, in a slice of this shape."""
+        return all(length % self.wrap_multiple == 0 for length in shape)
+
+
+class TorusAxis(NamedTuple):
+    """One axis of a TPU slice, and the mesh's sub-axes that run along it."""
+
+    sub_axes: SubAxes
+    wraps: bool
 
 
 @dataclass(frozen=True)
@@ -158,12 +165,16 @@ class Target:
     inner_axis: str | None = None
     """The mesh axis whose devices share machines as far as possible. None takes the last axes first."""
     work_costs: WorkCosts = WorkCosts()
+    exposed_fraction: float = 1.0
+    """The part of a transfer's time that still delays the step if arithmetic can run beside it."""
     accelerator: Accelerator | None = None
     """The kind of device, or None for CPUs. hardware.py has the ones that `--target` names."""
 
     def __post_init__(self) -> None:
         if not (self.devices_per_machine > 0 and self.flops_per_s > 0 and self.memory_bytes_per_s > 0):
             raise ValueError("devices_per_machine, flops_per_s and memory_bytes_per_s must be above 0")
+        if not 0 < self.exposed_fraction <= 1:
+            raise ValueError("exposed_fraction must be above 0, and at most 1")
         if self.accelerator and self.inner_axis:
             raise ValueError("accelerators are placed in mesh order, so put the inner axis last in the mesh instead")
 
@@ -196,6 +207,21 @@ class Target:
             elif self.accelerator:
                 break  # Device i of the mesh is always device i of the hardware.
         return tuple(sorted(chosen, reverse=True))
+
+    def torus_axes(self, mesh: Mesh) -> list[TorusAxis]:
+        """Returns the axes of a TPU slice, x first. It is empty if switches join the devices of a machine.
+
+        Devices are numbered along x, then y, then z. So on 8x8x8 chips, the mesh data=64, model=8 has "model" along x.
+        """
+        if not (self.accelerator and (tpu := self.accelerator.tpu)):
+            return []
+        shape = tpu.slice_shape(min(mesh.size, self.devices_per_machine))
+        axes, stride = [], 1
+        for length in shape:
+            along = tuple(each for each in self.inside_sub_axes(mesh) if stride <= each.stride < stride * length)
+            axes.append(TorusAxis(along, tpu.wraps(shape)))
+            stride *= length
+        return axes
 
     def placement(self, mesh: Mesh) -> list[int]:
         """Returns all devices, ordered so that those which should share a machine are adjacent."""

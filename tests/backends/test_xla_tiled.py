@@ -19,11 +19,12 @@ from tests.support.transfers import all_shardings, check_routes_on_jax
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
 X, Y, Z = MESH.sub_axes
+ONE_MACHINE, TWO_MACHINES = (replace(TARGETS["h100"], devices_per_machine=count) for count in (12, 6))
 
 
 def check(moves, over_gloo=False):
     routes = [(transfer, [transfer], jnp.dtype(dtype)) for transfer, dtype in moves]
-    check_routes_on_jax(routes, MESH, backend=TiledCollectives(MESH, "cpu", over_gloo))
+    check_routes_on_jax(routes, MESH, backend=TiledCollectives(MESH, TWO_MACHINES, "cpu", over_gloo))
 
 
 def some_transfers(kind, shape, count):
@@ -33,9 +34,9 @@ def some_transfers(kind, shape, count):
     return [of_kind[index] for index in np.random.default_rng(0).choice(len(of_kind), count)]
 
 
-def exported(transfer, dtype, trips=1):
+def exported(transfer, dtype, trips=1, target=ONE_MACHINE):
     def move(block):
-        collectives = TiledCollectives(MESH, "cuda")
+        collectives = TiledCollectives(MESH, target, "cuda")
         step = lambda _, rows: (None, collectives.transfer(collectives.start(), [(transfer, rows)])[1])  # noqa: E731
         return jax.lax.scan(step, None, block)[1]
 

@@ -14,6 +14,14 @@ from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput
 
+_SLICING = ("stablehlo.dynamic_slice", "stablehlo.gather", "stablehlo.scatter")
+_COMBINING = ("stablehlo.dot_general", "stablehlo.convolution", "stablehlo.reduce")
+_OPAQUE = {
+    f"stablehlo.{name}"
+    for name in ("all_gather", "all_reduce", "all_to_all", "collective_permute", "reduce_scatter", "custom_call")
+} | {"stablehlo.optimization_barrier"}
+"""Operations that XLA's simplifier never sees through."""
+
 
 def keeping_dtypes(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
     """Returns a context in which JAX keeps the leaves' dtypes, even if they have 64 bits."""
@@ -37,6 +45,54 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:
     return module
 
 
+def keep_nested_slices_apart(module: ir.Module) -> None:
+    """Does the work of `keep_slices_apart` with barriers only where one slice may be taken of another.
+
+    On accelerators a barrier costs a copy, and most slices are a scan's rows on their way to a matmul or a collective.
+    The module's calls are inlined, so that values can be followed.
+    """
+    with module.context, ir.Location.unknown():
+        mlir.inline_calls(module)
+        for op in mlir.operations(module, "stablehlo.dynamic_slice"):
+            if _may_be_sliced(op.result):
+                _add_barrier_after(op)
+
+
+def _may_be_sliced(start: ir.Value) -> bool:
+    """Returns whether XLA's simplifier could turn a value into the operand of a slice, a gather or a scatter."""
+    waiting, seen = [start], {start}
+    while waiting:
+        value = waiting.pop()
+        for use in value.uses:
+            user = use.owner.operation
+            if user.name in _SLICING and use.operand_number == 0:
+                return True
+            following = set(_may_become(user, use.operand_number)) - seen
+            waiting += following
+            seen |= following
+    return False
+
+
+def _may_become(user: ir.Operation, position: int) -> list[ir.Value]:
+    """Returns the values that XLA could replace by one operand of an operation, or by a view of it."""
+    if user.name in _OPAQUE or (user.name in _SLICING and position > 0):
+        return []
+    if user.name in _COMBINING and mlir.size(user.results[0]) != mlir.size(user.operands[position]):
+        return []  # Only one that keeps the number of elements could be a product with 1, or a sum of one term.
+    if user.name == "stablehlo.dynamic_update_slice" and position > 0:
+        return list(user.results) if user.operands[position].type == user.result.type else []
+    owner = user.parent if user.name == "stablehlo.return" else user
+    if owner and owner.name == "stablehlo.while":
+        return [owner.results[position], *(region.blocks[0].arguments[position] for region in owner.regions)]
+    return list(owner.results) if owner else []
+
+
+def _add_barrier_after(op: ir.Operation) -> None:
+    with ir.InsertionPoint.after(op):
+        barrier = stablehlo.OptimizationBarrierOp([op.result])
+    op.result.replace_all_uses_except(barrier.results[0], barrier.operation)
+
+
 def keep_slices_apart(module: ir.Module) -> None:
     """Puts an optimization barrier after every dynamic slice, without which XLA can give wrong answers.
 
@@ -46,9 +102,7 @@ def keep_slices_apart(module: ir.Module) -> None:
     """
     with module.context, ir.Location.unknown():
         for op in mlir.operations(module, "stablehlo.dynamic_slice"):
-            with ir.InsertionPoint.after(op):
-                barrier = stablehlo.OptimizationBarrierOp([op.result])
-            op.result.replace_all_uses_except(barrier.results[0], barrier.operation)
+            _add_barrier_after(op)
     check_slices_are_apart(module)
 
 

@@ -33,7 +33,7 @@ class Candidate:
     overlaps: bool = False
     """Whether transfers between machines are to be overlapped with arithmetic."""
     predicted_s: float = 0.0
-    """The planner's prediction for one call, which does not allow for overlap."""
+    """The planner's prediction for one call, which allows for overlap only if the target says how much."""
     estimated_bytes: float = 0.0
     """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
     may_rewrite: bool = True
@@ -44,6 +44,8 @@ class Candidate:
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
         program, overlapped_s = lower(self.problem.sharded(self.strategies, self.target), self.overlaps)
+        if self.target.exposed_fraction < 1:
+            overlapped_s = 0.0  # The planner has allowed for it already.
         return PlannedFunction(**vars(self), program=program, overlapped_s=overlapped_s)
 
     def describe_rewrites(self) -> list[str]:

@@ -9,7 +9,7 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region
 from meshcut.passes import AddReshardPoints, Rewrite, run_passes
 from meshcut.planner import Boundary, Problem
-from meshcut.planner.buffers import liveness_of
+from meshcut.planner.buffers import liveness_of, snapshot_of
 from meshcut.planner.memo import Memo
 from meshcut.planner.memory_budget import Effort, MemoryBudgetSearch
 from meshcut.planner.solver import Solver
@@ -82,8 +82,7 @@ class Variant:
     @cached_property
     def least_bytes(self) -> float:
         """The estimated peak memory if every array were split evenly over the whole mesh. No plan needs less."""
-        graph = self.problem.graph
-        snapshot_bytes = sum(leaf.type.bytes for leaf in graph.params[: self.boundary.carried])
+        snapshot_bytes = sum(leaf.type.bytes for leaf in snapshot_of(self.problem, self.target))
         peak_bytes = liveness_of(self.problem).profile(lambda value: value.type.bytes).max()
         return float(peak_bytes + snapshot_bytes) / self.mesh.size
 

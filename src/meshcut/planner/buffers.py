@@ -6,9 +6,10 @@ of the blocks that it chooses.
 
 from collections.abc import Sequence
 
-from meshcut.ir import Identity, Loop, Op, Region
+from meshcut.ir import Identity, Loop, Op, Region, Value
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
+from meshcut.target import Target
 
 
 class GraphDialect:
@@ -47,3 +48,8 @@ def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
         return next((liveness.aliases[value] for value in defined if value in liveness.aliases), NEVER)
 
     return [while_needed_by(problem.nodes[edge.consumer]) for edge in problem.edges]
+
+
+def snapshot_of(problem: Problem, target: Target) -> list[Value]:
+    """Returns the state's arrays that a device holds twice while saving. An accelerator's host holds the copy."""
+    return [] if target.accelerator else problem.graph.params[: problem.boundary.carried]

@@ -22,6 +22,8 @@ def native_network(mesh: Mesh, target: Target) -> _solver.Network:
         inside_sub_axes=numbered(target.inside_sub_axes(mesh), mesh),
         inside=link(target.inside),
         between=link(target.between),
+        shares_fetches=target.accelerator is None,
+        torus=[_solver.TorusAxis(numbered(axis.sub_axes, mesh), axis.wraps) for axis in target.torus_axes(mesh)],
     )
 
 

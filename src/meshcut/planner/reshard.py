@@ -15,11 +15,13 @@ from dataclasses import replace
 from functools import lru_cache
 
 from meshcut.planner.cost import transfer_seconds
-from meshcut.sharding import Kind, Mesh, Sharding, SubAxes, SubAxis, Transfer
+from meshcut.sharding import Kind, Mesh, Sharding, SubAxes, SubAxis, Transfer, num_shards
 from meshcut.target import Target
 
 _PENALTY = {Kind.EXCHANGE: 1.02}
-"""Accelerators have tuned versions of the classic collectives, so an exchange must be clearly cheaper to win."""
+"""The classic collectives are simpler, so an exchange must be clearly cheaper to win."""
+_ACCELERATOR_PENALTY = {Kind.EXCHANGE: 100.0}
+"""On accelerators an exchange is a long chain of permutes, which is slow to compile and to run. It is a last resort."""
 
 
 @lru_cache(maxsize=1 << 14)
@@ -37,6 +39,7 @@ def reshard_path(
     tiebreak = itertools.count()
     queue: list[tuple[float, int, int, Sharding, tuple[Transfer, ...]]] = [(0.0, 0, next(tiebreak), source, ())]
     settled = set()
+    penalty = _ACCELERATOR_PENALTY if target.accelerator else _PENALTY
     while True:
         seconds, _, _, sharding, steps = heapq.heappop(queue)
         if sharding == destination:
@@ -44,10 +47,13 @@ def reshard_path(
         if sharding in settled:
             continue
         settled.add(sharding)
-        for following in dict.fromkeys(_next_shardings(sharding, destination, mesh)):
+        candidates = list(_next_shardings(sharding, destination, mesh))
+        if target.accelerator and sharding.partial == destination.partial:
+            candidates.append(_aligned(sharding, destination, mesh))
+        for following in dict.fromkeys(candidates):
             if following not in settled and math.prod(following.block_shape(shape)) <= largest_block:
                 step = Transfer(shape, sharding, following)
-                total = seconds + transfer_seconds(step, item_bytes, mesh, target) * _PENALTY.get(step.kind, 1)
+                total = seconds + transfer_seconds(step, item_bytes, mesh, target) * penalty.get(step.kind, 1)
                 heapq.heappush(queue, (total, len(steps) + 1, next(tiebreak), following, (*steps, step)))
 
 
@@ -73,6 +79,29 @@ def _next_shardings(sharding: Sharding, destination: Sharding, mesh: Mesh) -> It
                 destination.split_sub_axes
             ):
                 yield moved
+
+
+def _aligned(sharding: Sharding, destination: Sharding, mesh: Mesh) -> Sharding:
+    """Returns where a permute can take the blocks, so that only classic collectives remain to be done.
+
+    Each dimension keeps its number of shards, and begins as in the destination. So [m/(x,y)] on its way to [m/y] becomes
+    [m/(y,x)], from which an all-gather finishes. Sub-axes that an all-to-all must then move to other dimensions go last.
+    """
+    counts = [num_shards(sub_axes) for sub_axes in sharding.dims]
+    dims = [
+        max((wanted[:end] for end in range(len(wanted) + 1) if count % num_shards(wanted[:end]) == 0), key=len)
+        for wanted, count in zip(destination.dims, counts, strict=True)
+    ]
+    taken = {*sharding.partial, *itertools.chain(*dims)}
+    preferred = dict.fromkeys([*destination.split_sub_axes, *sharding.split_sub_axes, *mesh.sub_axes])
+    for dim, count in enumerate(counts):
+        fillers: list[SubAxis] = []
+        for sub_axis in preferred:
+            if sub_axis not in taken and count % num_shards([*dims[dim], *fillers, sub_axis]) == 0:
+                fillers.append(sub_axis)
+                taken.add(sub_axis)
+        dims[dim] += tuple(sorted(fillers, key=destination.split_sub_axes.__contains__))
+    return replace(sharding, dims=tuple(dims))
 
 
 def _common_prefix(one: SubAxes, other: SubAxes) -> SubAxes:

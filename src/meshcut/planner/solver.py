@@ -23,8 +23,9 @@ import numpy as np
 
 from meshcut import _solver
 from meshcut.ir.liveness import NEVER, memory_profile
-from meshcut.planner.buffers import copy_ranges, liveness_of
+from meshcut.planner.buffers import copy_ranges, liveness_of, snapshot_of
 from meshcut.planner.cost import REDUCE_OPS, native_network, numbered
+from meshcut.planner.exposure import exposed_fractions
 from meshcut.planner.memo import Memo, problem_digest
 from meshcut.planner.problem import Edge, Node, Problem
 from meshcut.planner.propagation import propagate
@@ -198,8 +199,7 @@ class Solver:
                     self._touches[first_port + port] += node.trips * (1 if value in stored else FUSED_FRACTION)
                 if port >= node.num_operands:
                     buffers.append((first_port + port, *stored.get(value, NEVER)))
-        # The state is held twice while a snapshot of it is being saved.
-        for param in problem.graph.params[: problem.boundary.carried]:
+        for param in snapshot_of(problem, self.target):
             index, port = problem.producers[param]
             buffers.append((self._port_starts[self.node_numbers[index]] + port, 0, self.liveness.points - 1))
         self.buffers, self.first_points, self.last_points = np.array(buffers, int).reshape(-1, 3).T
@@ -217,6 +217,8 @@ class Solver:
     def _native_solver(self) -> _solver.Solver:
         mesh, target = self.problem.mesh, self.target
         sums = _slots_that_partial_sums_reach(self.nodes, self.edges)
+        exposed = zip(self.problem.edges, exposed_fractions(self.problem, target), strict=True)
+        exposed_trips = np.bincount(np.array(self.edge_numbers, int), [edge.trips * part for edge, part in exposed])
         return _solver.Solver(
             network=native_network(mesh, target),
             axes=[numbered(mesh.sub_axes_of(name), mesh) for name, size in mesh.axes if size > 1],
@@ -224,7 +226,9 @@ class Solver:
                 _native_node(node, int(count), reached, mesh, target)
                 for node, count, reached in zip(self.nodes, self._counts, sums, strict=True)
             ],
-            edges=[_solver.Edge(**edge._asdict()) for edge in self.edges],
+            edges=[
+                _solver.Edge(*edge[:-1], trips) for edge, trips in zip(self.edges, exposed_trips.tolist(), strict=True)
+            ],
         )
 
 

@@ -91,7 +91,7 @@ def memory_by_kind(compiled: Compiled) -> list[tuple[str, int]]:
     totals: Counter[str] = Counter()
     for held in compiled.explanation.live_at():
         totals[held.kind] += held.bytes
-    if totals["state"]:
+    if totals["state"] and not compiled.bundle.target.accelerator:
         totals["snapshot for saving"] = totals["state"]
     if (rest := compiled.peak_bytes - totals.total()) < 0:
         # XLA fused more than the planner expected, and only temporaries can be fused away.

@@ -60,9 +60,7 @@ class AcceleratorPlatform:
         """Returns a self-contained module, in which closed-over arrays are constants."""
         jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
         module = lowering.to_stablehlo(jitted.trace(*arguments), self.name)
-        with module.context, ir.Location.unknown():
-            mlir.inline_calls(module)
-        lowering.keep_slices_apart(module)
+        lowering.keep_nested_slices_apart(module)
         return Lowered(module)
 
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:

@@ -24,7 +24,7 @@ def topology_arguments(target: Target, num_devices: int) -> dict[str, Any]:
         "chip_config_name": accelerator.tpu.chip_config,
         "chips_per_host_bounds": (2, 2, 1),
         "num_slices": machines,
-        "wrap": (*accelerator.tpu.wraps(shape), False)[:3],
+        "wrap": [axis < len(shape) and accelerator.tpu.wraps(shape) for axis in range(3)],
     }
 
 

@@ -26,7 +26,7 @@ COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "collective_permute", "
 def collectives_for(mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> ShardMapCollectives:
     """Returns the lowering of transfers. A plan for accelerators keeps theirs when CPUs stand in for them."""
     if target.accelerator or platform_name != "cpu":
-        return TiledCollectives(mesh, platform_name, over_gloo)
+        return TiledCollectives(mesh, target, platform_name, over_gloo)
     return ShardMapCollectives(mesh, platform_name, checksums=over_gloo)
 
 

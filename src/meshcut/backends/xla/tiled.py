@@ -1,64 +1,135 @@
-"""The lowering of transfers for accelerators. It differs from the one for CPUs (collectives.py) in three ways.
+"""The lowering of transfers for accelerators. It differs from the one for CPUs (collectives.py) in four ways.
 
 - Blocks travel in their planned dtype. A sum of 16-bit floats is therefore rounded on the way, as it is in JAX itself.
 - Collectives are *tiled*: they join or split a real dimension, so XLA can fuse and overlap them with their neighbours.
-- A group always lists its devices in mesh order, which is their order on the hardware. If a sharding wants another
-  order, the block is permuted locally.
+- A group lists its devices in mesh order, which is their order on the hardware (tile_layout.py).
+- A gather or a reduce-scatter that spans machines has two stages, and the stage between machines serves a whole bucket.
 
-For example, an all-gather from [8/(y,x)] to [8] on the mesh x=2, y=2 gathers over (x, y), and receives the blocks
-0, 2, 1, 3. It views them as [x, y, 2], transposes that to [y, x, 2], and flattens it.
+For example, seven weights are gathered over 64 machines of 8 devices. Each device joins its seven blocks into one
+message, and gathers that with its 63 counterparts on the other machines, so the ring's long latency is paid once.
+Seven gathers inside the machine then bring in the other 7/8 of the bytes, over the fast links.
 """
 
 import functools
-import math
+import itertools
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.collectives import beyond, piece_shape
+from meshcut.backends.xla.collectives import beyond
 from meshcut.backends.xla.primitives import Primitives
+from meshcut.backends.xla.tile_layout import Splits, Stage, from_tiles, to_tiles
 from meshcut.backends.xla.transfers import ShardMapCollectives, is_mostly_padding
 from meshcut.sharding import Kind, Mesh, ReduceOp, SubAxes, Transfer, num_shards
+from meshcut.target import Target
+
+_Move = tuple[Transfer, jax.Array]
+
+
+class _Stages(NamedTuple):
+    """The collectives of a reduce-scatter, in order. An all-gather runs them backwards."""
+
+    inside: list[Stage]
+    between: Stage | None
 
 
 class TiledCollectives(ShardMapCollectives):
     """Traces transfers as accelerators run them. It must be used inside `axes.on_stacks`, or a like `shard_map`."""
 
-    def __init__(self, mesh: Mesh, platform_name: str, over_gloo: bool = False) -> None:
+    def __init__(self, mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> None:
         """With the platform "cpu", CPUs stand in for accelerators, and the collectives are also kept in order."""
         super().__init__(mesh, platform_name)
-        self._over_gloo = over_gloo
+        self._inside, self._over_gloo = target.inside_sub_axes(mesh), over_gloo
+        self._torus = target.torus_axes(mesh)
         if platform_name != "cpu":
             self._primitives = _AcceleratorPrimitives
 
+    def _move_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
+        """Sorts the moves into those that can share their stage between machines, and carries out each set."""
+        moved: dict[int, jax.Array] = {}
+        alike = defaultdict(list)
+        for position, (transfer, block) in enumerate(moves):
+            is_sum = transfer.kind is Kind.REDUCE_SCATTER and _adds_on_the_way(transfer, block)
+            if (is_sum or transfer.kind is Kind.ALL_GATHER) and _suits_tiles(transfer):
+                _, between = self._stages(transfer)
+                alike[is_sum, between and between.group, block.dtype].append(position)
+            else:
+                moved[position] = self._move(primitives, transfer, block)
+        for (is_sum, _, _), positions in alike.items():
+            chosen = [moves[position] for position in positions]
+            moved.update(zip(positions, self._scatter_all(chosen) if is_sum else self._gather_all(chosen), strict=True))
+        return [moved[position] for position in range(len(moves))]
+
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
-        kind, is_sum = transfer.kind, transfer.source.reduce_op is ReduceOp.SUM and _adds_on_the_way(block)
-        if 0 in transfer.shape or 0 in transfer.destination_shape:
-            return super()._move(primitives, transfer, block)
-        if not is_mostly_padding(transfer):
-            if kind is Kind.ALL_GATHER:
-                return _all_gather(transfer, block)
-            if kind is Kind.ALL_TO_ALL:
-                return _all_to_all(transfer, block)
-            if kind is Kind.REDUCE_SCATTER and is_sum:
-                return self._reduce_scatter(transfer, block)
-        if transfer.reduced and is_sum:
-            block = lax.psum(block, axes.names(_in_mesh_order([transfer.reduced])))
+        if transfer.kind is Kind.ALL_TO_ALL and _suits_tiles(transfer):
+            return _all_to_all(transfer, block)
+        if transfer.reduced and block.size and _adds_on_the_way(transfer, block):
+            block = lax.psum(block, axes.names(sorted(transfer.reduced, reverse=True)))
             rest = replace(transfer, source=replace(transfer.source, partial=transfer.destination.partial))
-            return block if kind is Kind.ALL_REDUCE else self._move(primitives, rest, block)
+            return block if transfer.kind is Kind.ALL_REDUCE else self._move_all(primitives, [(rest, block)])[0]
         return super()._move(primitives, transfer, block)
 
-    def _reduce_scatter(self, transfer: Transfer, block: jax.Array) -> jax.Array:
-        added = beyond(transfer.destination, transfer.source)
-        dim, group = _first_changed(added), _in_mesh_order(added)
-        tiles = _to_tiles(block, piece_shape(transfer), added)
+    def _stages(self, transfer: Transfer) -> _Stages:
+        import os
+        mode = os.environ.get("STAGES", "")
+        splits = _splits(transfer)
+        inside = [tuple(each for each in sub_axes if each in self._inside) for sub_axes in splits]
+        between = [tuple(each for each in sub_axes if each not in self._inside) for sub_axes in splits]
+        stages = [Stage.of(inside)] if any(inside) else []
+        if "d" in mode:
+            stages = [Stage(tuple(sorted(g, reverse=True)), d) for d, g in enumerate(inside) if g]
+            stages.sort(key=lambda stage: -num_shards(stage.group))
+        if "a" in mode and transfer.reduced:
+            stages = [Stage(g, s.dim) for s in stages for axis in self._torus[::-1] if (g := tuple(e for e in s.group if e in axis.sub_axes))]
+        return _Stages(stages, Stage.of(between))
+
+    def _gather_all(self, moves: list[_Move]) -> list[jax.Array]:
+        transfers, blocks = zip(*moves, strict=True)
+        stages = list(map(self._stages, transfers))
+        crossing = [between for _, between in stages if between]
+        crossed = _gather_together(blocks, crossing) if crossing else blocks
+        gathered = []
+        for transfer, block, (inside, between) in zip(transfers, crossed, stages, strict=True):
+            tiles = functools.reduce(_gather, reversed(inside), block)
+            gathered.append(from_tiles(tiles, transfer, _splits(transfer), [*inside, between]))
+        return gathered
+
+    def _scatter_all(self, moves: list[_Move]) -> list[jax.Array]:
+        blocks, crossing = [], []
+        for transfer, block in moves:
+            inside, between = self._stages(transfer)
+            tiles = to_tiles(block, transfer, _splits(transfer), [*inside, between])
+            blocks.append(functools.reduce(self._scatter, inside, tiles))
+            crossing += [between] if between else []
+        return self._scatter_together(blocks, crossing) if crossing else blocks
+
+    def _scatter_together(self, blocks: Sequence[jax.Array], stages: Sequence[Stage]) -> list[jax.Array]:
+        """Reduce-scatters blocks over one group, as a matrix with a row for each member."""
+        if len(blocks) == 1:
+            return [self._scatter(blocks[0], stages[0])]
+        group = stages[0].group
+        stacks = [_unjoined(block, stage.dim, num_shards(group)) for block, stage in zip(blocks, stages, strict=True)]
+        rows = jnp.concatenate([stack.reshape(len(stack), -1) for stack in stacks], axis=1)
+        own = _columns(self._scatter(rows, Stage(group, 0)), [stack[0].size for stack in stacks])
+        return [piece.reshape(stack.shape[1:]) for piece, stack in zip(own, stacks, strict=True)]
+
+    def _scatter(self, tiles: jax.Array, stage: Stage) -> jax.Array:
         if self._over_gloo:
-            return _ring_sum(tiles, dim, group)
-        return lax.psum_scatter(tiles, axes.names(group), scatter_dimension=dim, tiled=True)
+            return _ring_sum(tiles, stage)
+        import os
+        if "s" in os.environ.get("STAGES", ""):
+            return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
+        if "m" in os.environ.get("STAGES", ""):
+            from jax.experimental.layout import Layout, with_layout_constraint
+            order = (stage.dim, *(d for d in range(tiles.ndim) if d != stage.dim))
+            tiles = with_layout_constraint(tiles, Layout(order))
+        return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
 
 
 class _AcceleratorPrimitives(Primitives):
@@ -67,21 +138,41 @@ class _AcceleratorPrimitives(Primitives):
         return lax.optimization_barrier(block)
 
 
-def _all_gather(transfer: Transfer, block: jax.Array) -> jax.Array:
-    removed = beyond(transfer.source, transfer.destination)
-    tiles = lax.all_gather(block, axes.names(_in_mesh_order(removed)), axis=_first_changed(removed), tiled=True)
-    return _from_tiles(tiles, transfer, removed)
+def _gather(block: jax.Array, stage: Stage) -> jax.Array:
+    return lax.all_gather(block, axes.names(stage.group), axis=stage.dim, tiled=True)
+
+
+def _gather_together(blocks: Sequence[jax.Array], stages: Sequence[Stage]) -> Sequence[jax.Array]:
+    """Gathers blocks over one group, as a matrix with a row for each member."""
+    if len(blocks) == 1:
+        return [_gather(blocks[0], stages[0])]
+    own = jnp.concatenate([block.reshape(1, -1) for block in blocks], axis=1)
+    rows = _columns(_gather(own, Stage(stages[0].group, 0)), [block.size for block in blocks])
+    return [
+        lax.collapse(jnp.moveaxis(pieces.reshape(-1, *block.shape), 0, stage.dim), stage.dim, stage.dim + 2)
+        for pieces, block, stage in zip(rows, blocks, stages, strict=True)
+    ]
+
+
+def _unjoined(block: jax.Array, dim: int, count: int) -> jax.Array:
+    """Cuts one dimension of a block into `count` pieces, and returns them as a stack."""
+    return jnp.moveaxis(block.reshape(*block.shape[:dim], count, -1, *block.shape[dim + 1 :]), dim, 0)
+
+
+def _columns(matrix: jax.Array, widths: list[int]) -> list[jax.Array]:
+    return jnp.split(matrix, list(itertools.accumulate(widths[:-1])), axis=1)
 
 
 def _all_to_all(transfer: Transfer, block: jax.Array) -> jax.Array:
     added, removed = beyond(transfer.destination, transfer.source), beyond(transfer.source, transfer.destination)
-    tiles = _to_tiles(block, piece_shape(transfer), added)
-    group = axes.names(_in_mesh_order(added))
-    tiles = lax.all_to_all(tiles, group, _first_changed(added), _first_changed(removed), tiled=True)
-    return _from_tiles(tiles, transfer, removed)
+    split, join = Stage.of(added), Stage.of(removed)
+    assert split and join
+    tiles = to_tiles(block, transfer, added, [split])
+    tiles = lax.all_to_all(tiles, axes.names(split.group), split.dim, join.dim, tiled=True)
+    return from_tiles(tiles, transfer, removed, [join])
 
 
-def _ring_sum(tiles: jax.Array, dim: int, group: SubAxes) -> jax.Array:
+def _ring_sum(tiles: jax.Array, stage: Stage) -> jax.Array:
     """Stands in for a reduce-scatter on Gloo, whose own overwrites data that it is sending (JAX issue 40830).
 
     It rounds after every term, as a ring of accelerators does. XLA's CPU compiler would keep more precision.
@@ -92,70 +183,22 @@ def _ring_sum(tiles: jax.Array, dim: int, group: SubAxes) -> jax.Array:
             return total + term
         return lax.reduce_precision(total + term, jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
 
-    terms = lax.all_to_all(tiles, axes.names(group), dim, dim, tiled=True)
-    return functools.reduce(add, jnp.split(terms, num_shards(group), dim))
+    terms = lax.all_to_all(tiles, axes.names(stage.group), stage.dim, stage.dim, tiled=True)
+    return functools.reduce(add, jnp.split(terms, num_shards(stage.group), stage.dim))
 
 
-def _to_tiles(block: jax.Array, piece: Sequence[int], splits: list[SubAxes]) -> jax.Array:
-    """Cuts each dimension by its `splits`, and lays the pieces along the first such dimension in mesh order."""
-    whole = [num_shards(sub_axes) * size for sub_axes, size in zip(splits, piece, strict=True)]
-    if whole != list(block.shape):
-        block = jnp.pad(block, [(0, size - held) for size, held in zip(whole, block.shape, strict=True)])
-    by_dimension, as_tiles = _layouts(piece, splits)
-    tiled = list(piece)
-    tiled[_first_changed(splits)] *= num_shards(_in_mesh_order(splits))
-    return _rearranged(block, by_dimension, as_tiles, tiled)
+def _splits(transfer: Transfer) -> list[SubAxes]:
+    """Returns the sub-axes that an all-gather removes from each dimension, or that a reduce-scatter adds."""
+    if transfer.reduced:
+        return beyond(transfer.destination, transfer.source)
+    return beyond(transfer.source, transfer.destination)
 
 
-def _from_tiles(tiles: jax.Array, transfer: Transfer, splits: list[SubAxes]) -> jax.Array:
-    """Undoes `_to_tiles`, and drops the padding."""
-    piece = piece_shape(transfer)
-    by_dimension, as_tiles = _layouts(piece, splits)
-    whole = [num_shards(sub_axes) * size for sub_axes, size in zip(splits, piece, strict=True)]
-    block = _rearranged(tiles, as_tiles, by_dimension, whole)
-    return block if block.shape == transfer.destination_shape else block[tuple(map(slice, transfer.destination_shape))]
+def _suits_tiles(transfer: Transfer) -> bool:
+    return 0 not in transfer.shape and not is_mostly_padding(transfer)
 
 
-_Layout = dict[object, int]
-"""The size of each factor of an array, from major to minor. A factor is a sub-axis, or a dimension of one piece."""
-
-
-def _layouts(piece: Sequence[int], splits: list[SubAxes]) -> tuple[_Layout, _Layout]:
-    """Returns the layout of a block whose dimensions are made of pieces, and that of the same pieces as tiles."""
-    by_dimension: _Layout = {}
-    as_tiles: _Layout = {}
-    for dim, size in enumerate(piece):
-        by_dimension.update({sub_axis: sub_axis.size for sub_axis in splits[dim]})
-        if dim == _first_changed(splits):
-            as_tiles.update({sub_axis: sub_axis.size for sub_axis in _in_mesh_order(splits)})
-        by_dimension[dim] = as_tiles[dim] = size
-    return by_dimension, as_tiles
-
-
-def _rearranged(array: jax.Array, old: _Layout, new: _Layout, shape: Sequence[int]) -> jax.Array:
-    """Transposes an array's factors. Those that stay adjacent move as one, to keep the rank low for XLA's layouts."""
-    places = [list(old).index(factor) for factor in new]
-    runs: list[list[int]] = []
-    for place in places:
-        if runs and runs[-1][-1] == place - 1:
-            runs[-1].append(place)
-        else:
-            runs.append([place])
-    if len(runs) == 1:
-        return array.reshape(shape)
-    sizes, old_runs = list(old.values()), sorted(runs)
-    grid = array.reshape([math.prod(sizes[place] for place in run) for run in old_runs])
-    return grid.transpose([old_runs.index(run) for run in runs]).reshape(shape)
-
-
-def _first_changed(splits: list[SubAxes]) -> int:
-    return next(dim for dim, sub_axes in enumerate(splits) if sub_axes)
-
-
-def _in_mesh_order(splits: list[SubAxes]) -> SubAxes:
-    return tuple(sorted((sub_axis for sub_axes in splits for sub_axis in sub_axes), reverse=True))
-
-
-def _adds_on_the_way(block: jax.Array) -> bool:
-    """Returns whether the links may add blocks in their own dtype. Booleans and 8-bit floats are added on arrival."""
-    return block.dtype != bool and not (jnp.issubdtype(block.dtype, jnp.floating) and block.dtype.itemsize == 1)
+def _adds_on_the_way(transfer: Transfer, block: jax.Array) -> bool:
+    """Returns whether the links may reduce blocks. Only sums are, and of booleans and 8-bit floats not even those."""
+    is_tiny_float = jnp.issubdtype(block.dtype, jnp.floating) and block.dtype.itemsize == 1
+    return transfer.source.reduce_op is ReduceOp.SUM and block.dtype != bool and not is_tiny_float

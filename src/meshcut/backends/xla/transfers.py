@@ -64,7 +64,7 @@ class ShardMapCollectives:
     ) -> tuple[Token, list[jax.Array]]:
         ready = functools.reduce(self._ordering.after, after, token.ready)
         primitives = self._primitives(self.mesh)
-        moved = [self._move(primitives, transfer, self._ordering.gate(ready, block)) for transfer, block in moves]
+        moved = self._move_all(primitives, [(transfer, self._ordering.gate(ready, block)) for transfer, block in moves])
         path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
         intact = functools.reduce(jnp.logical_and, primitives.intact, token.intact)
         return Token(functools.reduce(self._ordering.after, moved, ready), path, intact), moved
@@ -88,6 +88,9 @@ class ShardMapCollectives:
         own = jnp.stack([token.path, (~token.intact).astype(jnp.uint32)])
         paths, damaged = lax.psum(self._ordering.gate(token.ready, own), axes.all_names(self.mesh))
         return [paths == token.path * self.mesh.size, damaged == 0]
+
+    def _move_all(self, primitives: Primitives, moves: list[tuple[Transfer, jax.Array]]) -> list[jax.Array]:
+        return [self._move(primitives, transfer, block) for transfer, block in moves]
 
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.destination_shape:
