@@ -79,11 +79,12 @@ SubAxisSet moved_sub_axes(const Tiling& from, const Tiling& to) {
   return moved;
 }
 
-// Returns how many links of a torus a group that spans these sub-axes can use at once.
+// Returns the rate at which a device sends inside its machine, in a group that spans these sub-axes.
 //
-// Take an axis of 8 chips that wraps. A group of all 8 is a ring, and sends both ways at once. Chips 0 to 3 are a line,
-// whose ends have only one link. Chips 0, 2, 4 and 6 are a ring again, but share each link with the group 1, 3, 5, 7.
-double torus_links(const Network& network, SubAxisSet group) {
+// On a torus, take an axis of 8 chips that wraps. A group of all 8 is a ring, and sends both ways at once. Chips 0 to 3
+// are a line, whose ends have only one link. Chips 0, 2, 4 and 6 are a ring again, but share each link with the group
+// 1, 3, 5, 7. Only the group's best axis counts, because XLA uses several at once for few collectives.
+double inside_bytes_per_s(const Network& network, SubAxisSet group) {
   double links = 0;
   for (const TorusAxis& axis : network.torus) {
     const SubAxisSet along = group & axis.sub_axes;
@@ -91,25 +92,9 @@ double torus_links(const Network& network, SubAxisSet group) {
     // Sub-axes are numbered from the most significant, so the higher bits are the smaller strides.
     const SubAxisSet finer = axis.sub_axes & ~(bit(std::bit_width(along)) - 1);
     const bool is_ring = axis.wraps && (along | finer) == axis.sub_axes;
-    links += (is_ring ? 2.0 : 1.0) / static_cast<double>(network.num_shards(finer));
+    links = std::max(links, (is_ring ? 2.0 : 1.0) / static_cast<double>(network.num_shards(finer)));
   }
-  return links;
-}
-
-// Returns the rate at which a device sends inside its machine. On a torus there is one collective for each dimension of
-// the array (backends/xla/tiled.py), and the one with the largest group carries nearly all the bytes.
-double inside_bytes_per_s(const Network& network, const Tiling& from, const Tiling& to, SubAxisSet involved) {
-  if (network.torus.empty()) return network.inside.bytes_per_s;
-  auto dim_of = [&](int sub_axis) { return (from.split & bit(sub_axis) ? from : to).digits[sub_axis].dim; };
-  SubAxisSet largest = 0;
-  for (SubAxisSet rest = involved & network.inside_sub_axes; rest;) {
-    const int dim = dim_of(std::countr_zero(rest));
-    SubAxisSet group = 0;
-    for_each_sub_axis(rest, [&](int sub_axis) { group |= dim_of(sub_axis) == dim ? bit(sub_axis) : 0; });
-    if (network.num_shards(group) > network.num_shards(largest)) largest = group;
-    rest &= ~group;
-  }
-  return network.inside.bytes_per_s * (largest ? torus_links(network, largest) : 1);
+  return network.inside.bytes_per_s * (links > 0 ? links : 1);
 }
 
 double latency_seconds(const Network& network, const Tiling& to, SubAxisSet moved, SubAxisSet involved) {
@@ -131,7 +116,7 @@ double seconds(const Network& network, const Tiling& from, const Tiling& to) {
   // Where some blocks are empty, the devices that have data do all of the sending.
   const double skew = std::max(1.0, from.block_bytes * static_cast<double>(network.num_shards(from.split)) /
                                         (to.block_bytes * static_cast<double>(network.num_shards(to.split))));
-  const double inside_s = (received - crossing) / inside_bytes_per_s(network, from, to, involved);
+  const double inside_s = (received - crossing) / inside_bytes_per_s(network, involved);
   return skew * (crossing / network.between.bytes_per_s + inside_s) + latency_seconds(network, to, moved, involved);
 }
 

@@ -15,16 +15,27 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer
-from tests.support.transfers import all_shardings, check_routes_on_jax
+from tests.support.partitioned import QUICK_COMPILE
+from tests.support.transfers import all_shardings, assert_delivered, draw_terms, source_blocks
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
 X, Y, Z = MESH.sub_axes
 ONE_MACHINE, TWO_MACHINES = (replace(TARGETS["h100"], devices_per_machine=count) for count in (12, 6))
 
 
-def check(moves, over_gloo=False):
-    routes = [(transfer, [transfer], jnp.dtype(dtype)) for transfer, dtype in moves]
-    check_routes_on_jax(routes, MESH, backend=TiledCollectives(MESH, TWO_MACHINES, "cpu", over_gloo))
+def check(moves, target=TWO_MACHINES, over_gloo=False):
+    """Moves all the blocks in one bucket, so that those which can share a collective do."""
+    rng, collectives = np.random.default_rng(0), TiledCollectives(MESH, target, "cpu", over_gloo)
+    transfers, sharding = [transfer for transfer, _ in moves], axes.stacked(MESH, jax.devices()[: MESH.size])
+    terms = [draw_terms(transfer, jnp.dtype(dtype), rng) for transfer, dtype in moves]
+
+    def move(*blocks):
+        return collectives.transfer(collectives.start(), list(zip(transfers, blocks, strict=True)))[1]
+
+    stacks = jax.device_put([source_blocks(*each, MESH) for each in zip(transfers, terms, strict=True)], sharding)
+    results = jax.jit(axes.on_stacks(move, sharding), compiler_options=QUICK_COMPILE)(*stacks)
+    for each in zip(transfers, terms, jax.device_get(results), strict=True):
+        assert_delivered(*each, MESH)
 
 
 def some_transfers(kind, shape, count):
@@ -34,10 +45,10 @@ def some_transfers(kind, shape, count):
     return [of_kind[index] for index in np.random.default_rng(0).choice(len(of_kind), count)]
 
 
-def exported(transfer, dtype, trips=1, target=ONE_MACHINE):
+def exported(transfer, dtype, trips=1, target=ONE_MACHINE, copies=1):
     def move(block):
         collectives = TiledCollectives(MESH, target, "cuda")
-        step = lambda _, rows: (None, collectives.transfer(collectives.start(), [(transfer, rows)])[1])  # noqa: E731
+        step = lambda _, rows: (None, collectives.transfer(collectives.start(), [(transfer, rows)] * copies)[1])  # noqa: E731
         return jax.lax.scan(step, None, block)[1]
 
     stack = jax.ShapeDtypeStruct((MESH.size, trips, *transfer.source_shape), dtype, sharding=axes.stacked(MESH))
@@ -55,17 +66,32 @@ def test_each_kind_where_several_dimensions_change(kind, shape):
 def test_every_reduction(dtype, over_gloo):
     sources = [Sharding(((), (Z,)), (X, Y), reduce_op) for reduce_op in ReduceOp]
     pairs = [(old, new) for old in sources for new in (replace(old, partial=()), Sharding(((Y, X), (Z,))))]
-    check([(Transfer((7, 5), old, new), dtype) for old, new in pairs], over_gloo)
+    check([(Transfer((7, 5), old, new), dtype) for old, new in pairs], over_gloo=over_gloo)
 
 
 @pytest.mark.parametrize("kind", [Kind.ALL_GATHER, Kind.REDUCE_SCATTER, Kind.ALL_TO_ALL, Kind.ALL_REDUCE])
-def test_a_transfer_is_one_collective_in_its_own_dtype_with_groups_in_mesh_order(kind):
+def test_a_transfer_travels_in_its_own_dtype_with_groups_in_mesh_order(kind):
     for transfer in some_transfers(kind, (12, 12), 6):
         if transfer.source.reduce_op is ReduceOp.SUM:
             module = exported(transfer, jnp.bfloat16)
-            (collective,) = mlir.operations(module, f"stablehlo.{kind.value}")
+            found = mlir.operations(module, f"stablehlo.{kind.value}")
             assert not re.search(r"xf32>|xui16>", str(module))
-            assert (np.diff(np.array(collective.attributes["replica_groups"])) > 0).all()
+            assert found and all((np.diff(np.array(each.attributes["replica_groups"])) > 0).all() for each in found)
+
+
+@pytest.mark.parametrize("kind", [Kind.ALL_GATHER, Kind.REDUCE_SCATTER])
+@pytest.mark.parametrize("name", ["h100", "tpu-v6e"])
+@pytest.mark.parametrize("shape", [(12, 24), (5, 7)])
+def test_a_bucket_of_matrices_across_machines(kind, name, shape):
+    target = replace(TARGETS[name], devices_per_machine=2)
+    check([(transfer, jnp.float32) for transfer in some_transfers(kind, shape, 30)], target)
+
+
+def test_a_bucket_crosses_between_machines_in_one_collective():
+    gather = Transfer((24, 5), Sharding(((X, Y, Z), ())), Sharding(((), ())))
+    found = mlir.operations(module := exported(gather, jnp.bfloat16, 1, TWO_MACHINES, 3), "stablehlo.all_gather")
+    assert [np.array(each.attributes["replica_groups"])[0].tolist() for each in found] == [[0, 6], *[[*range(6)]] * 3]
+    assert sent_bytes(module, MESH.size) == 3 * 22 * 5 * 2
 
 
 def test_a_gather_in_mesh_order_moves_nothing_locally():

@@ -81,13 +81,10 @@ def check_on_jax(moves: list[tuple[Transfer, np.dtype]], mesh: Mesh, checksums: 
 
 
 def check_routes_on_jax(
-    routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]],
-    mesh: Mesh,
-    checksums: bool = False,
-    backend: ShardMapCollectives | None = None,
+    routes: list[tuple[Transfer, Sequence[Transfer], np.dtype]], mesh: Mesh, checksums: bool = False
 ) -> None:
     """Each route's steps must add up to its transfer. All of them run in one compiled program."""
-    rng, backend = np.random.default_rng(0), backend or ShardMapCollectives(mesh, checksums=checksums)
+    rng, backend = np.random.default_rng(0), ShardMapCollectives(mesh, checksums=checksums)
     terms = [draw_terms(transfer, dtype, rng) for transfer, _, dtype in routes]
 
     def follow_all(*held):

@@ -84,8 +84,8 @@ def _next_shardings(sharding: Sharding, destination: Sharding, mesh: Mesh) -> It
 def _aligned(sharding: Sharding, destination: Sharding, mesh: Mesh) -> Sharding:
     """Returns where a permute can take the blocks, so that only classic collectives remain to be done.
 
-    Each dimension keeps its number of shards, and begins as in the destination. So [m/(x,y)] on its way to [m/y] becomes
-    [m/(y,x)], from which an all-gather finishes. Sub-axes that an all-to-all must then move to other dimensions go last.
+    Each dimension keeps its number of shards, and begins as in the destination. So [m/(x,y)] on its way to [m/y]
+    becomes [m/(y,x)], from which an all-gather finishes. Sub-axes that an all-to-all must then move go last.
     """
     counts = [num_shards(sub_axes) for sub_axes in sharding.dims]
     dims = [

@@ -6,14 +6,14 @@ itself in mesh order along one dimension, nothing moves.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import jax
 import jax.numpy as jnp
 
 from meshcut.backends.xla.collectives import piece_shape
-from meshcut.sharding import SubAxes, Transfer
+from meshcut.sharding import SubAxes, SubAxis, Transfer
 
 Splits = Sequence[SubAxes]
 """For each dimension, the sub-axes that a transfer adds to it or removes from it."""
@@ -31,8 +31,13 @@ class Stage(NamedTuple):
     @staticmethod
     def of(splits: Splits) -> "Stage | None":
         """Returns one stage for all these sub-axes, along the first dimension that has any."""
-        group = tuple(sorted((sub_axis for sub_axes in splits for sub_axis in sub_axes), reverse=True))
+        group = in_mesh_order(sub_axis for sub_axes in splits for sub_axis in sub_axes)
         return next((Stage(group, dim) for dim, sub_axes in enumerate(splits) if sub_axes), None)
+
+
+def in_mesh_order(sub_axes: Iterable[SubAxis]) -> SubAxes:
+    """Returns sub-axes from the most significant, so that a group along them lists its devices in increasing order."""
+    return tuple(sorted(sub_axes, reverse=True))
 
 
 def to_tiles(block: jax.Array, transfer: Transfer, splits: Splits, stages: Sequence[Stage | None]) -> jax.Array:

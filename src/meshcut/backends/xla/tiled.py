@@ -24,7 +24,7 @@ from jax import lax
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.collectives import beyond
 from meshcut.backends.xla.primitives import Primitives
-from meshcut.backends.xla.tile_layout import Splits, Stage, from_tiles, to_tiles
+from meshcut.backends.xla.tile_layout import Stage, from_tiles, in_mesh_order, to_tiles
 from meshcut.backends.xla.transfers import ShardMapCollectives, is_mostly_padding
 from meshcut.sharding import Kind, Mesh, ReduceOp, SubAxes, Transfer, num_shards
 from meshcut.target import Target
@@ -46,7 +46,8 @@ class TiledCollectives(ShardMapCollectives):
         """With the platform "cpu", CPUs stand in for accelerators, and the collectives are also kept in order."""
         super().__init__(mesh, platform_name)
         self._inside, self._over_gloo = target.inside_sub_axes(mesh), over_gloo
-        self._torus = target.torus_axes(mesh)
+        # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.
+        self._scatters_stacks = target.platform == "tpu"
         if platform_name != "cpu":
             self._primitives = _AcceleratorPrimitives
 
@@ -70,24 +71,21 @@ class TiledCollectives(ShardMapCollectives):
         if transfer.kind is Kind.ALL_TO_ALL and _suits_tiles(transfer):
             return _all_to_all(transfer, block)
         if transfer.reduced and block.size and _adds_on_the_way(transfer, block):
-            block = lax.psum(block, axes.names(sorted(transfer.reduced, reverse=True)))
+            block = lax.psum(block, axes.names(in_mesh_order(transfer.reduced)))
             rest = replace(transfer, source=replace(transfer.source, partial=transfer.destination.partial))
             return block if transfer.kind is Kind.ALL_REDUCE else self._move_all(primitives, [(rest, block)])[0]
         return super()._move(primitives, transfer, block)
 
     def _stages(self, transfer: Transfer) -> _Stages:
-        import os
-        mode = os.environ.get("STAGES", "")
+        """Inside a machine each dimension has a stage of its own, so that the large block is not transposed.
+
+        The largest group goes next to the large block, and so carries nearly all the bytes.
+        """
         splits = _splits(transfer)
-        inside = [tuple(each for each in sub_axes if each in self._inside) for sub_axes in splits]
+        inside = [in_mesh_order(each for each in sub_axes if each in self._inside) for sub_axes in splits]
         between = [tuple(each for each in sub_axes if each not in self._inside) for sub_axes in splits]
-        stages = [Stage.of(inside)] if any(inside) else []
-        if "d" in mode:
-            stages = [Stage(tuple(sorted(g, reverse=True)), d) for d, g in enumerate(inside) if g]
-            stages.sort(key=lambda stage: -num_shards(stage.group))
-        if "a" in mode and transfer.reduced:
-            stages = [Stage(g, s.dim) for s in stages for axis in self._torus[::-1] if (g := tuple(e for e in s.group if e in axis.sub_axes))]
-        return _Stages(stages, Stage.of(between))
+        stages = [Stage(group, dim) for dim, group in enumerate(inside) if group]
+        return _Stages(sorted(stages, key=lambda stage: -num_shards(stage.group)), Stage.of(between))
 
     def _gather_all(self, moves: list[_Move]) -> list[jax.Array]:
         transfers, blocks = zip(*moves, strict=True)
@@ -122,13 +120,8 @@ class TiledCollectives(ShardMapCollectives):
     def _scatter(self, tiles: jax.Array, stage: Stage) -> jax.Array:
         if self._over_gloo:
             return _ring_sum(tiles, stage)
-        import os
-        if "s" in os.environ.get("STAGES", ""):
+        if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
-        if "m" in os.environ.get("STAGES", ""):
-            from jax.experimental.layout import Layout, with_layout_constraint
-            order = (stage.dim, *(d for d in range(tiles.ndim) if d != stage.dim))
-            tiles = with_layout_constraint(tiles, Layout(order))
         return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
 
 
