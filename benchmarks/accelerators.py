@@ -1,90 +1,153 @@
-"""How far the accelerator path can be checked without a cluster of them. docs/accelerators.md has the results.
+"""Plans full-size jobs for accelerators with their own compilers, and puts the decoder beside JAX's expert styles.
 
-python benchmarks/accelerators.py tpu            # compile for 512 TPU v4 chips; needs libtpu, but no TPU
-python benchmarks/accelerators.py share FILE     # write one device's share, for a machine with a GPU
-python benchmarks/run_share.py FILE              # there; it needs only JAX
+It needs meshcut[cuda,tpu] and no device, so nothing runs: times and cycles are XLA's estimates. It exits with 1 if a
+gate fails, which is a plan that does not fit in 32 GB, or a module that does not send what its plan says.
 """
 
 import argparse
+import importlib.util
 import json
-import math
-import os
-import time
+import re
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
-import jax
-import jax.numpy as jnp
-import numpy as np
-from jax.experimental import topologies
+from runs import EXAMPLES, MESHCUT
 
-import meshcut
-from meshcut.backends.emit import emit
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.transfers import ShardMapCollectives
-from meshcut.compiler import Compiled
-from meshcut.sharding import Transfer
+from meshcut.backends.accelerator.compiler import compile_module
+from meshcut.hardware import TARGETS
 
-DECODER = Path(__file__).parent.parent / "examples" / "decoder.py"
+HERE = Path(__file__).resolve().parent
+sys.path.insert(0, str(HERE / "peer"))
+import hlo_traffic  # noqa: E402
+import xla_estimates  # noqa: E402
+
+DEVICES, CAP_BYTES, GB = 512, 32e9, 1e9
+BYTES_TOLERANCE = 0.02
+COMPARED_TARGETS = ("h100", "tpu-v4")
+EXPERT_STYLES = [("fsdp", "data=512,model=1"), ("sequence", "data=64,model=8"), ("maxtext", "data=64,model=8")]
 
 
-class Alone(ShardMapCollectives):
-    """One device with no peers. A collective makes a block of the right shape from the device's own data, so
-    arithmetic and memory are those of the real program, and the numbers are not."""
+class Row(NamedTuple):
+    name: str
+    target: str
+    job: Path
+    mesh: str = "data=64,model=8"
+    setting: str = "size=full"
+    expert_style: str | None = None
+    """If this is set, JAX partitions the job in place of Meshcut."""
+    is_compared: bool = False
+    library: str = "jax"
 
-    def rank(self) -> jax.Array:
-        return jnp.int32(0)
 
-    def final_checks(self, token: object, may_diverge: bool) -> list[jax.Array]:
-        return []
+def all_rows() -> list[Row]:
+    decoder, rows = EXAMPLES / "decoder.py", []
+    for target in [name for name, each in TARGETS.items() if each.accelerator]:
+        rows.append(Row("decoder", target, decoder, is_compared=target in COMPARED_TARGETS))
+        rows.append(Row("decoder, no checkpoint", target, HERE / "without_checkpoints.py", setting="example=decoder"))
+    for target in COMPARED_TARGETS:
+        rows += [
+            Row("gqa_lm", target, EXAMPLES / "gqa_lm.py"),
+            Row("moe", target, EXAMPLES / "moe.py", "data=4,expert=64,model=2"),
+            Row("vit", target, EXAMPLES / "vit.py", "data=128,model=4"),
+            Row("MaxText 8B", target, HERE / "published/maxtext_decoder.py", setting="size=8b", library="maxtext"),
+            *(
+                Row(f"decoder in JAX, {style}", target, decoder, mesh, expert_style=style, is_compared=True)
+                for style, mesh in EXPERT_STYLES
+            ),
+        ]
+    return rows
 
-    def _move(self, primitives: object, transfer: Transfer, block: jax.Array) -> jax.Array:
-        wanted = math.prod(transfer.destination_shape)
-        if block.size > wanted and block.size % wanted == 0:
-            # Every element is read, or XLA would drop the arithmetic that made the rest.
-            moved = block.reshape(-1, wanted).max(0)
+
+def measure(row: Row) -> dict:
+    """Returns a row's figures, or its error."""
+    if not importlib.util.find_spec(row.library):
+        return {"left_out": f"{row.library} is not installed"}
+    with tempfile.TemporaryDirectory() as folder:
+        path = Path(folder) / "step.mlir"
+        if row.expert_style:
+            flags = ["--expert", row.expert_style, "--platform", TARGETS[row.target].platform]
+            command = [sys.executable, HERE / "peer/jax_export.py", *flags]
         else:
-            moved = jnp.resize(block, wanted)
-        return jax.lax.optimization_barrier(moved.reshape(transfer.destination_shape))
+            command = [MESHCUT, "plan", "--target", row.target, "--memory", "32GB", "--json"]
+        job = [row.job, "--mesh", row.mesh, "--set", row.setting, "--stablehlo", path]
+        done = subprocess.run([*command, *job], capture_output=True, text=True)
+        if done.returncode:
+            return {"error": done.stderr[-1500:]}
+        module = path.read_text()
+    figures = estimates(module, row.target) if row.is_compared else {}
+    if not row.expert_style:
+        figures |= json.loads(done.stdout.splitlines()[-1])
+        figures["exported_bytes"] = hlo_traffic.exported_bytes(module, DEVICES)
+    return figures
 
 
-def compile_for_tpu(compiled: Compiled, topology: str) -> dict:
-    mesh, step = compiled.bundle.mesh, compiled.bundle.functions["step"]
-    os.environ.update(TPU_SKIP_MDS_QUERY="1", TPU_LOG_DIR="disabled", TPU_WORKER_HOSTNAMES="localhost")
-    os.environ.update(TPU_ACCELERATOR_TYPE=f"v4-{2 * mesh.size}", ALLOW_MULTIPLE_LIBTPU_LOAD="1")
-    chips = topologies.get_topology_desc(
-        f"v4:{topology}", "tpu", chip_config_name="megacore", chips_per_host_bounds=(2, 2, 1), num_slices=1
-    )
-    sharding = axes.stacked(mesh, chips.devices)
-    stacks = [
-        jax.ShapeDtypeStruct((mesh.size, *leaf.block_shape), np.dtype(leaf.dtype), sharding=sharding)
-        for leaf in step.inputs
+def estimates(module: str, target: str) -> dict:
+    """Compiles a module, and returns what the compiler makes of it."""
+    is_gpu = TARGETS[target].platform == "cuda"
+    report = compile_module(module, TARGETS[target], DEVICES, True, xla_estimates.SCHEDULER_LOG if is_gpu else None)
+    figures: dict[str, float] = {"peak_bytes": report.device_bytes}
+    if not report.was_refused:
+        figures["compiled_bytes"] = xla_estimates.sent_bytes(report.hlo, DEVICES)
+        if is_gpu:
+            figures["estimated_s"] = xla_estimates.gpu_seconds(report.hlo, report.log)
+        else:
+            figures["cycles"] = xla_estimates.tpu_cycles(report.hlo)
+    return figures
+
+
+def fails_a_gate(row: Row, figures: dict) -> bool:
+    if row.expert_style or "left_out" in figures:
+        return False
+    if "error" in figures or figures["peak_bytes"] > CAP_BYTES:
+        return True
+    return abs(figures["exported_bytes"] - figures["sent_bytes"]) > BYTES_TOLERANCE * figures["sent_bytes"]
+
+
+def table_line(row: Row, figures: dict) -> str:
+    columns = {"peak_bytes": GB, "sent_bytes": GB, "exported_bytes": GB, "compiled_bytes": GB, "estimated_s": 1}
+    cells = [
+        f"{figures[key] / unit:.2f}" if key in figures else "" for key, unit in (columns | {"cycles": 1e9}).items()
     ]
-    function = axes.on_stacks(emit(compiled.program, ShardMapCollectives(mesh)), sharding)
-    start = time.perf_counter()
-    executable = jax.jit(function, out_shardings=sharding, donate_argnums=range(step.donated)).lower(*stacks).compile()
-    return {
-        "tpu_peak_bytes": executable.memory_analysis().peak_memory_in_bytes,
-        "tpu_compile_s": time.perf_counter() - start,
-    }
+    note = figures.get("left_out") or figures.get("error") or ("FAILS A GATE" if fails_a_gate(row, figures) else "")
+    return " | ".join(["", row.name, row.target, *cells, note]).strip()
 
 
-def write_share(compiled: Compiled, path: Path) -> dict:
-    step = compiled.bundle.functions["step"]
-    blocks = [jax.ShapeDtypeStruct(leaf.block_shape, np.dtype(leaf.dtype)) for leaf in step.inputs]
-    function = jax.jit(emit(compiled.program, Alone(compiled.bundle.mesh)), keep_unused=True)
-    path.write_bytes(jax.export.export(function, platforms=["cuda"])(*blocks).serialize())
-    return {"donated": step.donated}
+def comparisons(results: dict[Row, dict]) -> list[str]:
+    """Compares the decoder with the best of JAX's styles that fits the cap, for each figure separately."""
+    lines = []
+    goals = [("h100", "estimated_s", 1.0), ("tpu-v4", "cycles", 1.0), ("tpu-v4", "compiled_bytes", 0.7)]
+    for target, key, goal in goals:
+        known = {row: each for row, each in results.items() if row.target == target and key in each}
+        ours = [each[key] for row, each in known.items() if not row.expert_style]
+        theirs = [each[key] for row, each in known.items() if row.expert_style and each["peak_bytes"] <= CAP_BYTES]
+        if ours and theirs:
+            ratio = ours[0] / min(theirs)
+            lines.append(f"{target}, {key}: {ratio:.3f} times JAX's best, by XLA's estimate. The goal is {goal}.")
+    return lines
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("what", choices=["tpu", "share"])
-    parser.add_argument("file", type=Path, nargs="?")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default="", help='chooses rows by name and target, such as "moe h100"')
+    parser.add_argument("--parallel", type=int, default=2)
+    parser.add_argument("--json", type=Path)
     args = parser.parse_args()
-    jax.config.update("jax_platforms", "cpu")
-    compiled = meshcut.plan(DECODER, {"data": 64, "model": 8}, settings={"size": "full"}).compiled
-    figures = compile_for_tpu(compiled, "8x8x8") if args.what == "tpu" else write_share(compiled, args.file)
-    print(json.dumps(compiled.bundle.figures | figures))
+    rows, results = [row for row in all_rows() if re.search(args.pattern, f"{row.name} {row.target}")], {}
+    print("| job | target | peak, GB | sent, GB | in the module | once compiled | estimated s | 10^9 cycles |")
+    print("|---|---|--:|--:|--:|--:|--:|--:|")
+    with ThreadPoolExecutor(args.parallel) as pool:
+        for row, figures in zip(rows, pool.map(measure, rows), strict=True):
+            results[row] = figures
+            print(table_line(row, figures), flush=True)
+    print("", *comparisons(results), sep="\n")
+    if args.json:
+        named = {f"{row.name} on {row.target}": figures for row, figures in results.items()}
+        args.json.write_text(json.dumps(named, indent=1) + "\n")
+    sys.exit(any(fails_a_gate(row, figures) for row, figures in results.items()))
 
 
 if __name__ == "__main__":

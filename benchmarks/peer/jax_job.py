@@ -79,9 +79,10 @@ class ShardedJob:
 
         return jax.tree.map(leaf, tree, layouts(tree, rules))
 
-    def lower(self):
+    def lower(self, platform: str = "cpu"):
         outputs = (self.state_shardings, NamedSharding(self.mesh, P()))
-        return jax.jit(self.job.step, out_shardings=outputs, donate_argnums=0).lower(self.state, self.batch)
+        jitted = jax.jit(self.job.step, out_shardings=outputs, donate_argnums=0)
+        return jitted.trace(self.state, self.batch).lower(lowering_platforms=(platform,))
 
     def initial_state(self, seed: int):
         initialise = jax.jit(lambda seed: self.job.init(jax.random.key(seed)), out_shardings=self.state_shardings)

@@ -15,7 +15,6 @@ from meshcut.backends.accelerator import compiler
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import DoesNotFit, MeshcutError
 from meshcut.hardware import TARGETS
-from meshcut.jax_compat import xla_client
 
 pytest.importorskip("jax_cuda12_plugin")
 pytest.importorskip("libtpu")
@@ -37,17 +36,11 @@ def run(*arguments):
     return subprocess.run([sys.executable, "-m", "meshcut.cli", *map(str, arguments)], capture_output=True, text=True)
 
 
-def as_hlo(module):
-    """Converts StableHLO to HLO text without optimizing it, for a counter that shares no code with Meshcut's."""
-    computation = xla_client._xla.mlir.mlir_module_to_xla_computation(module, use_tuple_args=False, return_tuple=True)
-    return computation.as_hlo_module().to_string()
-
-
 @pytest.mark.parametrize("name", ["h100", "tpu-v4"])
 def test_the_exported_module_sends_and_needs_what_the_plan_says(tmp_path, name):
     done = run("plan", *DECODER, "--target", name, "--stablehlo", tmp_path / "step.mlir", "--json")
     figures, module = json.loads(done.stdout.splitlines()[-1]), (tmp_path / "step.mlir").read_text()
-    assert figures["sent_bytes"] == pytest.approx(hlo_traffic.traffic(as_hlo(module), 16)["bytes_sent"], rel=0.02)
+    assert figures["sent_bytes"] == pytest.approx(hlo_traffic.exported_bytes(module, 16), rel=0.02)
     needed_bytes = compiler.compile_module(module, TARGETS[name], 16).device_bytes
     assert needed_bytes < figures["peak_bytes"] < 1.1 * needed_bytes + 1e6
 

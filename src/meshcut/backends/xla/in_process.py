@@ -83,7 +83,8 @@ class InProcessBackend:
             keep_unused=True,
         )
         lowered = jitted.lower(*convention.arguments)
-        lowering.keep_slices_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
+        keep_apart = lowering.keep_slices_apart if platform_name == "cpu" else lowering.keep_nested_slices_apart
+        keep_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
         compiled = lowered.compile({**(KEEPS_NANS if platform_name == "cpu" else {}), **self.compiler_options})
         code = str(len(self.loaded)).encode()
         self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
