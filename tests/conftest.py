@@ -1,5 +1,6 @@
 """Settings for every test."""
 
+import hypothesis
 import jax
 import pytest
 
@@ -8,6 +9,11 @@ VIRTUAL_DEVICES = 24
 # Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
+# How long an example takes depends on what else the machine is running, so it says nothing about the code.
+hypothesis.settings.register_profile(
+    "untimed", hypothesis.settings(), deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("untimed")
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = ["tests.support.needs"]
 

@@ -1,13 +1,12 @@
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from meshcut import data
 from meshcut.errors import BadInput
 
 
-@settings(deadline=None)
 @given(st.integers(1, 300), st.text(max_size=3, alphabet="abc"))
 def test_the_shuffle_is_a_permutation(count, key):
     assert sorted(data._shuffled(index, count, key) for index in range(count)) == list(range(count))

@@ -4,6 +4,7 @@ import ast
 import re
 import sys
 import tomllib
+from collections import defaultdict
 from importlib import metadata
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from packaging.utils import canonicalize_name
 
 ROOT = Path(__file__).parent.parent
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+PUBLISHED_REQUIREMENTS = ROOT / "benchmarks/published/requirements.txt"
 
 
 def nodes_in(*folders):
@@ -33,16 +35,19 @@ def modules_used(node):
 
 
 def undeclared(folders, requirements):
-    """Returns each third-party module that is used in the folders, with a file that uses it, unless it is required."""
+    """Returns each third-party module that is used in the folders, with the files that use it, unless required."""
     declared = {canonicalize_name(Requirement(requirement).name) for requirement in requirements}
     providers = metadata.packages_distributions()
     own = {"meshcut", *folders, *(path.stem for folder in folders for path in (ROOT / folder).rglob("*"))}
     if folders == ["src"]:
         own = {"meshcut"}  # The package has modules named after libraries, but imports its own by their full names.
+    users = defaultdict(set)
+    for path, node in nodes_in(*folders):
+        for name in modules_used(node):
+            users[name.partition(".")[0]].add(path)
     return {
-        module: str(path)
-        for path, node in nodes_in(*folders)
-        for module in (name.partition(".")[0] for name in modules_used(node))
+        module: paths
+        for module, paths in users.items()
         if module not in sys.stdlib_module_names and module not in own
         if not declared & set(map(canonicalize_name, providers.get(module, [module])))
     }
@@ -57,7 +62,12 @@ def test_everything_that_the_package_imports_is_declared():
 
 
 def test_everything_that_the_tests_and_tools_import_is_declared():
-    assert undeclared(["tests", "checker", "examples", "benchmarks"], PROJECT["dependencies"] + extras()) == {}
+    missing = undeclared(["tests", "checker", "examples", "benchmarks"], PROJECT["dependencies"] + extras())
+    # The published models' libraries have an environment of their own, and nothing else may need them.
+    published = {canonicalize_name(name) for name in re.findall(r"([\w-]+)==", PUBLISHED_REQUIREMENTS.read_text())}
+    for module, paths in missing.items():
+        assert canonicalize_name(module) in published, f"{module} is imported by {paths}"
+        assert {path.parent for path in paths} == {PUBLISHED_REQUIREMENTS.parent.relative_to(ROOT)}
 
 
 def test_no_child_python_imports_from_the_current_directory():

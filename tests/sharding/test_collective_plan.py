@@ -105,5 +105,5 @@ def test_the_parts_that_an_all_to_all_crosses_are_found_without_listing_its_piec
     with monkeypatch.context() as patch:
         patch.setattr(collective_plan, "pieces", None)
         unlisted = crossed()
-    monkeypatch.setattr(collective_plan, "_is_even_all_to_all", lambda transfer: False)
+    monkeypatch.setattr(collective_plan, "is_even_all_to_all", lambda transfer: False)
     assert transfers and unlisted == crossed()
