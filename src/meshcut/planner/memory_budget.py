@@ -82,7 +82,8 @@ class MemoryBudgetSearch:
 
     def _solve_at(self, prices: list[np.ndarray], budget_bytes: float) -> list[Solution]:
         """Solves at several prices in parallel. All start from the same solutions, so timing cannot matter."""
-        known = {id(each): each.choice for each in (self._found[-1], self._best(budget_bytes), self.fastest)}
+        fastest = min(self._found, key=lambda solution: solution.seconds)  # A price can lead out of a local optimum.
+        known = {id(each): each.choice for each in (self._found[-1], self._best(budget_bytes), fastest)}
         starts, fresh_starts = list(known.values()), self.effort.fresh_starts // 2
         with ThreadPoolExecutor(len(prices)) as pool:
             solutions = list(pool.map(lambda price: self.solver.solve(starts, price, fresh_starts, 2), prices))
