@@ -168,11 +168,19 @@ class World:
         ]
 
     def coordinator_config(self, index: int) -> CoordinatorConfig:
-        setup, ranks = self.setup, tuple(range(self.setup.ranks))
-        course = self.PROGRAM, ranks, setup.last_step, setup.commit_every, setup.copies
-        policy = setup.stall_limit_s, setup.stops_on_nan
+        setup = self.setup
         return CoordinatorConfig(
-            *course, index, setup.num_coordinators, self.timing, *policy, self.coordinator_hosts[index].name
+            program=self.PROGRAM,
+            rank_order=tuple(range(setup.ranks)),
+            last_step=setup.last_step,
+            commit_every=setup.commit_every,
+            copies=setup.copies,
+            index=index,
+            num_coordinators=setup.num_coordinators,
+            timing=self.timing,
+            stall_limit_s=setup.stall_limit_s,
+            stops_on_nan=setup.stops_on_nan,
+            machine=self.coordinator_hosts[index].name,
         )
 
     def backend(self) -> entries.EntryStore:
