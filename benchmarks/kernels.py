@@ -24,7 +24,7 @@ from meshcut.backends.cpu.runner import Runner
 from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.backends.interface import DeviceFunction
-from meshcut.sharding import Layout, Mesh
+from meshcut.sharding import Mesh, Sharding
 from meshcut.target import Target
 
 REPEATS = 7
@@ -118,7 +118,7 @@ CASES: dict[str, tuple] = {
 
 
 def leaves(arrays) -> list[Leaf]:
-    return [Leaf("", array.shape, array.dtype.name, Layout.replicated(array.ndim)) for array in arrays]
+    return [Leaf("", array.shape, array.dtype.name, Sharding.replicated(array.ndim)) for array in arrays]
 
 
 def native(function: Callable, arrays: list[np.ndarray], transport: Transport) -> Callable[[], list[np.ndarray]]:
