@@ -1,6 +1,6 @@
 """The checker's second job, for what the first is too small to reach.
 
-Its products are large enough for the spare thread, its shards for direct writes, and its stack of layers for transfers
+Its matmuls are large enough for the spare thread, its shards for direct writes, and its stack of layers for transfers
 in the background. The batch sets a loop's trips, so machines can be made to disagree on them.
 """
 

@@ -82,3 +82,24 @@ The glossary gives both, which falls short of one meaning for each word.
 A script found no public class or module-level function without a docstring, and 120 public methods, mostly one-line properties
 and implementations of a documented protocol. Thirteen whose names do not explain them got one. Five docstrings that began in
 mid-sentence were rewritten.
+
+## A second independent reader
+
+A second independent reader repeated the exercise on twenty other modules, drawn at random. By their own marking against the
+callers, 18 explanations were right, 2 partly right and none wrong. All but two modules had something that had to be guessed.
+
+| Module | What was misread |
+|---|---|
+| `passes/pieces/sites.py` | They thought that loops over pieces open scans. Only microbatching does. |
+| `runtime/worker/train_loop.py` | They thought that a worker outlives every abort, as its docstring said. Some devices need a new process. |
+
+Again the misreadings were about a module's neighbours. The guesses were now mostly unexplained expressions, such as
+`wait(lambda: None)`, which never returns, and a property that is read only because it may raise. Most now have a comment.
+
+From the documents alone, a rule that communicates (an RMS norm) and a pass both ran the first time. They had to guess that an
+operation's operands may be assigned, and the tour named a file that had been renamed. Both are mended.
+
+A search for the old vocabulary found one real fault: `benchmarks/kernels.py` still imported `Layout`, and could not start. The
+type checker covers only `src/`, and no test had caught it. The rest were a few local names, test names and comments. Some old
+words stay on purpose: "epoch" and "layout" in stored formats, and the thread names `mc-products` and `mc-net-lane`, by which the
+checker finds its targets. In the checker, a "layout" is an arrangement of machines.

@@ -44,7 +44,7 @@ def shared_ending(name: str, other: str) -> int:
     return next((count for count, (ours, theirs) in enumerate(pairs) if ours != theirs), len(pairs))
 
 
-def layouts(tree, rules):
+def partition_specs(tree, rules):
     """An open leaf copies the annotated leaf of the same shape whose path ends most like its own
     ("opt/0/mu/embed" copies "params/embed"). With no such leaf it is replicated."""
     leaves, structure = jax.tree.flatten_with_path(tree)
@@ -54,11 +54,11 @@ def layouts(tree, rules):
         if matches := [spec for pattern, spec in rules.items() if re.search(pattern, name)]:
             annotated[name] = matches[0]
 
-    def layout(name):
+    def partition_spec(name):
         alike = [other for other in annotated if shapes[other] == shapes[name] and shared_ending(name, other)]
         return annotated[max(alike, key=lambda other: shared_ending(name, other))] if alike else P()
 
-    return structure.unflatten([layout(name) for name in shapes])
+    return structure.unflatten([partition_spec(name) for name in shapes])
 
 
 class ShardedJob:
@@ -77,7 +77,7 @@ class ShardedJob:
         def leaf(array, spec):
             return jax.ShapeDtypeStruct(array.shape, array.dtype, sharding=NamedSharding(self.mesh, spec))
 
-        return jax.tree.map(leaf, tree, layouts(tree, rules))
+        return jax.tree.map(leaf, tree, partition_specs(tree, rules))
 
     def lower(self, platform: str = "cpu"):
         outputs = (self.state_shardings, NamedSharding(self.mesh, P()))

@@ -96,7 +96,7 @@ class Cores {
   }
 
  private:
-  static constexpr int64_t kClaimNs = 20'000'000;  // Longer than most stretches without a product or a collective.
+  static constexpr int64_t kClaimNs = 20'000'000;  // Longer than most stretches without a matmul or a collective.
 
   Entry* const table_;
   cpu_set_t allowed_{};

@@ -1,4 +1,4 @@
-"""Which thread does which part of a product depends on timing, and must change no bit."""
+"""Which thread does which part of a matmul depends on timing, and must change no bit."""
 
 import multiprocessing
 import os

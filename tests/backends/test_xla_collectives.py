@@ -27,7 +27,7 @@ DTYPES = ["float32", "bfloat16", "float16", "float64", "complex64", "int8", "uin
 
 
 @pytest.mark.parametrize("dtype", DTYPES)
-def test_every_combiner_on_every_dtype(dtype):
+def test_every_reduce_op_on_every_dtype(dtype):
     moves = []
     for reduce_op in ReduceOp:
         source = Sharding(((), (Z,)), (X, Y), reduce_op)

@@ -55,10 +55,10 @@ def mask_by_multiplying(patch):
 def count_a_replicated_term_on_every_device(patch):
     execute = emit._Emitter.execute
 
-    def without_unreduce(emitter, instruction, blocks, when):
+    def without_make_partial(emitter, instruction, blocks, when):
         return blocks if isinstance(instruction, emit.MakePartial) else execute(emitter, instruction, blocks, when)
 
-    patch.setattr(emit._Emitter, "execute", without_unreduce)
+    patch.setattr(emit._Emitter, "execute", without_make_partial)
 
 
 def call_a_product_jointly_linear(patch):

@@ -511,7 +511,7 @@ def test_decoding_leaves_the_cache_where_it_is():
         return lax.fori_loop(0, 256, next_token, (cache, query))[1]
 
     result = plan(decode, (cache, P("x", None, "y")), (query, P("x", "y")), out=P("x", "y"))
-    # The cache that came in, the one being written, and a transposed copy for the products.
+    # The cache that came in, the one being written, and a transposed copy for the matmuls.
     assert_within(result, sent=0, peak=3.1 * block(cache))
 
 

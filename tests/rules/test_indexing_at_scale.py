@@ -78,7 +78,7 @@ def test_batched_linear_algebra(function, dim):
 
 @pytest.mark.parametrize(("left", "right"), [(0, 0), (1, 1), (0, 2)], ids=["rows and groups", "contraction", "columns"])
 def test_ragged_dot_and_its_gradients(left, right):
-    """A product needs each operand on several devices at once, as a dense one does."""
+    """A matmul needs each operand on several devices at once, as a dense one does."""
 
     def gradients(rows, weights, sizes):
         return jax.grad(lambda *both: (lax.ragged_dot(*both, sizes) ** 2).sum(), (0, 1))(rows, weights)

@@ -49,20 +49,20 @@ def end_of(trace_slice: dict) -> int:
 
 
 def test_goodput_leaves_out_the_start_pauses_and_steps_that_were_lost():
-    vitals = RunMetrics(last_step=100, started_at=1000.0)
+    metrics = RunMetrics(last_step=100, started_at=1000.0)
 
     def run_steps(steps: range, first_ends_at: float) -> None:
         for index, step in enumerate(steps):
-            vitals({"event": "step", "time": first_ends_at + index, "step": step, "metrics": {}})
+            metrics({"event": "step", "time": first_ends_at + index, "step": step, "metrics": {}})
 
     run_steps(range(1, 42), 1010)
-    vitals({"event": "commit", "time": 1050, "step": 31})
-    assert vitals.goodput(1050) == pytest.approx(40 / 50)
-    vitals({"event": "resume", "time": 1060, "step": 31})
-    assert vitals.goodput(1060) == pytest.approx(30 / 60)
+    metrics({"event": "commit", "time": 1050, "step": 31})
+    assert metrics.goodput(1050) == pytest.approx(40 / 50)
+    metrics({"event": "resume", "time": 1060, "step": 31})
+    assert metrics.goodput(1060) == pytest.approx(30 / 60)
     run_steps(range(32, 42), 1061)
     run_steps(range(42, 43), 1100)
-    assert vitals.goodput(1100) == pytest.approx(42 / 100)
+    assert metrics.goodput(1100) == pytest.approx(42 / 100)
 
 
 def test_lines_tensorboard_and_prometheus_follow_a_run_through_a_failure(tmp_path, slowly, hurry):

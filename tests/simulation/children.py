@@ -142,7 +142,7 @@ class WorkerProcess(ChildProcess):
             self.kernel.now - self._waits_since if self._waits_since and self.lease.current and not self.hangs else 0.0
         )
 
-    # The agent_link's thread.
+    # The AgentLink's thread.
 
     def tick(self) -> None:
         if lease := self.lease.current:

@@ -54,7 +54,7 @@ def test_a_sum_that_claims_to_be_complete(summed):
     assert_refused(summed, "not partial as its rule")
 
 
-def test_the_wrong_combiner(summed):
+def test_the_wrong_reduce_op(summed):
     total = first(summed, Compute, "reduce_sum").results[0]
     total.sharding = replace(total.sharding, reduce_op=ReduceOp.MAX)
     assert_refused(summed, "not partial as its rule")
@@ -92,7 +92,7 @@ def test_a_transfer_that_invents_terms(summed):
     assert_refused(summed, "makes terms that its source lacks")
 
 
-def test_an_unreduce_that_forgets_terms(summed):
+def test_a_make_partial_that_forgets_terms(summed):
     (total,) = first(summed, Reshard).operands
     summed.main.instructions.append(MakePartial([total], [Array(total.value, Sharding((), (X,)))], Source()))
     assert_refused(summed, "drops terms")

@@ -1,5 +1,5 @@
-// A peer sends a good conversation with random damage, in random pieces, and hangs up. The receiver must touch no
-// memory but its own, and must end: with the right answer, or with a fault that says what was wrong.
+// A peer sends the two messages of an all-reduce with random damage, in random pieces, and hangs up. The receiver must
+// touch no memory but its own. It must succeed if both are intact, and otherwise raise the right kind of fault.
 #include <algorithm>
 #include <cstring>
 #include <random>
@@ -17,7 +17,7 @@ constexpr size_t kMessageBytes = sizeof(Header) + kPayloadBytes + trailer_bytes(
 
 using Stream = std::vector<std::byte>;
 
-Stream conversation() {
+Stream intact_stream() {
   Stream stream(2 * kMessageBytes);
   for (uint32_t round : {0, 1}) {
     const size_t start = round * kMessageBytes, trailer_start = start + sizeof(Header) + kPayloadBytes;
@@ -30,7 +30,7 @@ Stream conversation() {
 }
 
 Stream damaged(std::mt19937& random) {
-  Stream stream = conversation();
+  Stream stream = intact_stream();
   if (random() % 8 == 0) std::ranges::rotate(stream, stream.begin() + kMessageBytes);  // A peer that has diverged.
   for (int count = random() % 3; count > 0 && !stream.empty(); --count) {
     auto at = stream.begin() + random() % stream.size();
@@ -47,7 +47,7 @@ Stream damaged(std::mt19937& random) {
 
 // Returns the kind of fault that the receiver must raise for a stream, or an empty string if it must succeed.
 std::string verdict(const Stream& stream) {
-  Stream good = conversation();
+  Stream good = intact_stream();
   for (size_t start : {size_t{0}, kMessageBytes}) {
     if (stream.size() < start + sizeof(Header)) return "closed";
     Header header;
@@ -94,5 +94,5 @@ int main() {
     expect(receive(stream, random()) == verdict(stream));
     ++outcomes[verdict(stream)];
   }
-  expect(outcomes.size() == 4);
+  expect(outcomes.size() == 4);  // Success, "closed", "corrupt" and "diverged" have all occurred.
 }

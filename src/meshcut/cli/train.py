@@ -139,8 +139,8 @@ def train(
         bundle = runtime.preview(training, cluster, print)
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
-    vitals = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
-    with Monitor(vitals, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
+    run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
+    with Monitor(run, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
     print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))

@@ -1,4 +1,4 @@
-"""Defines the front end's product: a function as a graph, with the user's shardings for its arguments and results."""
+"""Defines the front end's result: a function as a graph, with the user's shardings for its arguments and results."""
 
 from dataclasses import dataclass
 from typing import Any

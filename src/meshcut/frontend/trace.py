@@ -59,6 +59,7 @@ def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu")
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
         functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
 
+    # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.
     require_one_program(job, step, evaluate)
     return functions
 
@@ -91,7 +92,11 @@ def _to_graph(
     batch: Any = (),
     carried: int = 0,
 ) -> TracedFunction:
-    """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored."""
+    """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored.
+
+    `batch` is the pytree of the trailing inputs that microbatches divide. `carried` counts the leading outputs that are
+    fed back as inputs.
+    """
     ignored: list[str] = []
     graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
     messages = tuple(dict.fromkeys(ignored))

@@ -48,8 +48,9 @@ class Sparkline:
 
 
 class Dashboard:
-    """An observer that draws the progress bar, the sparkline and the run's figures ten times a second.
+    """Draws a progress bar, a sparkline of the first metric and the run's figures, ten times a second.
 
+    `Monitor` calls it with each event, and it prints nothing then, so a slow terminal holds up no event.
     It draws from its own thread, and reads the figures under the `lock` that is held while events are observed.
     """
 

@@ -19,9 +19,9 @@ if TYPE_CHECKING:
 
 CHART_POINTS = 600
 PEAK_ARRAYS = 10
-ARRAYS_A_LINE = 12
+ARRAYS_PER_LINE = 12
 EXPLAINED_COLLECTIVES = 80
-"""The next best choice takes a search for each. Those beyond are tiny, and list only their causes."""
+"""How many collectives show what a plan without them would cost, which takes a search. The rest show only a cause."""
 
 
 def render(plan: "Plan") -> str:
@@ -81,16 +81,17 @@ def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, A
     }
 
 
-def _files(plan: Explanation) -> list[dict[str, Any]]:
+def _files(explanation: Explanation) -> list[dict[str, Any]]:
     """Returns each of the user's files, with the largest distinct arrays that each of its lines makes."""
     made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
-    for value, sharding, source, name in plan_summary.arrays_of(plan):
+    for value, sharding, source, name in plan_summary.arrays_of(explanation):
         if source.file and value.rank:
             made[source.file][source.line].setdefault((value.type, sharding, name, source.is_backward), value)
 
     def largest(arrays: dict[tuple, Value]) -> list[dict[str, Any]]:
-        keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_A_LINE]
-        return [_array(plan, arrays[key], key[1], key[2] + " (backward)" * key[3]) for key in keys]
+        # A key is (type, sharding, name, is_backward). The forward pass comes first.
+        keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_PER_LINE]
+        return [_array(explanation, arrays[key], key[1], key[2] + " (backward)" * key[3]) for key in keys]
 
     return [
         {
@@ -102,7 +103,7 @@ def _files(plan: Explanation) -> list[dict[str, Any]]:
     ]
 
 
-def _array(plan: Explanation, value: Value, sharding: Sharding, name: str) -> dict[str, Any]:
+def _array(explanation: Explanation, value: Value, sharding: Sharding, name: str) -> dict[str, Any]:
     return {
         "name": name,
         "text": value.type.describe(sharding),
@@ -110,6 +111,6 @@ def _array(plan: Explanation, value: Value, sharding: Sharding, name: str) -> di
         "block": sharding.block_shape(value.shape),
         "dims": [[(sub_axis.stride, sub_axis.size) for sub_axis in sub_axes] for sub_axes in sharding.dims],
         "dimNames": [describe_sub_axes(sub_axes) for sub_axes in sharding.dims],
-        "copies": describe_sub_axes(plan.replicated_over(sharding)),
-        "origins": plan.origins(value) if value in plan.problem.producers else {},
+        "copies": describe_sub_axes(explanation.replicated_over(sharding)),
+        "origins": explanation.origins(value) if value in explanation.problem.producers else {},
     }

@@ -84,6 +84,7 @@ class ChildSetup(Message, frozen=True):
     """What the workers and the batch loader of one agent start with. The paths name in-memory files that they share."""
 
     agent: str
+    """The agent's unique name. A `LocalPool` has no agent, and makes one up."""
     secret: Secret
     engine: str
     slots: int

@@ -117,7 +117,7 @@ def test_messages_larger_than_the_buffers(per_machine, zero_copy):
         check(ranks, in_buckets(moves, 3))
 
 
-def test_every_combiner_of_every_dtype():
+def test_every_reduce_op_of_every_dtype():
     mesh = Mesh.of({"x": 4})
     moves = [Move(all_reduce(mesh, 1031, reduce_op), dtype) for dtype in DTYPES for reduce_op in ReduceOp]
     # The product of complex numbers has zeros of either sign, depending on the order.

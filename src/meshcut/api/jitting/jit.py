@@ -35,7 +35,7 @@ def jit(
         function: A function of pytrees of arrays, written for one device. Without it, a decorator is returned.
         mesh: A `jax.sharding.Mesh`, on whose devices the function then runs as it would under `jax.jit`. By default it
             is the mesh of the shardings, of `jax.set_mesh` or of the arguments. With axis sizes instead, such as
-            `{"data": 4, "model": 2}`, the function runs on Meshcut's own worker processes.
+            `{"data": 4, "model": 2}` or an `AbstractMesh`, the function runs on Meshcut's own worker processes.
         in_shardings: `PartitionSpec`s or `NamedSharding`s, as a pytree prefix of the positional arguments that are not
             static. Where there is None, an argument that is on the mesh keeps its sharding, and otherwise Meshcut
             chooses. It also chooses for `PartitionSpec.UNCONSTRAINED`.
@@ -46,7 +46,7 @@ def jit(
         options: The fields of `PlanOptions`, such as `memory="32GB"`.
     """
     option_fields(options)  # A misspelt option is reported here, and not at the first call.
-    marked = (static_argnums, static_argnames, donate_argnums, donate_argnames)
+    static_and_donated = (static_argnums, static_argnames, donate_argnums, donate_argnames)
 
     def wrap(function: Callable[..., Any]) -> JitFunction | PartitionedFunction:
         if not callable(function):
@@ -54,12 +54,12 @@ def jit(
                 f"meshcut.jit got a {type(function).__name__}. As a decorator, write @meshcut.jit(mesh=...)."
             )
         if mesh is None or isinstance(mesh, jax.sharding.Mesh):
-            parameters = Parameters.of(function, *marked)
+            parameters = Parameters.of(function, *static_and_donated)
             xla_options = dict(compiler_options or {})
             return JitFunction(
                 Definition(function, parameters, mesh, in_shardings, out_shardings, options, xla_options)
             )
-        if compiler_options or any(each is not None for each in marked):
+        if compiler_options or any(each is not None for each in static_and_donated):
             raise BadInput(
                 "Static arguments, donation and compiler_options need a jax.sharding.Mesh of devices, and this mesh "
                 "has only axis sizes. Pass a Mesh, or leave them out."

@@ -1,4 +1,4 @@
-"""The stand-in for `jax.jit`, which runs a function on the devices of a `jax.sharding.Mesh`.
+"""The replacement for `jax.jit`, which runs a function on the devices of a `jax.sharding.Mesh`.
 
 Calls go through `jax.jit`'s own C++ dispatcher, which recognises arguments that it has seen and launches the executable
 directly. Only a new kind of call reaches Python, where it is planned, compiled and compared between processes.
@@ -100,7 +100,8 @@ class JitFunction:
 
     def _remember(self, call: Call, specialization: Specialization) -> None:
         known = self._specializations[specialization.mesh, call.signature]
-        if specialization.plan and specialization not in known:  # One that does not fit raises, and is not kept.
+        # Reading `plan` builds it. That raises if it does not fit, and the specialization is then not kept.
+        if specialization.plan and specialization not in known:
             known.append(specialization)
 
 

@@ -54,7 +54,7 @@ class CpuDevice:
         self._failed_connects = 0
         self._planned_rank: int | None = None
         self._connected_generation = 0
-        self._beats = 0
+        self._wakeups = 0
         platform.prepare_worker()
         process_client()  # Created now, while the compiler is still at work.
         if setup.cores_path and setup.workers_per_core <= 1:
@@ -122,7 +122,7 @@ class CpuDevice:
             return Waits()
         # A thread that has not woken since the last sample may only be starved of a core.
         progress = self.transport.progress()
-        has_woken, self._beats = progress.wakeups != self._beats, progress.wakeups
+        has_woken, self._wakeups = progress.wakeups != self._wakeups, progress.wakeups
         return Waits(self.transport.link_silence_s(), progress.waited_s if has_woken else 0.0)
 
     def progress_counter(self) -> int:

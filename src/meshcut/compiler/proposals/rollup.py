@@ -1,5 +1,7 @@
 """Decides whether to roll repeated layers up into scans. This happens once, before the search, since it speeds that up.
 
+A *family* is a set of layers with the same code. passes/rollup/__init__.py explains its table of rows and columns.
+
 Rolling up is not free. The state keeps its separate leaves, so each step copies them into stacks and out again. Where
 that would cost noticeable time or memory, the optimizer is left unrolled, or else the whole function.
 """
@@ -16,15 +18,15 @@ from meshcut.passes.rollup import find_tables
 from meshcut.sharding import SubAxes
 
 LEAST_OPERATIONS = 8000
-"""A smaller function plans about as quickly as it is, and the planner can then treat each layer differently."""
+"""A smaller function is left unrolled. It plans about as quickly, and the planner can treat each layer differently."""
 LEAST_AUXILIARY_OPERATIONS = 2000
 """The same limit for `init` and `evaluate`, which run so seldom that only the time to compile them matters."""
 LEAST_REMOVED = 200
 """How many operations rolling up one family of layers must remove."""
 LEAST_COLUMNS_PER_COPY = 2
-"""The loops' bodies must have this many operations for each stack that is copied, or the copies are all they gain."""
+"""The loops' bodies must have this many operations for each stack that is copied, or the graph would hardly shrink."""
 MOST_TIME = 0.005
-"""The most time that the copies may take, as a fraction of the arithmetic. They can take 5 times the estimate."""
+"""The limit on the copies' estimated time, as a fraction of the arithmetic. The real time can be 5 times as long."""
 NEGLIGIBLE_S = 1e-3
 """Copies that take less than this are always allowed."""
 MOST_MEMORY = 0.15
@@ -36,7 +38,9 @@ class _Copies(NamedTuple):
 
     operations: int
     held_bytes: int
+    """The total size of their results."""
     moved_bytes: int
+    """The same, but counted once for each trip of the loops around them."""
 
 
 def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False) -> Variant:
@@ -81,6 +85,7 @@ def _holds_little(rolled: Variant, before: _Copies, cap_bytes: int | None) -> bo
 
 def _is_quick(rolled: Variant, before: _Copies) -> bool:
     added_bytes = _copies_in(rolled.graph).moved_bytes - before.moved_bytes
+    # A copy reads each byte and writes it.
     seconds = 2 * _device_share(rolled) * added_bytes / rolled.target.memory_bytes_per_s
     return seconds <= NEGLIGIBLE_S or seconds <= MOST_TIME * rolled.work_s
 

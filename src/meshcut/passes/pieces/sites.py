@@ -1,7 +1,8 @@
-"""Flattens a region's data flow into sites, each of which is either computed piece by piece or not at all so.
+"""Flattens a region's data flow into sites, each of which is computed either piece by piece or all at once.
 
 Most sites are operations. A scan or a barrier can be *opened*, so that some of what passes through it is cut and the
-rest is not. It then has a *link* for each const, carry, input, output or pair, which only hands a value on.
+rest is not. It then has a *link*, which only hands a value on, for each of a scan's consts, carries, inputs and
+outputs, or each of a barrier's operands.
 """
 
 from collections import defaultdict
@@ -38,7 +39,10 @@ class Site:
 
 
 class Sites:
-    """The sites of one region, in program order."""
+    """The sites of one region, in program order.
+
+    With `opens`, scans and barriers are opened. Microbatching needs that, and `LoopOverPieces` does not use it.
+    """
 
     def __init__(self, region: Region, opens: bool):
         self.region, self._opens = region, opens
@@ -64,6 +68,7 @@ class Sites:
     def piecewise(self, site: Site, port: int, cut: Cut) -> Piecewise | None:
         """Returns how to compute a site if the array at `port` has this cut, or None if that is impossible."""
         if site.is_link:
+            # A stack has one more leading dimension than its rows, and that one cannot be cut.
             cuts = [cut.shifted(value.rank - site.values[port].rank) for value in site.values]
             return Piecewise(cuts) if all(each.dim >= 0 for each in cuts) else None
         if (rule := self.rule(site)) is None:

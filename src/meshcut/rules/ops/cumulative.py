@@ -38,6 +38,7 @@ def accumulate(op: Op) -> Rule:
     """Splits a cumulative operation along any dimension, including the one that it scans."""
     axis, dims = op.params["axis"], parallel(op.operands[0].shape)
     size = op.operands[0].shape[axis]
+    # A device sends one position for each other device, or in stages at most about a block for each stage.
     dims[axis] = Factor(size, lambda count: min((count - 1) / max(ceil_div(size, count), 1), count.bit_length()))
     return Rule([dims], [dims], linear=[[0]] if op.name == "cumsum" else [], lower=_lower)
 
@@ -49,6 +50,7 @@ def _lower(context: ShardContext, block: jax.Array) -> jax.Array:
         return context.apply(block)
     combine, reduce_op = _OPERATORS[context.op.name]
     neutral = identity(reduce_op, block.dtype)
+    # Padding comes last, so only a reverse scan could carry it into real positions.
     running = scanned = context.apply(operand.mask(block, [axis] if reverse else [], neutral))
     # A stage has no more members than a block has positions, so that its totals take no more room than a block.
     for stage in DeviceGroup(context, operand.sharding.dims[axis]).stages(block.shape[axis]):
@@ -66,6 +68,7 @@ def _gather_totals(context: ShardContext, total: jax.Array, stage: SubAxes) -> j
     operand, axis = context.operand(), context.op.params["axis"]
     others = tuple(sub_axis for sub_axis in operand.sharding.dims[axis] if sub_axis not in stage)
     count, members = operand.num_shards(axis), num_shards(stage)
+    # Seen as one array with a position for each device, a stage's totals are adjacent. Each member fetches that range.
     totals = with_dims(operand, axis, 1, [count], [others + stage])
     window = Window(tuple(index - index % members for index in range(count)), members)
     return context.fetch(totals, total, {axis: window})

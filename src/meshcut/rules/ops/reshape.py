@@ -83,7 +83,7 @@ def _common_factors(group: DimGroup) -> DimFactors | None:
             left[dim] //= size
             if left[dim] == 1:
                 del left[dim]
-    old, new = ({dim: tuple(each) if each[1:] else each[0] for dim, each in side.items()} for side in found)
+    old, new = ({dim: tuple(each) if len(each) > 1 else each[0] for dim, each in side.items()} for side in found)
     return dict(old), dict(new)
 
 
@@ -97,13 +97,15 @@ def _paired_factors(group: DimGroup) -> DimFactors:
     old, new = group
 
     def pairs(leading: int) -> list[tuple[int, int]]:
+        """Pairs the first `leading` dimensions (0 or 1) in place, and the rest from the largest down."""
         orders = ([*list(side)[:leading], *sorted(list(side)[leading:], key=side.__getitem__)[::-1]] for side in group)
         return list(zip(*orders, strict=False))
 
-    def most_ways(leading: int) -> int:
+    def most_shards(leading: int) -> int:
         return math.prod(min(old[before], new[after]) for before, after in pairs(leading))
 
     def factor(before: int, after: int) -> Factor:
+        # Each side on which the split dimension is not the leading one sends about a whole block.
         reshuffles = (before != min(old)) + (after != min(new))
 
         def comm_fraction(num_shards: int) -> float:
@@ -111,7 +113,7 @@ def _paired_factors(group: DimGroup) -> DimFactors:
 
         return Factor(min(old[before], new[after]), comm_fraction)
 
-    factors = {pair: factor(*pair) for pair in pairs(1 if 4 * most_ways(1) >= most_ways(0) else 0)}
+    factors = {pair: factor(*pair) for pair in pairs(1 if 4 * most_shards(1) >= most_shards(0) else 0)}
     return {pair[0]: each for pair, each in factors.items()}, {pair[1]: each for pair, each in factors.items()}
 
 
@@ -123,14 +125,14 @@ def _lower(groups: Sequence[DimGroup], context: ShardContext, block: jax.Array) 
     for old, new in reversed(groups):
         old_sub_axes = [operand.sharding.dims[dim] for dim in old]
         new_sub_axes = [result.sharding.dims[dim] for dim in new]
-        first, order = min(old), sum(new_sub_axes, ())
-        if not order or len(old) == len(new) == 1:
+        first, merged_sub_axes = min(old), sum(new_sub_axes, ())
+        if not merged_sub_axes or len(old) == len(new) == 1:
             continue
         without_ones = with_dims(sharded.shard, first, max(old) + 1 - first, list(old.values()), old_sub_axes)
         sharded = ShardedValue(without_ones, lax.reshape(sharded.block, without_ones.block_shape))
         for _ in range(len(old) - 1):
             sharded = merge_dims(context, sharded, first)
-        sharded = reshard_dim(context, sharded, first, order)
+        sharded = reshard_dim(context, sharded, first, merged_sub_axes)
         for dim in reversed(list(new)[1:]):
             sharded = split_dim(context, sharded, first, new[dim], result.sharding.dims[dim])
     return lax.reshape(sharded.block, result.block_shape)

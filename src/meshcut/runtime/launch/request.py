@@ -24,7 +24,8 @@ CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data")
 """The changes that `--allow-change` can let a resume make."""
 ON_NAN = ("stop", "continue")
 SPARE_PORTS = 4
-"""A machine needs this many more ports than workers: for its standby worker, its copy service and paused workers."""
+"""A machine needs this many more ports than workers: for its standby worker, for the service that copies shards between
+machines, and for paused workers that still hold theirs."""
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """The main thread of a worker in a `LocalPool`, which calls compiled functions on request instead of training.
 
+`meshcut check` uses such a pool (runtime/launch/local_pool.py), and so does `meshcut.jit` when given only axis sizes.
 The worker first sends `Listening`. After that it answers each request with one `Returned` or one `Raised`.
 """
 
@@ -20,7 +21,7 @@ from meshcut.runtime.worker.device import fault_of, open_device
 
 
 class LoadBundle(Message, frozen=True):
-    """Tells a worker to load the bundle that is in the program file, and to connect to the others as `rank`."""
+    """Tells a worker to load the bundle at `ChildSetup.program_path`, and to connect to the others as `rank`."""
 
     generation: int
     rank: int
@@ -47,6 +48,7 @@ class Returned(Message, frozen=True):
     blocks: tuple[bytes, ...] = ()
     sent_bytes: int = 0
     process_bytes: int = 0
+    """The worker's peak resident memory so far."""
 
 
 class Raised(Message, frozen=True):

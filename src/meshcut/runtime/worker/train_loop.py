@@ -5,7 +5,8 @@ A worker loads the program once. Then, for each generation that its agent has it
     connect to the other workers -> restore the latest commit, or run `init` -> step, step, save, step, ...
 
 Its lease says up to which step it may run, and after which steps it must save. A generation ends only by an abort,
-after which the worker waits for the next one, perhaps with another rank. The process ends when its agent hangs up.
+after which the worker waits for the next one, perhaps with another rank. If its device cannot survive an abort, it
+asks to be replaced instead. The process ends when its agent hangs up.
 """
 
 import contextlib
@@ -79,13 +80,13 @@ class Worker:
                 pass
             except IdleMemoryTooLarge as error:
                 self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
-                self._agent_link.wait(lambda: None)
+                self._agent_link.wait(lambda: None)  # This never returns.
             except Exception as error:
                 self._agent_link.apply(m.Failed(generation, self._diagnose(generation, join.rank, error)))
             self._state = []
             if not self._device.survives_abort:
                 self._agent_link.tell(m.NeedsRestart())
-                self._agent_link.wait(lambda: None)
+                self._agent_link.wait(lambda: None)  # This never returns.
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
@@ -106,7 +107,7 @@ class Worker:
             else:
                 self._initialise(generation, rank)
         nans = NanCounter(self._schema, rank, self._device)
-        nans.changes(self._state)  # NaNs that the state starts with are not gained.
+        nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         step, saved = start.step, False
         while True:
             with span("wait", step + 1):
@@ -128,6 +129,7 @@ class Worker:
         def turn() -> Literal["save", "step"] | None:
             now = time.monotonic()
             if lease.current and step in lease.current.saves and not saved:
+                # Asking for step 0 checks only that the lease is current.
                 return "save" if lease.allows(now, generation, 0) and not self._snapshot.in_use else None
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
 
@@ -220,11 +222,11 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
         os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
         agent_link.device = device = open_device(setup)
-        agent_link.next_request()
+        agent_link.next_request()  # The first is a Load, which says that the program file is ready.
         program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
         worker = Worker(agent_link, setup, device, program)
     except MeshcutError as error:
         agent_link.tell(m.CannotLoad(str(error), error.exit_code))
-        agent_link.wait(lambda: None)
+        agent_link.wait(lambda: None)  # This never returns.
     else:
         worker.serve()

@@ -29,6 +29,7 @@ class Estimates:
 
     def is_slow(self, instruction: Instruction | None) -> bool:
         """Returns whether an instruction is a synchronous reshard that crosses between machines."""
+        # AsyncStart is a subclass of Reshard, and is overlapped already.
         if type(instruction) is not Reshard or instruction.is_local:
             return False
         inside = self.target.inside_sub_axes(self.mesh)

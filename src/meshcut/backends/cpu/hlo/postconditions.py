@@ -1,5 +1,6 @@
-"""Checks that the rewrites on which a promise rests have done their work.
+"""Checks that the StableHLO rewrites on which results, memory bounds or the order of calls depend have been made.
 
+A rewrite whose pattern stops matching, as after an upgrade of JAX, would otherwise do nothing in silence.
 The checks look at the module afresh and do not reuse the rewrites' patterns. Rewrites that only save time (`copies`)
 have no postcondition; tests/backends/test_cpu_rewrites.py checks that they still match.
 """

@@ -82,20 +82,24 @@ class Child:
         """Moves to another state, which restarts the hang timeout."""
         self.state, self.presumed_alive_at, self.stuck_s = state, now, 0.0
 
-    def heartbeat(self, now: float, beat: Heartbeat) -> None:
+    def heartbeat(self, now: float, heartbeat: Heartbeat) -> None:
         """Takes a heartbeat.
 
         A changed counter proves that the compute thread ran at some time after the previous one.
         """
-        self.stuck_s, self.saver_hung_s, self.disk_call_s = beat.stuck_s, beat.saver_hung_s, beat.disk_call_s
-        if beat.progress_counter != self.progress_counter:
+        self.stuck_s, self.saver_hung_s, self.disk_call_s = (
+            heartbeat.stuck_s,
+            heartbeat.saver_hung_s,
+            heartbeat.disk_call_s,
+        )
+        if heartbeat.progress_counter != self.progress_counter:
             self.progress_counter, self.presumed_alive_at, self.confirmed_alive_at = (
-                beat.progress_counter,
+                heartbeat.progress_counter,
                 now,
                 max(self.confirmed_alive_at, self.heartbeat_at),
             )
-        self.heard_at, self.heartbeat_at = now, beat.sent_at
-        self.all_confirmed_at = beat.sent_at - max(beat.link_silence_s, beat.saver_silence_s)
+        self.heard_at, self.heartbeat_at = now, heartbeat.sent_at
+        self.all_confirmed_at = heartbeat.sent_at - max(heartbeat.link_silence_s, heartbeat.saver_silence_s)
 
     def finish(self, now: float, step: int) -> None:
         """Notes that the worker has finished a step."""

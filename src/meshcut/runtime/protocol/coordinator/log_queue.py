@@ -8,7 +8,10 @@ RETRY_AFTER_S = 0.5
 
 
 class LogWriteQueue:
-    """A first-in, first-out queue of requests to the log, of which at most one is in flight."""
+    """A first-in, first-out queue of requests to the log, of which at most one is in flight.
+
+    It does no I/O. To issue a request, it appends it to `effects`, which the coordinator's service carries out.
+    """
 
     def __init__(self, effects: list[Effect]) -> None:
         self._effects = effects
@@ -32,7 +35,7 @@ class LogWriteQueue:
         self._queue.append(request)
 
     def answered(self) -> None:
-        """Notes that the request in flight has been accepted or fenced."""
+        """Notes that the request in flight has been accepted, or refused because a later generation has begun."""
         if self._queue:
             self._queue.popleft()
         self._in_flight, self._failing_since = False, None
@@ -47,7 +50,11 @@ class LogWriteQueue:
         return now - self._failing_since
 
     def give_up(self) -> None:
-        """Drops all requests. The answer to one that is in flight will still arrive."""
+        """Drops all requests, when the coordinator steps down.
+
+        The answer to one that is in flight will still arrive. Ask nothing more until the queue is `idle`, or that
+        answer would be taken for the new request's.
+        """
         self._queue.clear()
         self._failing_since = None
 
