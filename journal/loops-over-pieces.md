@@ -56,6 +56,8 @@ of 93.5. Under 32 GB there is no room for unreduced accumulators, and it hardly 
 - **The fuzzer found wrong answers in its first few hundred cases.** `ragged_dot` works out its groups from the device's number, which we had
   replaced by the trip's. Forbidding `start` was not enough. Now the device's number is a separate traced argument, and a rule that reads it is
   not cut. Scatter-add only needs to know who counts the old table, and asks `is_first`.
+- **The fuzzer also found a compile that never ended.** The analysis followed each array through a barrier by itself, but a barrier that no cut
+  reached was kept in one piece. It could then both feed a loop and wait for it. Such barriers and scans are now taken apart too.
 - **Refusing empty arrays looked harmless.** `associative_scan` makes empty slices, so the state-space example took 5 passes and 2.7 times the
   arithmetic. It now takes one pass.
 - **Weights that a scan shares had a gradient for each iteration,** because their sums closed inside the scan. Two microbatches gave the LSTM 1.89

@@ -169,6 +169,15 @@ def test_the_gradient_of_weights_that_a_scan_shares_is_held_once():
     assert_unchanged(split, function, arguments)
 
 
+def test_a_barrier_that_no_cut_reaches_may_both_feed_a_loop_and_wait_for_it():
+    def function(w, x):
+        before, after = jax.lax.optimization_barrier((w, x.sum()))
+        return (x @ before).max() + after
+
+    arguments = draw(4, 4), draw(8, 4)
+    assert_unchanged(with_microbatches(as_written(function, *arguments), 2), function, arguments)
+
+
 def test_a_rule_that_finds_its_block_from_the_device_number_is_not_cut():
     def function(sizes, x, experts):
         return jax.lax.ragged_dot(x, experts, sizes) + experts.sum((0, 1))

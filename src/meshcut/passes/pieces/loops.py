@@ -48,6 +48,9 @@ def write_loops(split: Split) -> None:
         last = split.sites.producers[closed[-1]]
         added[last.outermost] += _write_loop(split, level, last.op.source, wholes)
     replaced = {site.outermost for site in split.piecewise}
+    # Even a scan or barrier with nothing cut must be taken apart if a loop lies between the uses of its results.
+    opened = {site.outermost for site in split.sites.all if site.is_link}
+    replaced |= {op for op in opened if len({split.needed_at[result] for result in op.results}) > 1}
     for op in filter(replaced.__contains__, region.ops):
         added[op] += _write_uncut_results(split, op, wholes)
     region.ops = [each for op in region.ops for each in (added[op] if op in replaced else [op])]
@@ -232,13 +235,17 @@ class _Writer:
 
 
 def _in_dependency_order(ops: list[Op]) -> list[Op]:
-    """Keeps the order, except that an operation moves ahead of the first one that needs it."""
+    """Keeps the order, except that an operation moves ahead of the first one that needs it.
+
+    It ends even if there is a cycle, which the verifier then reports.
+    """
     producers = Region([], ops, []).producers()
     ordered: dict[Op, None] = {}
-    waiting = ops[::-1]
+    waiting, visited = ops[::-1], set[Op]()
     while waiting:
         needs = (producers[value] for value in reversed(waiting[-1].operands) if value in producers)
-        if missing := [op for op in needs if op not in ordered]:
+        if waiting[-1] not in visited and (missing := [op for op in needs if op not in ordered]):
+            visited.add(waiting[-1])
             waiting += missing
         else:
             ordered[waiting.pop()] = None
