@@ -13,11 +13,13 @@ from tests.fuzz.cases import draw_case, precision
 from tests.fuzz.checks import NoReference, NothingToRewrite, check
 from tests.fuzz.draws import GENERATORS
 
+FEATURED = ("",) * 8 + ("training_step", "training_step", "unrolled_training", "unrolled_loop")
+"""Some programs to rewrite start with these generators, since few others have activations or repeated layers."""
+
 cases = strategies.randoms(use_true_random=False).map(draw_case)
 cases_to_rewrite = strategies.randoms(use_true_random=False).map(
-    lambda source: draw_case(source, GENERATORS["training_step"] if source.randint(0, 5) == 5 else None)
+    lambda source: draw_case(source, GENERATORS.get(source.choice(FEATURED)))
 )
-"""One in six is a training step, since few random programs have activations to recompute."""
 
 
 @dataclass

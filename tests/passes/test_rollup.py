@@ -82,6 +82,12 @@ def test_the_forward_scan_feeds_the_backward_one_and_the_optimizer_follows_the_l
     assert_unchanged(variant, step, arguments)
 
 
+def test_a_norm_that_visits_the_layers_in_order_is_not_carried_through_a_loop():
+    """A carried total could need an all-reduce in every trip."""
+    variant = rolled(as_written(training(plain), weights(9), X))
+    assert [scan.num_carry for scan in scans(variant)] == [1, 1, 0, 0]
+
+
 def test_only_the_activations_of_rolled_layers_are_recomputed():
     step, arguments = training(plain), (weights(), X)
     variant = rolled(as_written(step, *arguments))

@@ -93,6 +93,8 @@ class Matching:
         """Stops the matching at a running total, such as a gradient's norm, which has its own order of layers."""
         pairs = zip(self._region.ops[position].operands, self._region.ops[other].operands, strict=True)
         return all(
-            value.rank or value.constant is not None or successor in (value, self.values.successors.get(value))
+            value.rank
+            or successor in (value, self.values.successors.get(value))
+            or (value.constant is not None and successor.constant is not None)
             for value, successor in pairs
         )
