@@ -19,7 +19,7 @@ RADIUS = 8
 def representatives(problem: Problem) -> list[int]:
     """Returns, for each node, the first node of its kind."""
     if len(problem.nodes) <= SOLVED_SEPARATELY_UP_TO:
-        return list(range(len(problem.nodes)))
+        return _with_stacked_leaves_merged(problem)
     # Each entry is (the node's own port, the neighbour's port, the neighbour).
     neighbours: list[list[tuple[int, int, int]]] = [[] for _ in problem.nodes]
     for edge in problem.edges:
@@ -34,6 +34,21 @@ def representatives(problem: Problem) -> list[int]:
             for own, around in zip(first, neighbours, strict=True)
         )
     return first
+
+
+def _with_stacked_leaves_merged(problem: Problem) -> list[int]:
+    """Merges only the arguments and results that are rows of the same stacks, and are used for nothing else."""
+    neighbours: list[set[tuple[int, bool]]] = [set() for _ in problem.nodes]
+    for edge in problem.edges:
+        neighbours[edge.producer].add((edge.consumer, True))
+        neighbours[edge.consumer].add((edge.producer, False))
+    stacks = {index for index, node in enumerate(problem.nodes) if node.op and node.op.name in ("stack", "unstack")}
+    return _first_with_same(
+        (_signature(node), frozenset(around))
+        if not node.op and around and all(other in stacks for other, _ in around)
+        else index
+        for index, (node, around) in enumerate(zip(problem.nodes, neighbours, strict=True))
+    )
 
 
 def _signature(node: Node) -> Hashable:
