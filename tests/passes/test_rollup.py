@@ -119,6 +119,16 @@ def test_layers_are_cut_where_the_fewest_bytes_cross_even_if_the_code_starts_els
     assert_unchanged(variant, step, arguments)
 
 
+def test_a_small_table_that_every_layer_computes_is_computed_once():
+    def block(x, w):
+        return layer(x, w) * jnp.cos(jnp.arange(WIDTH) / 8)
+
+    step, arguments = training(lambda params, x: plain(params, x, block)), (weights(), draw(2048, WIDTH))
+    variant = rolled(as_written(step, *arguments))
+    assert [op.name for op in variant.graph.ops].count("cos") == count(variant, "cos") == 1
+    assert_unchanged(variant, step, arguments)
+
+
 def with_constants_and_keys(params, x):
     keys = jax.random.split(jax.random.key(0), len(params))
     for index in range(len(params)):

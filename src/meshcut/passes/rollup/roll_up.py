@@ -21,6 +21,7 @@ from meshcut.ir import Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry, Const, Input, Output
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.recompute import describe_lines
+from meshcut.passes.rollup.invariants import are_equal_constants, merge_invariant_columns
 from meshcut.passes.rollup.kinds import kind_of
 from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
 from meshcut.passes.rollup.unstacked import bypass_restacking, sum_whole_stacks
@@ -48,10 +49,14 @@ class RollUp(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         region = self._region_in(graph)
         stacks = _Stacks()
-        scans = [_ScanBuilder(region.ops, loop, stacks) for loop in self.loops]
+        invariant = merge_invariant_columns(region, [column for loop in self.loops for column in loop.columns])
+        loops = [(loop, [column for column in loop.columns if column not in invariant]) for loop in self.loops]
+        scans = [
+            _ScanBuilder(region.ops, RolledLoop(tuple(kept), loop.reverse), stacks) for loop, kept in loops if kept
+        ]
         for scan in scans:
             scan.build_body()
-        rolled = {position for loop in self.loops for column in loop.columns for position in column}
+        rolled = {position for _, kept in loops for column in kept for position in column}
         places = {position: op for position, op in enumerate(region.ops) if position not in rolled}
         used = {operand for op in (*places.values(), *stacks.ops) for operand in op.operands}
         used.update(region.results, *(scan.single_operands for scan in scans))
@@ -181,7 +186,7 @@ class _ScanBuilder:
     def _operand(self, series: Series, user: Op) -> Value:
         if series in self.inner:
             return self.inner[series]
-        if _are_equal_constants(series):
+        if are_equal_constants(series):
             return series[0]
         route, param = self.trips.route(series), Value(series[0].type)
         _require(route is not None)
@@ -191,15 +196,6 @@ class _ScanBuilder:
             self.inputs.append(Input(self.stacks.of(self._flipped(series), user), param))
         self.inner[series] = param
         return param
-
-
-def _are_equal_constants(series: Series) -> bool:
-    if any(value.constant is None for value in series):
-        return False
-    arrays = list({id(value.constant): value.constant for value in series}.values())
-    if len(arrays) > 1 and series[0].type.is_key:
-        return False
-    return all(array.tobytes() == arrays[0].tobytes() for array in arrays[1:])
 
 
 def _in_dependency_order(ops: list[Op], on_demand: list[Op], region: Region) -> list[Op]:
