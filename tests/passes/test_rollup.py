@@ -9,7 +9,7 @@ import optax
 import pytest
 from jax.sharding import PartitionSpec as P
 
-from meshcut.compiler import Options
+from meshcut.compiler import Options, compile_function
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals import rollup, starting_point
 from meshcut.compiler.variant import Variant
@@ -281,6 +281,23 @@ def test_the_less_memory_there_is_the_less_is_stacked():
 
 
 @pytest.mark.usefixtures("any_size")
+def test_a_function_that_fits_only_unrolled_is_not_refused(monkeypatch):
+    for limit in ("MOST_MEMORY", "NEGLIGIBLE_S"):
+        monkeypatch.setattr(rollup, limit, 100)
+
+    def compiled(**options):
+        def decay(leaves):
+            return [jnp.tanh(leaf) * 0.9 + jnp.sin(leaf) * leaf for leaf in leaves]
+
+        leaves = [jax.ShapeDtypeStruct((1024, 1024), jnp.float32)] * 16
+        return compile_function(decay, [leaves], {"x": 1}, options=Options(cache=False, **options)).bundle
+
+    unrolled, rolled = compiled(as_written=True), compiled()
+    assert rolled.peak_bytes > unrolled.peak_bytes + (1 << 20)
+    assert not compiled(memory=unrolled.peak_bytes + (1 << 20)).rewrites
+
+
+@pytest.mark.usefixtures("any_size")
 def test_leaves_with_different_annotations_are_not_stacked_together():
     def decay(leaves):
         return [jnp.tanh(leaf) * 0.9 + jnp.sin(leaf) * leaf for leaf in leaves]
@@ -289,6 +306,7 @@ def test_leaves_with_different_annotations_are_not_stacked_together():
     function = trace_function(decay, [leaves], MESH, [specs], specs)
     variant = starting_point(Variant.as_written(function, Mesh.of(MESH), SLOW_DEVICES, QUICK), Options())
     assert [scan.length for scan in scans(variant)] == [8]
+    assert len(variant.solutions.solver.nodes) < len(variant.problem.nodes) - 16, "a stack's leaves are one choice"
     assert traffic(variant.candidate(None).lower().program, SLOW_DEVICES).sent_bytes == 0
     assert_unchanged(variant, decay, [leaves])
 

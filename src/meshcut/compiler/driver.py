@@ -25,6 +25,7 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import main_name
 from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.proposals.rollup import may_fit_unrolled
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
@@ -126,6 +127,9 @@ def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
         as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target, memo=memo)
         root = with_inner_axis(starting_point(as_written, options, cap_bytes))
         built = search(root, builder, cap_bytes)
+        if cap_bytes is not None and may_fit_unrolled(root, built.bundle.peak_bytes, cap_bytes):
+            unrolled = search(with_inner_axis(starting_point(as_written, options, may_roll=False)), builder, cap_bytes)
+            built = min(built, unrolled, key=lambda each: each.bundle.peak_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
         raise refusal(built, cap_bytes)
     return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)

@@ -6,7 +6,7 @@ The planner only estimates memory, and only a built executable proves that a pla
 2. builds it, which gives its true peak, and
 3. scales the budget by how far out the estimate was.
 
-Most jobs need one round. This is the only place where the compiler tries anything again.
+Most jobs need one round. The driver starts a second search only if rolling layers up may have caused a refusal.
 """
 
 import logging

@@ -23,9 +23,11 @@ NOTABLE_SLOWDOWN = 1.05
 """A variant that fits, but only by being this much slower than it could be, may do better with a memory saver."""
 
 
-def starting_point(as_written: Variant, options: Options, cap_bytes: int | None = None) -> Variant:
+def starting_point(
+    as_written: Variant, options: Options, cap_bytes: int | None = None, may_roll: bool = True
+) -> Variant:
     """Returns the variant from which the search starts: with its layers rolled up, and the rewrites the user forces."""
-    start = as_written if options.as_written else rolled_up(as_written, cap_bytes)
+    start = rolled_up(as_written, cap_bytes) if may_roll and not options.as_written else as_written
     if options.microbatches is not None:
         start = with_microbatches(start, options.microbatches)
     return start.frozen() if options.as_written else start

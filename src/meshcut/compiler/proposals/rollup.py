@@ -58,6 +58,14 @@ def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = Fals
         variant = rolled
 
 
+def may_fit_unrolled(root: Variant, peak_bytes: int, cap_bytes: int) -> bool:
+    """Returns whether a plan from a rolled-up `root` misses the cap by no more than its stacked copies take."""
+    if not any(isinstance(each, RollUp) for each in root.rewrites):
+        return False
+    added_bytes = _copies_in(root.graph).held_bytes - _copies_in(root.function.graph).held_bytes
+    return 0 < peak_bytes - cap_bytes <= _device_share(root) * added_bytes
+
+
 def _alternatives(variant: Variant) -> Iterator[Variant]:
     """Yields ways to roll up one more family of layers."""
     graph, copies = variant.graph, _copies_in(variant.graph)
