@@ -3,6 +3,7 @@
 import functools
 import os
 import sys
+from types import SimpleNamespace
 
 import jax
 import jax.numpy as jnp
@@ -13,6 +14,7 @@ from jax.sharding import AxisType, Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.api.jitting.devices import target_of
 
 RNG = np.random.default_rng(0)
 SPLIT_EVERYTHING = meshcut.Target(flops_per_s=1e4)
@@ -249,6 +251,20 @@ def test_an_index_out_of_range_is_clamped_in_a_slice_of_a_slice():
         return jax.lax.dynamic_slice(jax.lax.dynamic_slice(x, (outer,), (4,)), (inner,), (2,))
 
     np.testing.assert_array_equal(meshcut.jit(function, MESH)(np.arange(16), 1, 9), [3, 4])
+
+
+@pytest.mark.parametrize(
+    ("platform", "kind", "name"),
+    [("gpu", "NVIDIA A100-PCIE-40GB", "a100"), ("gpu", "NVIDIA H200", "h100"), ("tpu", "TPU v4", "tpu-v4")],
+)
+def test_an_accelerator_gets_its_own_plan_and_lowering_under_the_cap_of_its_pool(platform, kind, name):
+    stats = {"bytes_limit": (30 << 30) + 12345}
+    target = target_of(SimpleNamespace(platform=platform, device_kind=kind, memory_stats=lambda: stats))
+    assert target.accelerator.name == name
+    params, x = {name: put(leaf, "data") for name, leaf in make_params().items()}, put(floats(8, 16), "data")
+    train = meshcut.jit(step, MESH, target=target)
+    assert train.plan(params, x).compiled.cap_bytes == 30 << 30
+    assert_close(train(params, x), step(params, x))
 
 
 def test_a_saved_plan_is_replayed(tmp_path):

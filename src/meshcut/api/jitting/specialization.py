@@ -19,6 +19,7 @@ import meshcut
 from meshcut import jax_compat
 from meshcut.api.jitting import boundary
 from meshcut.api.jitting.calls import Call, Parameters
+from meshcut.api.jitting.devices import target_of
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded, platform_of
 from meshcut.compiler import compile_for_jax_arrays
@@ -53,7 +54,7 @@ class Specialization:
         self.mesh, self._name = mesh, definition.name
         self.is_agreed = False
         """Whether all the processes of the mesh are known to have the same plan."""
-        self._options = compiler_options(definition.options)
+        self._options = compiler_options({"target": target_of(mesh.local_devices[0]), **definition.options})
         self._xla_options = definition.xla_options
         shapes = jax.tree.map(shape_of, call.arguments)
         in_shardings = call.shardings_of_arguments(definition.in_shardings)

@@ -1,0 +1,24 @@
+"""Describes the devices of a caller's mesh as a `Target`, for when the caller names none."""
+
+from dataclasses import replace
+from typing import Any
+
+from meshcut.hardware import TARGETS, target_for_device_kind
+from meshcut.target import Target
+
+NEAREST = {"gpu": "h100", "tpu": "tpu-v6e"}
+"""For each platform, the target whose rates are assumed for a device that has none. They only affect the speed."""
+POOL_UNIT_BYTES = 256 << 20
+"""The pool's size is rounded down to this, because like devices in two processes must give the same target."""
+
+
+def target_of(device: Any) -> Target | None:
+    """Returns the target for a local `jax.Device`, or None for a CPU. Its memory is the pool that JAX has made."""
+    if device.platform not in NEAREST:
+        return None
+    target = target_for_device_kind(device.device_kind) or TARGETS[NEAREST[device.platform]]
+    assert target.accelerator
+    pool_bytes = (device.memory_stats() or {}).get("bytes_limit", 0) // POOL_UNIT_BYTES * POOL_UNIT_BYTES
+    if not pool_bytes:  # Some of JAX's allocators have no pool.
+        return target
+    return replace(target, accelerator=replace(target.accelerator, memory_bytes=pool_bytes, reserved_bytes=0))
