@@ -246,11 +246,12 @@ def test_under_a_transformation_it_is_part_of_the_outer_function():
         assert_close(inner(w, x), np.sin(x @ w).sum())
 
 
-def test_an_index_out_of_range_is_clamped_in_a_slice_of_a_slice():
+@pytest.mark.parametrize("target", ["cpu", "h100"])
+def test_an_index_out_of_range_is_clamped_in_a_slice_of_a_slice(target):
     def function(x, outer, inner):
         return jax.lax.dynamic_slice(jax.lax.dynamic_slice(x, (outer,), (4,)), (inner,), (2,))
 
-    np.testing.assert_array_equal(meshcut.jit(function, MESH)(np.arange(16), 1, 9), [3, 4])
+    np.testing.assert_array_equal(meshcut.jit(function, MESH, target=target)(np.arange(16), 1, 9), [3, 4])
 
 
 @pytest.mark.parametrize(

@@ -28,6 +28,9 @@ from meshcut.jax_compat import KEEPS_NANS
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
+XLA_OPTIONS: dict[str, dict[str, Any]] = {"cpu": KEEPS_NANS, "cuda": {"xla_gpu_enable_latency_hiding_scheduler": True}}
+"""The options that a plan counts on. Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to."""
+
 
 @dataclass(frozen=True)
 class CallingConvention:
@@ -83,9 +86,9 @@ class InProcessBackend:
             keep_unused=True,
         )
         lowered = jitted.lower(*convention.arguments)
-        keep_apart = lowering.keep_slices_apart if platform_name == "cpu" else lowering.keep_nested_slices_apart
+        keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         keep_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
-        compiled = lowered.compile({**(KEEPS_NANS if platform_name == "cpu" else {}), **self.compiler_options})
+        compiled = lowered.compile({**XLA_OPTIONS.get(platform_name, {}), **self.compiler_options})
         code = str(len(self.loaded)).encode()
         self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
