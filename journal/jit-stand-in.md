@@ -57,3 +57,5 @@ error, so that the others do not wait for a timeout.
 The fuzzer's `stand_in` mode shuffles the devices, donates some arguments, starts others in shardings of their own, and calls twice.
 The first 400 programs all passed. We had expected trouble with typed keys in the dispatcher's shortcut, and with meshes whose axes
 are explicit, and met neither.
+
+On a mesh of described H100s, and of TPU v4 chips, a test compiles it with those compilers and caps it at half of what it would take.

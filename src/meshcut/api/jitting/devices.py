@@ -3,6 +3,8 @@
 from dataclasses import replace
 from typing import Any
 
+import jax
+
 from meshcut.hardware import TARGETS, target_for_device_kind
 from meshcut.target import Target
 
@@ -13,12 +15,19 @@ POOL_UNIT_BYTES = 256 << 20
 
 
 def target_of(device: Any) -> Target | None:
-    """Returns the target for a local `jax.Device`, or None for a CPU. Its memory is the pool that JAX has made."""
+    """Returns the target for a `jax.Device`, or None for a CPU. Its memory is the pool that JAX has made."""
     if device.platform not in NEAREST:
         return None
     target = target_for_device_kind(device.device_kind) or TARGETS[NEAREST[device.platform]]
     assert target.accelerator
-    pool_bytes = (device.memory_stats() or {}).get("bytes_limit", 0) // POOL_UNIT_BYTES * POOL_UNIT_BYTES
-    if not pool_bytes:  # Some of JAX's allocators have no pool.
+    if not (pool_bytes := _pool_bytes(device) // POOL_UNIT_BYTES * POOL_UNIT_BYTES):
         return target
     return replace(target, accelerator=replace(target.accelerator, memory_bytes=pool_bytes, reserved_bytes=0))
+
+
+def _pool_bytes(device: Any) -> int:
+    """Returns 0 if the allocator has no pool, or if the device is only described, as for compiling ahead of time."""
+    try:
+        return int((device.memory_stats() or {}).get("bytes_limit", 0))
+    except jax.errors.JaxRuntimeError:
+        return 0

@@ -54,7 +54,8 @@ class Specialization:
         self.mesh, self._name = mesh, definition.name
         self.is_agreed = False
         """Whether all the processes of the mesh are known to have the same plan."""
-        self._options = compiler_options({"target": target_of(mesh.local_devices[0]), **definition.options})
+        device = [*mesh.local_devices, *mesh.devices.flat][0]
+        self._options = compiler_options({"target": target_of(device), **definition.options})
         self._xla_options = definition.xla_options
         shapes = jax.tree.map(shape_of, call.arguments)
         in_shardings = call.shardings_of_arguments(definition.in_shardings)
