@@ -223,6 +223,18 @@ class Target:
             stride *= length
         return axes
 
+    def stage_sub_axes(self, mesh: Mesh, stages: int) -> SubAxes:
+        """Returns the sub-axes that tell pipeline stages apart, or none if the stages do not divide the mesh.
+
+        Sub-axes between machines come first, because stages exist to keep the weights off the slow links.
+        """
+        chosen: SubAxes = ()
+        inside = self.inside_sub_axes(mesh)
+        for sub_axis in sorted(mesh.sub_axes, key=lambda sub_axis: sub_axis in inside):
+            if stages % (num_shards(chosen) * sub_axis.size) == 0:
+                chosen += (sub_axis,)
+        return chosen if num_shards(chosen) == stages else ()
+
     def placement(self, mesh: Mesh) -> list[int]:
         """Returns all devices, ordered so that those which should share a machine are adjacent."""
         inside = self.inside_sub_axes(mesh)

@@ -8,7 +8,7 @@ from unittest import mock
 from jax import lax
 
 from meshcut.backends.blocks import poisonous
-from meshcut.ir import ArrayType, Region
+from meshcut.ir import ArrayType, Region, Scan
 from meshcut.ir.keys import from_stored, stored_type
 from meshcut.ir.printer import fingerprint
 from meshcut.passes import (
@@ -18,6 +18,7 @@ from meshcut.passes import (
     Microbatch,
     Pass,
     PassDoesNotApply,
+    PipelineStages,
     RematerializeScans,
     RematerializeSegments,
     RollUp,
@@ -32,6 +33,7 @@ from meshcut.passes.rollup import find_tables
 MOST_REWRITES = 3
 MOST_DRAWS = 24
 MOST_TRIPS = 7
+MOST_STAGES = 4
 
 
 def rewrite_at_random(graph: Region, rng: random.Random) -> tuple[Region, list[Pass]]:
@@ -79,13 +81,22 @@ def _loop(graph: Region, rng: random.Random) -> Pass | None:
     return LoopOverPieces(tuple(Temporary(*place, _trips(rng, size)) for *place, size in chosen)) if chosen else None
 
 
-def _microbatch(graph: Region, rng: random.Random) -> Pass | None:
+def _microbatch(graph: Region, rng: random.Random) -> Microbatch | None:
     sizes = {(index, dim): size for index, param in enumerate(graph.params) for dim, size in enumerate(param.shape)}
     if not (possible := [place for place, size in sizes.items() if size > 1]):
         return None
     first = rng.choice(possible)
     others = [place for place in possible if place != first and sizes[place] == sizes[first] and rng.random() < 0.5]
     return Microbatch(_trips(rng, sizes[first]), (first, *others))
+
+
+def _stages(graph: Region, rng: random.Random) -> Pass | None:
+    longest = max((op.length for op in graph.walk() if isinstance(op, Scan)), default=0)
+    if longest < 2 or not (split := _microbatch(graph, rng)):
+        return None
+    stages = rng.randint(2, min(longest, MOST_STAGES))
+    laps = rng.randint(1, longest // stages)
+    return PipelineStages(stages, laps, split.count if laps == 1 else stages * rng.randint(1, 2), split.batch)
 
 
 def _remat_scans(graph: Region, rng: random.Random) -> Pass | None:
@@ -115,5 +126,5 @@ def _merge_row_slices(graph: Region, rng: random.Random) -> Pass | None:
     return MergeRowSlices() if MergeRowSlices.applies_to(graph) else None
 
 
-DRAWERS = (_loop, _microbatch, _roll_up, _merge_row_slices, *[_remat_scans, _remat_segments, _keep] * 2)
+DRAWERS = (_loop, _microbatch, _roll_up, _merge_row_slices, *[_remat_scans, _remat_segments, _keep, _stages] * 2)
 """Each draws one kind of rewrite for a graph, or returns None. Those that seldom apply are listed twice."""

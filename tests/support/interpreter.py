@@ -1,11 +1,15 @@
 """Runs a graph with plain JAX on one device, with no planner, partitioner or backend in between."""
 
+from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import jax.numpy as jnp
 from jax import lax
 
 from meshcut.ir import Cond, Identity, Op, Region, Scan, While
+from meshcut.rules.context import COMBINE
+from meshcut.sharding import ReduceOp
 
 
 def interpret(region: Region, *arguments: Any) -> list[Any]:
@@ -41,5 +45,28 @@ def _apply(op: Op, operands: list[Any]) -> list[Any]:
             return lax.switch(operands[0], [lambda r=region: interpret(r, *operands[1:]) for region in op.regions])
         case Identity():
             return operands
+        case Op(name="per_stage"):
+            params = dict(op.params)
+            name, dims = params.pop("per_stage")
+            inner, stages = replace(op, name=name, params=params), range(op.results[0].shape[0])
+            made = [_apply(inner, list(map(partial(_of_stage, stage), operands, dims))) for stage in stages]
+            return [jnp.stack(results) for results in zip(*made, strict=True)]
+        case Op(name="read_row"):
+            return [jnp.stack([stack[row] for stack, row in zip(*operands, strict=True)])]
+        case Op(name="update_row"):
+            return [jnp.stack([_updated(*each, op.params["reduce_op"]) for each in zip(*operands, strict=True)])]
+        case Op(name="hop"):
+            return [jnp.concatenate([operands[0][-op.params["step"] :], operands[0][: -op.params["step"]]])]
+        case Op(name="first_stage"):
+            return [jnp.broadcast_to(operands[0][:1], op.results[0].shape)]
     results = op.primitive.bind(*operands, **op.primitive.get_bind_params(op.params))
     return results if op.primitive.multiple_results else [results]
+
+
+def _of_stage(stage: int, array: Any, dim: int | None) -> Any:
+    return array if dim is None else lax.index_in_dim(array, stage, dim, keepdims=False)
+
+
+def _updated(stack: Any, row: Any, is_wanted: Any, new: Any, reduce_op: ReduceOp | None) -> Any:
+    new = COMBINE[reduce_op](stack[row], new.astype(stack.dtype)) if reduce_op else new
+    return lax.select(is_wanted, lax.dynamic_update_index_in_dim(stack, new, row, 0), stack)

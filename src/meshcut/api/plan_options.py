@@ -28,6 +28,8 @@ class PlanOptions(TypedDict, total=False):
     """Whether to forbid recomputation and every other rewrite. A step that does not fit without them is refused."""
     microbatches: int | None
     """Runs the batch as this many microbatches, with the same result. By default they are a last resort for memory."""
+    stages: int | None
+    """Runs the layers as a pipeline of this many stages, with the same result. `microbatches` may go with it."""
     engine: str | None
     """Which backend runs the program: "native", which is the default on CPUs, or "jax"."""
     ignore_constraints: bool
@@ -63,6 +65,7 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
         "target": _target(given),
         "as_written": given.get("as_written", False),
         "microbatches": given.get("microbatches"),
+        "stages": given.get("stages"),
         "ignore_constraints": given.get("ignore_constraints", False),
         "replay": given.get("replay"),
     }

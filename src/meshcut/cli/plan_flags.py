@@ -44,6 +44,7 @@ class PlanFlags:
     microbatches: Annotated[
         int | None, _flag("--microbatches", "Run the batch as this many microbatches, with the same result.")
     ] = None
+    stages: Annotated[int | None, _flag("--stages", "Run the layers as a pipeline of this many stages.")] = None
     engine: Annotated[str | None, _flag("--engine", "native, which is the default on CPUs, or jax.")] = None
     ignore_constraints: Annotated[
         bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
@@ -90,6 +91,7 @@ class PlanFlags:
             target=read_target(self.links, find_target(self.target or "cpu")) if self.links else self.target,
             as_written=self.as_written,
             microbatches=self.microbatches,
+            stages=self.stages,
             engine=self.engine,
             ignore_constraints=self.ignore_constraints,
             replay=read_file(self.replay, "--plan"),

@@ -7,7 +7,7 @@ from functools import cached_property
 from meshcut.compiler.planned_function import Candidate
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region
-from meshcut.passes import AddReshardPoints, Rewrite, run_passes
+from meshcut.passes import AddReshardPoints, PassDoesNotApply, PipelineStages, Rewrite, run_passes
 from meshcut.planner import Boundary, Problem
 from meshcut.planner.buffers import liveness_of, snapshot_of
 from meshcut.planner.memo import Memo
@@ -35,6 +35,8 @@ class Variant:
     """Whether the search may try further rewrites."""
     may_microbatch: bool = True
     """Whether microbatches may be among them."""
+    pipeline: PipelineStages | None = None
+    """A last rewrite that `graph` lacks. It follows any others that the search adds, so they see plain layers."""
     memo: Memo | None = None
     """Where the solver remembers its results."""
     parent: "Variant | None" = None
@@ -61,13 +63,28 @@ class Variant:
         """Returns the same variant, with microbatches forbidden."""
         return replace(self, may_microbatch=False, _children={})
 
+    def pipelined(self, pipeline: PipelineStages) -> "Variant":
+        """Returns the same variant, in pipeline stages. These make their own microbatches."""
+        return replace(self, pipeline=pipeline, may_microbatch=False, _children={})
+
     def then(self, rewrite: Rewrite) -> "Variant":
-        """Returns the variant that results from one more rewrite."""
+        """Returns the variant that results from one more rewrite, or this one if that would spoil its pipeline."""
         if rewrite not in self._children:
             graph = run_passes(self.graph, [rewrite])
             rewrites = (*self.rewrites, rewrite)
             self._children[rewrite] = replace(self, graph=graph, rewrites=rewrites, parent=self, _children={})
+            if self.pipeline and self._children[rewrite].objection:
+                self._children[rewrite] = self
         return self._children[rewrite]
+
+    @cached_property
+    def objection(self) -> PassDoesNotApply | None:
+        """The reason why `pipeline` does not apply to `graph`, if there is one."""
+        try:
+            _ = self.problem
+        except PassDoesNotApply as error:
+            return error
+        return None
 
     @property
     def earlier_graphs(self) -> tuple[Region, ...]:
@@ -77,7 +94,13 @@ class Variant:
     @cached_property
     def problem(self) -> Problem:
         """The planning problem for this variant's graph, once its reshard points are added."""
-        return Problem(run_passes(self.graph, [AddReshardPoints()]), self.boundary, self.mesh)
+        graph = run_passes(self.graph, [*self._last, AddReshardPoints()])
+        stages = next((each.stages for each in (*self.rewrites, *self._last) if isinstance(each, PipelineStages)), 1)
+        return Problem(graph, self.boundary, self.mesh, self.target.stage_sub_axes(self.mesh, stages))
+
+    @property
+    def _last(self) -> tuple[Rewrite, ...]:
+        return (self.pipeline,) if self.pipeline else ()
 
     @cached_property
     def least_bytes(self) -> float:
@@ -106,12 +129,12 @@ class Variant:
         solution = self.solutions.within(budget_bytes)
         return Candidate(
             self.function,
-            self.rewrites,
+            (*self.rewrites, *self._last),
             self.problem,
             self.solutions.solver.strategies(solution.choice),
             self.target,
             may_rewrite=self.may_rewrite,
-            earlier_graphs=self.earlier_graphs,
+            earlier_graphs=(*self.earlier_graphs, self.graph) if self.pipeline else self.earlier_graphs,
             predicted_s=solution.seconds,
             estimated_bytes=solution.peak_bytes,
         )

@@ -208,10 +208,12 @@ class Constrain(Identity):
 
     name: str = field(default="constrain", init=False)
     spec: Spec
+    is_staged: bool = False
+    """Whether a pipeline has put a dimension of stages before those of `spec`. It takes its sub-axes from them."""
 
     @property
     def attributes(self) -> dict[str, Any]:
-        return {"spec": self.spec}
+        return {"spec": self.spec, "is_staged": self.is_staged or None}
 
 
 @dataclass(eq=False, slots=True)

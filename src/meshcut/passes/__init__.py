@@ -18,9 +18,17 @@ from meshcut.passes.remat_segments import RematerializeSegments
 from meshcut.passes.reshard_points import AddReshardPoints
 from meshcut.passes.rollup import MergeRowSlices, RollUp
 from meshcut.passes.simplify import Simplify
+from meshcut.passes.stages import PipelineStages
 
 Rewrite = (
-    KeepActivations | LoopOverPieces | MergeRowSlices | Microbatch | RematerializeScans | RematerializeSegments | RollUp
+    KeepActivations
+    | LoopOverPieces
+    | MergeRowSlices
+    | Microbatch
+    | PipelineStages
+    | RematerializeScans
+    | RematerializeSegments
+    | RollUp
 )
 """The passes that a plan file may name."""
 
@@ -32,6 +40,7 @@ __all__ = [
     "Microbatch",
     "Pass",
     "PassDoesNotApply",
+    "PipelineStages",
     "RematerializeScans",
     "RematerializeSegments",
     "Rewrite",

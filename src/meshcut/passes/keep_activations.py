@@ -7,7 +7,7 @@ Recomputations are found by value numbering, which sees through barriers, and th
 and another unstacks. No operation is recognised by name.
 """
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Container, Hashable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -82,6 +82,12 @@ def find_recomputations(region: Region, trips: int = 1) -> list[Recomputation]:
     return found
 
 
+def keep_forward_values(region: Region, wanted: Container[Value]) -> None:
+    """Reads from the forward pass each of the wanted values that the region recomputes, however cheap it is."""
+    for each in list(_ValueNumbering(1, wanted).visit(region, None)):
+        _keep(each.original, each.repeat)
+
+
 def _keep(original: Place, repeat: Place) -> None:
     value, again = original.op.results[0], repeat.op.results[0]
     if original.scan and repeat.scan:
@@ -102,8 +108,8 @@ def _keep(original: Place, repeat: Place) -> None:
 class _ValueNumbering:
     """Gives equal numbers to equal values. Inside scans, that means equal in the trips that handle the same row."""
 
-    def __init__(self, trips: int) -> None:
-        self.trips = trips
+    def __init__(self, trips: int, wanted: Container[Value] | None = None) -> None:
+        self.trips, self.wanted = trips, wanted
         self.numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
         self.firsts: dict[tuple[int, int | None], Place] = {}
@@ -129,7 +135,10 @@ class _ValueNumbering:
                 self.known.update((result, self.number((key, index))) for index, result in enumerate(op.results))
                 place = Place(op, region, scan)
                 first = self.firsts.setdefault((self.of(op.results[0]), scan.length if scan else None), place)
-                if after_barrier and (work := _work_repeated(first, place)):
+                if self.wanted is not None:
+                    if op.results[0] in self.wanted and first.scan and scan and _can_keep(first, place):
+                        yield Recomputation(first, place, Work(), self.trips)
+                elif after_barrier and (work := _work_repeated(first, place)):
                     yield Recomputation(first, place, work, self.trips)
 
     def visit_scan(self, scan: Scan) -> Iterator[Recomputation]:
@@ -140,10 +149,12 @@ class _ValueNumbering:
             self.numbers["row of", self.of(stack)] = self.of(row)
 
 
+def _can_keep(first: Place, again: Place) -> bool:
+    is_recomputed = again.op.source.is_backward and not first.op.source.is_backward
+    return is_recomputed and len(again.op.results) == 1 and not (first.scan and first.scan is again.scan)
+
+
 def _work_repeated(first: Place, again: Place) -> Work | None:
     """Returns the work that keeping the first result would save, if it can be kept."""
-    is_recomputed = again.op.source.is_backward and not first.op.source.is_backward
-    if not is_recomputed or len(again.op.results) > 1 or (first.scan and first.scan is again.scan):
-        return None
-    rule = rule_for(again.op)
+    rule = rule_for(again.op) if _can_keep(first, again) else None
     return rule.work if rule and rule.is_heavy else None

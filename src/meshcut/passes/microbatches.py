@@ -32,15 +32,23 @@ class Microbatch(Pass, frozen=True):
         return text
 
     def _split(self, graph: Region) -> Split:
-        sizes = {(index, dim): size for index, each in enumerate(graph.params) for dim, size in enumerate(each.shape)}
-        if not self.batch or not sizes.keys() >= set(self.batch):
-            raise PassDoesNotApply("the batch has no dimension of examples")
-        if not 2 <= self.count <= (examples := min(sizes[each] for each in self.batch)):
-            raise PassDoesNotApply(f"the batch has {examples} examples")
-        split = Split(Sites(graph, opens=True), self.count, [(graph.params[index], dim) for index, dim in self.batch])
-        if not split.closing:
-            raise PassDoesNotApply(
-                f"none of its operations can work on part of the batch, as when it reshapes the {examples} examples "
-                f"into groups whose size {self.count} does not divide"
-            )
-        return split
+        if self.count < 2:
+            raise PassDoesNotApply("there must be at least two")
+        return split_batch(graph, self.count, self.batch)
+
+
+def split_batch(graph: Region, count: int, batch: tuple[tuple[int, int], ...]) -> Split:
+    """Cuts the batch into `count` microbatches, and spreads that through the graph."""
+    sizes = {(index, dim): size for index, each in enumerate(graph.params) for dim, size in enumerate(each.shape)}
+    if not batch or not sizes.keys() >= set(batch):
+        raise PassDoesNotApply("the batch has no dimension of examples")
+    examples = min(sizes[each] for each in batch)
+    if not 1 <= count <= examples:
+        raise PassDoesNotApply(f"the batch has {examples} examples")
+    split = Split(Sites(graph, opens=True), count, [(graph.params[index], dim) for index, dim in batch])
+    if not split.closing:
+        raise PassDoesNotApply(
+            f"none of its operations can work on part of the batch, as when it reshapes the {examples} examples "
+            f"into groups whose size {count} does not divide"
+        )
+    return split

@@ -6,7 +6,8 @@ of the blocks that it chooses.
 
 from collections.abc import Sequence
 
-from meshcut.ir import Identity, Loop, Op, Region, Value
+from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
+from meshcut.ir.control_flow import Carry
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
 from meshcut.target import Target
@@ -35,7 +36,27 @@ class GraphDialect:
 
 def liveness_of(problem: Problem) -> Liveness:
     """Returns the live ranges of the problem's values."""
-    return Liveness(problem.graph, GraphDialect(problem), donated=problem.boundary.carried)
+    liveness = Liveness(problem.graph, GraphDialect(problem), donated=problem.boundary.carried)
+    if in_place := {node.op for node in problem.nodes if node.op and node.rule.is_in_place}:
+        for loop in (op for op in problem.graph.walk() if isinstance(op, Scan)):
+            for value in (each for carry in loop.carries for each in _updates_in_place(loop, carry, in_place)):
+                liveness.buffers.pop(value, None)
+    return liveness
+
+
+def _updates_in_place(scan: Scan, carry: Carry, in_place: set[Op]) -> list[Value]:
+    """Returns the values on the way from a carry to its update, if they all live in the carry's own buffer."""
+    producers, path, is_updated = scan.body.producers(), [carry.update], False
+    while op := producers.get(path[-1]):
+        position = op.results.index(path[-1])
+        if isinstance(op, Identity) or op in in_place:
+            path.append(op.operands[position])
+        elif isinstance(op, Scan) and position < op.num_carry and _updates_in_place(op, op.carries[position], in_place):
+            path.append(op.carries[position].initial)
+        else:
+            return []
+        is_updated |= not isinstance(op, Identity)
+    return path[:-1] if is_updated and path[-1] is carry.param else []
 
 
 def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:

@@ -37,7 +37,8 @@ def _describe_rule(rule: Rule, mesh: Mesh) -> str:
         (factor.size, factor.comm_fraction and list(map(factor.comm_fraction, divisors(mesh.size))))
         for factor in rule.factors
     ]
-    return hashlib.sha256(repr((factors, rule.ports, rule.compound_dims, rule.work)).encode()).hexdigest()[:16]
+    touched = (sorted(rule.touched.items()), rule.is_in_place)
+    return hashlib.sha256(repr((factors, rule.ports, rule.compound_dims, rule.work, touched)).encode()).hexdigest()[:16]
 
 
 def _describe_node(node: Node) -> object:

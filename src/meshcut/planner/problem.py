@@ -22,6 +22,7 @@ from meshcut.ir.printer import signature
 from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.planner.strategies import random_strategy
 from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for
+from meshcut.rules.factors import StageFactor
 from meshcut.sharding import Mesh, Sharding, SubAxes
 from meshcut.target import Target
 
@@ -93,8 +94,10 @@ class Edge(NamedTuple):
 class Problem:
     """The nodes and edges of one graph on one mesh."""
 
-    def __init__(self, graph: Region, boundary: Boundary, mesh: Mesh):
+    def __init__(self, graph: Region, boundary: Boundary, mesh: Mesh, stage_sub_axes: SubAxes = ()):
         self.graph, self.boundary, self.mesh = graph, boundary, mesh
+        self.stage_sub_axes = stage_sub_axes
+        """The sub-axes that must split every dimension of pipeline stages. If there are none, the planner is free."""
         self.nodes: list[Node] = []
         self.unsplit: list[Op] = []
         """The small operations that have no rule, and so run whole on every device."""
@@ -151,14 +154,25 @@ class Problem:
                 case Cond():
                     self._add_cond(op, trips)
                 case Constrain():
-                    origin = f"the constraint at {op.source}"
-                    constraint = Constraint(op.spec.resolve(self.mesh, origin), origin)
-                    self._same_sharding(op.operands, op.results, op.source, constraint)
+                    self._same_sharding(op.operands, op.results, op.source, self._constraint(op))
                 case Identity():
                     for operand, result in zip(op.operands, op.results, strict=True):
                         self._same_sharding([operand], [result], op.source, may_be_partial=True)
                 case _:
-                    self.nodes.append(Node(self._rule(op), [*op.operands, *op.results], trips, op.source, op))
+                    rule, values = self._rule(op), [*op.operands, *op.results]
+                    self.nodes.append(Node(rule, values, trips, op.source, op, self._on_stages(rule)))
+
+    def _constraint(self, op: Constrain) -> Constraint:
+        origin, stages = f"the constraint at {op.source}", self.stage_sub_axes
+        dims = op.spec.resolve(self.mesh, origin)
+        if op.is_staged:
+            dims = (stages, *(dim and tuple(each for each in dim if each not in stages) for dim in dims))
+        return Constraint(dims, origin)
+
+    def _on_stages(self, rule: Rule) -> Constraint | None:
+        if not (self.stage_sub_axes and rule.factors and isinstance(rule.factors[0], StageFactor)):
+            return None
+        return Constraint((self.stage_sub_axes, *[None] * (len(rule.factors) + len(rule.linear) - 1)))
 
     def _rule(self, op: Op) -> Rule:
         """Operations with the same signature share one Rule object, which is how repeats.py recognises them."""

@@ -30,6 +30,7 @@ from meshcut.planner.memo import Memo, problem_digest
 from meshcut.planner.problem import Edge, Node, Problem
 from meshcut.planner.propagation import propagate
 from meshcut.planner.repeats import representatives
+from meshcut.planner.stage_seeds import stage_seeds
 from meshcut.rules import Factor, Strategy
 from meshcut.sharding import Mesh, ReduceOp, SubAxes
 from meshcut.sharding.mesh import divisors
@@ -86,6 +87,8 @@ class Solver:
 
     def seeds(self) -> list[Choice]:
         """Returns starting points from propagation: with the batch's annotations first, and with all at once."""
+        if self.problem.stage_sub_axes:
+            return list(map(self.encode, stage_seeds(self.nodes, self.edges, self.problem, self.target)))
         annotated = [index for index, node in enumerate(self.nodes) if node.is_annotated]
         state = set(self.problem.graph.params[: self.problem.boundary.carried])
         data = [index for index in annotated if self.nodes[index].values[-1] not in state]
@@ -196,7 +199,8 @@ class Solver:
             first_port = self._port_starts[number]
             for port, value in enumerate(node.values):
                 if node.op or value in arguments:
-                    self._touches[first_port + port] += node.trips * (1 if value in stored else FUSED_FRACTION)
+                    fraction = node.rule.touched.get(port, 1 if value in stored else FUSED_FRACTION)
+                    self._touches[first_port + port] += node.trips * fraction
                 if port >= node.num_operands:
                     buffers.append((first_port + port, *stored.get(value, NEVER)))
         for param in snapshot_of(problem, self.target):

@@ -18,6 +18,17 @@ from meshcut.ir import Op
 from meshcut.rules.factors import Factor, Rule, Strategy
 from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, Window, block_index, num_shards
 
+COMBINE: dict[ReduceOp, Callable[[Any, Any], jax.Array]] = {
+    ReduceOp.SUM: lax.add,
+    ReduceOp.PROD: lax.mul,
+    ReduceOp.MAX: lax.max,
+    ReduceOp.MIN: lax.min,
+    ReduceOp.AND: lax.bitwise_and,
+    ReduceOp.OR: lax.bitwise_or,
+    ReduceOp.XOR: lax.bitwise_xor,
+}
+"""The function that combines two terms of a partial array."""
+
 
 @dataclass(frozen=True)
 class ShardInfo:

@@ -13,8 +13,8 @@ result. Giving "data" to `m` and "model" to `k` yields
 The result lacks `k`, so it is partial: the devices along "model" hold terms that have yet to be added up.
 """
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
 
@@ -39,6 +39,10 @@ class Factor:
     device's blocks of the operands that have this factor. Infinity forbids the split. None means that there is no such
     communication. A rule may communicate only when a factor that has this function is split.
     """
+
+
+class StageFactor(Factor):
+    """The factor of a pipeline's stages, which the planner must split over the stages' sub-axes and no others."""
 
 
 class AnyOf(tuple[Factor, ...]):
@@ -103,6 +107,10 @@ class Rule:
 
     It is a sentence that says what to do about it. The rule still supplies `lower`, for arrays that are small enough.
     """
+    touched: Mapping[int, float] = field(default_factory=dict)
+    """For each port at which the operation reads or writes only part of the array, the size of that part, up to 1."""
+    is_in_place: bool = False
+    """Whether the result is the first operand with a part overwritten, so that a loop can carry it without a copy."""
 
     @staticmethod
     def einsum(op: Op, signature: str, **fields: Any) -> "Rule":

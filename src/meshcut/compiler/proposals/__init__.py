@@ -12,6 +12,7 @@ from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import propose_microbatches, with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rollup import rolled_up
+from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
@@ -28,7 +29,9 @@ def starting_point(
 ) -> Variant:
     """Returns the variant from which the search starts: with its layers rolled up, and the rewrites the user forces."""
     start = rolled_up(as_written, cap_bytes) if may_roll and not options.as_written else as_written
-    if options.microbatches is not None:
+    if options.stages not in (None, 1):
+        start = with_stages(start, options.stages, options.microbatches)
+    elif options.microbatches is not None:
         start = with_microbatches(start, options.microbatches)
     return start.frozen() if options.as_written else start
 

@@ -17,7 +17,7 @@ def with_microbatches(variant: Variant, count: int) -> Variant:
     if not isinstance(count, int) or count < 1:
         raise BadInput(f"--microbatches is {count!r}. Give a whole number that is at least 1.")
     try:
-        return variant.then(Microbatch(count, _batch_of(variant.function))) if count > 1 else variant.in_one_batch()
+        return variant.then(Microbatch(count, batch_of(variant.function))) if count > 1 else variant.in_one_batch()
     except PassDoesNotApply as error:
         raise BadInput(
             f"The step cannot run as {count} microbatches: {error}.\nChange --microbatches, or leave it out."
@@ -36,7 +36,7 @@ def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Vari
         base = base.parent
     while not best.fits(budget_bytes):
         try:
-            other = base.then(Microbatch(count, _batch_of(variant.function)))
+            other = base.then(Microbatch(count, batch_of(variant.function)))
         except PassDoesNotApply:
             break
         if base is not variant and not other.fits(budget_bytes):
@@ -48,7 +48,7 @@ def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Vari
         yield best
 
 
-def _batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:
+def batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:
     """Returns the position among the inputs of each array in the batch, and its dimension of examples.
 
     That is the first dimension that its annotation splits, or else the first of all. An array in which it has another

@@ -52,7 +52,7 @@ def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = Fals
         variant = variant.then(MergeRowSlices())
     before = _copies_in(variant.graph)
     while True:
-        fitting = (each for each in _alternatives(variant) if _holds_little(each, before, cap_bytes))
+        fitting = (each for each in _alternatives(variant, LEAST_REMOVED) if _holds_little(each, before, cap_bytes))
         if (rolled := next((each for each in fitting if is_auxiliary or _is_quick(each, before)), None)) is None:
             return variant
         variant = rolled
@@ -66,13 +66,25 @@ def may_fit_unrolled(root: Variant, peak_bytes: int, cap_bytes: int) -> bool:
     return 0 < peak_bytes - cap_bytes <= _device_share(root) * added_bytes
 
 
-def _alternatives(variant: Variant) -> Iterator[Variant]:
+def rolled_up_at_any_cost(variant: Variant) -> Iterator[Variant]:
+    """Yields ways to roll up layers for a pipeline, which needs a scan: all long runs, and then each short one."""
+    if MergeRowSlices.applies_to(variant.graph):
+        variant = variant.then(MergeRowSlices())
+    while (rolled := next(_alternatives(variant, least_removed=1), None)) is not None:
+        variant = rolled
+    yield variant
+    for number, region in enumerate(variant.graph.walk_regions()):
+        for loops in find_tables(region, _annotations(variant), least_repeats=2):
+            yield variant.then(RollUp(number, loops))
+
+
+def _alternatives(variant: Variant, least_removed: int) -> Iterator[Variant]:
     """Yields ways to roll up one more family of layers."""
     graph, copies = variant.graph, _copies_in(variant.graph)
     for number, region in enumerate(graph.walk_regions()):
-        for loops in find_tables(region, _annotations(variant)) if len(region.ops) > LEAST_REMOVED else ():
+        for loops in find_tables(region, _annotations(variant)) if len(region.ops) > least_removed else ():
             columns = [column for loop in loops for column in loop.columns]
-            if sum(len(column) - 1 for column in columns) < LEAST_REMOVED:
+            if sum(len(column) - 1 for column in columns) < least_removed:
                 continue
             rolled = variant.then(RollUp(number, loops))
             if len(columns) >= LEAST_COLUMNS_PER_COPY * (_copies_in(rolled.graph).operations - copies.operations):

@@ -69,14 +69,13 @@ class Cut:
 
     def take(self, whole: jax.Array, trip: jax.Array) -> jax.Array:
         """Returns one trip's piece."""
-        piece_shape = self.piece_type(ArrayType(whole.shape, whole.dtype)).shape
-        if padding := -whole.shape[self.dim] % self.trips:
-            whole = lax.concatenate([whole, _padding(whole, self.dim, padding)], self.dim)
-        dealt = lax.reshape(
-            whole, self._with_dims(whole.shape, piece_shape[self.dim] // self.run, self.trips, self.run)
-        )
-        piece = lax.dynamic_slice_in_dim(dealt, trip, 1, self.dim + 1, allow_negative_indices=False)
-        return lax.reshape(piece, piece_shape)
+        piece = lax.dynamic_slice_in_dim(self._dealt(whole), trip, 1, self.dim + 1, allow_negative_indices=False)
+        return lax.reshape(piece, self.piece_type(ArrayType(whole.shape, whole.dtype)).shape)
+
+    def stack(self, whole: jax.Array) -> jax.Array:
+        """Returns a stack of all the trips' pieces."""
+        stacked = self.piece_type(ArrayType(whole.shape, whole.dtype)).stacked(self.trips)
+        return lax.reshape(jnp.moveaxis(self._dealt(whole), self.dim + 1, 0), stacked.shape)
 
     def join(self, stack: jax.Array, size: int) -> jax.Array:
         """Returns the whole array, whose dimension has this size, from a stack of all the trips' pieces."""
@@ -86,6 +85,13 @@ class Cut:
         dealt = lax.transpose(runs, (*range(1, self.dim + 2), 0, *range(self.dim + 2, runs.ndim)))
         padded = lax.reshape(dealt, self._with_dims(piece_shape, length * self.trips))
         return padded if length * self.trips == size else lax.slice_in_dim(padded, 0, size, axis=self.dim)
+
+    def _dealt(self, whole: jax.Array) -> jax.Array:
+        """Pads the cut dimension, and reshapes it to [runs, trips, run]."""
+        if padding := -whole.shape[self.dim] % self.trips:
+            whole = lax.concatenate([whole, _padding(whole, self.dim, padding)], self.dim)
+        runs = whole.shape[self.dim] // (self.trips * self.run)
+        return lax.reshape(whole, self._with_dims(whole.shape, runs, self.trips, self.run))
 
     def _with_dims(self, shape: Shape, *sizes: int) -> Shape:
         return (*shape[: self.dim], *sizes, *shape[self.dim + 1 :])

@@ -23,20 +23,11 @@ from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.operation import TRIP, piece_type
 from meshcut.passes.pieces.sites import Site
 from meshcut.passes.pieces.split import Split
-from meshcut.passes.pieces.tracing import constant, inline, trace
+from meshcut.passes.pieces.tracing import call, constant, inline
 from meshcut.rules import identity
+from meshcut.rules.context import COMBINE
 from meshcut.rules.ops.elementwise import ROUND_TERMS
 from meshcut.sharding import ReduceOp
-
-_COMBINE: dict[ReduceOp, Callable[[Any, Any], jax.Array]] = {
-    ReduceOp.SUM: lax.add,
-    ReduceOp.PROD: lax.mul,
-    ReduceOp.MAX: lax.max,
-    ReduceOp.MIN: lax.min,
-    ReduceOp.AND: lax.bitwise_and,
-    ReduceOp.OR: lax.bitwise_or,
-    ReduceOp.XOR: lax.bitwise_xor,
-}
 
 
 def write_loops(split: Split) -> None:
@@ -52,7 +43,7 @@ def write_loops(split: Split) -> None:
     opened = {site.outermost for site in split.sites.all if site.is_link}
     replaced |= {op for op in opened if len({split.needed_at[result] for result in op.results}) > 1}
     for op in filter(replaced.__contains__, region.ops):
-        added[op] += _write_uncut_results(split, op, wholes)
+        added[op] += write_uncut_results(split, op, wholes)
     region.ops = [each for op in region.ops for each in (added[op] if op in replaced else [op])]
     region.substitute(wholes)
     region.ops = _in_dependency_order(region.ops)
@@ -67,7 +58,7 @@ def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> l
         consts.append(Const(outer, Value(outer.type)))
         return consts[-1].param
 
-    body = _Writer(split, split.sites_for(closed, level), closed, from_outside)
+    body = Writer(split, split.sites_for(closed, level), closed, from_outside)
     body.add_all(split.sites.region.ops)
     before, after, carries, outputs = list[Op](), list[Op](), list[Carry](), list[Output]()
     for value in closed:
@@ -75,28 +66,28 @@ def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> l
         if cut := split.made[value]:
             outputs.append(Output(piece, Value(piece.type.stacked(split.trips))))
             join = partial(cut.shifted(piece.rank - value.rank).join, size=value.shape[cut.dim])
-            wholes[value] = _call(join, [outputs[-1].stack], site.op.source, after)
+            wholes[value] = call(join, [outputs[-1].stack], site.op.source, after)
         else:
             reduce_op = split.piecewise[site].reduce_op or ReduceOp.SUM
-            total = _accumulator_type(piece.type, reduce_op)
+            total = accumulator_type(piece.type, reduce_op)
             fill = partial(lax.full, total.shape, identity(reduce_op, total.dtype), total.dtype)
-            initial, param = _call(fill, [], site.op.source, before), Value(total)
-            update = _call(partial(_accumulate, reduce_op), [param, piece], site.op.source, body.ops)
+            initial, param = call(fill, [], site.op.source, before), Value(total)
+            update = call(partial(_accumulate, reduce_op), [param, piece], site.op.source, body.ops)
             carries.append(Carry(initial, param, update, Value(total)))
-            wholes[value] = _rounded(carries[-1].final, value.dtype, site.op.source, after)
+            wholes[value] = rounded(carries[-1].final, value.dtype, site.op.source, after)
     trips = [Input(constant(np.arange(split.trips, dtype=TRIP.dtype)), body.trip)]
     loop = Scan.build(split.trips, body.ops, source, consts=consts, carries=carries, inputs=trips, outputs=outputs)
     return [*before, loop, *after]
 
 
-def _accumulator_type(term: ArrayType, reduce_op: ReduceOp) -> ArrayType:
+def accumulator_type(term: ArrayType, reduce_op: ReduceOp) -> ArrayType:
     """Narrow floats are added up in float32, so that the error does not grow with the number of trips."""
     is_narrow = jnp.issubdtype(term.dtype, jnp.floating) and term.dtype.itemsize < 4
     return term._replace(dtype=np.dtype(np.float32)) if is_narrow and reduce_op is ReduceOp.SUM else term
 
 
 def _accumulate(reduce_op: ReduceOp, total: jax.Array, term: jax.Array) -> jax.Array:
-    return _COMBINE[reduce_op](total, lax.convert_element_type(term, total.dtype))
+    return COMBINE[reduce_op](total, lax.convert_element_type(term, total.dtype))
 
 
 def _in_first_trip(whole: jax.Array, trip: jax.Array) -> jax.Array:
@@ -104,21 +95,16 @@ def _in_first_trip(whole: jax.Array, trip: jax.Array) -> jax.Array:
     return lax.select(trip == 0, whole, lax.full_like(whole, 0))
 
 
-def _rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
+def rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
     """Converts an accumulator back. Each device may round its own term, so that what it then sends is narrow."""
     if total.dtype == dtype:
         return total
-    rounded = _call(partial(lax.convert_element_type, new_dtype=dtype), [total], source, ops)
+    narrow = call(partial(lax.convert_element_type, new_dtype=dtype), [total], source, ops)
     ops[-1].name = ROUND_TERMS
-    return rounded
+    return narrow
 
 
-def _call(function: Callable[..., Any], operands: Sequence[Value], source: Source, ops: list[Op]) -> Value:
-    """Appends to `ops` the code of a JAX function that has one result."""
-    return inline(trace(function, [operand.type for operand in operands]), operands, source, ops)[0]
-
-
-def _write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
+def write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
     """Returns code for the results of an opened scan or barrier that are not cut, such as gradients of weights.
 
     Results that different loops wait for are computed apart, since one may need a loop that needs the other.
@@ -129,7 +115,7 @@ def _write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
             by_level[split.needed_at[result]].append(result)
     ops = []
     for level, results in by_level.items():
-        writer = _Writer(split, split.sites_for(results, level), (), lambda value: wholes.get(value, value))
+        writer = Writer(split, split.sites_for(results, level), (), lambda value: wholes.get(value, value))
         writer.trip = constant(np.int32(0))
         writer.add_all([op])
         wholes.update((result, writer.wholes[result]) for result in results)
@@ -137,7 +123,7 @@ def _write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
     return ops
 
 
-class _Writer:
+class Writer:
     """Writes a copy of one region's code that runs only some of its sites, on one trip's pieces."""
 
     def __init__(self, split: Split, sites: set[Site], closed: Collection[Value], fetch: Callable[[Value], Value]):
@@ -178,33 +164,35 @@ class _Writer:
         if value in self.pieces and self.split.made[value] == cut:
             return self.pieces[value]
         if (value, cut) not in self._taken:
-            self._taken[value, cut] = _call(cut.take, [self.whole(value), self.trip], source, self.ops)
+            self._taken[value, cut] = call(cut.take, [self.whole(value), self.trip], source, self.ops)
         return self._taken[value, cut]
 
-    def _operand(self, site: Site, port: int) -> Value:
+    def operand(self, site: Site, port: int) -> Value:
+        """Returns what a site reads at one port: a piece, a term or a whole array."""
         value, piecewise, source = site.operands[port], self.split.piecewise.get(site), site.op.source
         if piecewise is None or port not in piecewise.linear:
             return self._read(value, piecewise.cuts[port] if piecewise else None, source)
         if value in self.pieces and self.split.is_term(value):
             return self.pieces[value]
-        return _call(_in_first_trip, [self.whole(value), self.trip], source, self.ops)
+        return call(_in_first_trip, [self.whole(value), self.trip], source, self.ops)
 
     def _operands(self, site: Site) -> list[Value]:
-        return [self._operand(site, port) for port in range(len(site.operands))]
+        return [self.operand(site, port) for port in range(len(site.operands))]
 
-    def _define(self, old: Value) -> Value:
+    def define(self, old: Value) -> Value:
         """Returns a new value for the result of a link."""
         new = Value(piece_type(old, self.split.made.get(old)))
         (self.pieces if old in self.split.made else self.wholes)[old] = new
         return new
 
-    def _links(self, results: Sequence[Value]) -> list[Site]:
+    def links(self, results: Sequence[Value]) -> list[Site]:
+        """Returns those of the links that define these values which this code needs."""
         return [site for result in results if (site := self.split.sites.producers[result]) in self.sites]
 
     def _add_identity(self, op: Identity) -> None:
-        links = self._links(op.results)
-        operands = [self._operand(link, 0) for link in links]
-        self.ops.append(replace(op, operands=operands, results=[self._define(link.results[0]) for link in links]))
+        links = self.links(op.results)
+        operands = [self.operand(link, 0) for link in links]
+        self.ops.append(replace(op, operands=operands, results=[self.define(link.results[0]) for link in links]))
 
     def _add_scan(self, scan: Scan) -> None:
         inputs: list[Input] = []
@@ -214,18 +202,18 @@ class _Writer:
             inputs.append(Input(stack, Value(ArrayType(stack.shape[1:], stack.dtype))))
             return inputs[-1].row
 
-        body = _Writer(self.split, self.sites, self.closed, row_of)
-        const_links, carry_links, input_links = map(self._links, scan.split_operands(scan.body.params))
-        consts = [Const(self._operand(link, 0), body._define(link.results[0])) for link in const_links]
-        inputs += [Input(self._operand(link, 0), body._define(link.results[0])) for link in input_links]
-        entering = [(self._operand(link, 0), body._define(link.results[0])) for link in carry_links]
+        body = Writer(self.split, self.sites, self.closed, row_of)
+        const_links, carry_links, input_links = map(self.links, scan.split_operands(scan.body.params))
+        consts = [Const(self.operand(link, 0), body.define(link.results[0])) for link in const_links]
+        inputs += [Input(self.operand(link, 0), body.define(link.results[0])) for link in input_links]
+        entering = [(self.operand(link, 0), body.define(link.results[0])) for link in carry_links]
         body.add_all(scan.body.ops)
         carries = [
-            Carry(initial, param, body._operand(link, 1), self._define(link.results[1]))
+            Carry(initial, param, body.operand(link, 1), self.define(link.results[1]))
             for (initial, param), link in zip(entering, carry_links, strict=True)
         ]
-        output_links = self._links(scan.split_results(scan.results)[1])
-        outputs = [Output(body._operand(link, 0), self._define(link.results[0])) for link in output_links]
+        output_links = self.links(scan.split_results(scan.results)[1])
+        outputs = [Output(body.operand(link, 0), self.define(link.results[0])) for link in output_links]
         for value in filter(body.pieces.__contains__, self.closed):
             self.pieces[value] = Value(body.pieces[value].type.stacked(scan.length))
             outputs.append(Output(body.pieces[value], self.pieces[value]))

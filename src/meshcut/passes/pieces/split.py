@@ -29,7 +29,7 @@ class Split:
     """
 
     def __init__(
-        self, sites: Sites, trips: int, seeds: Iterable[tuple[Value, int]], members: Container[Site] | None = None
+        self, sites: Sites, trips: int, seeds: Iterable[tuple[Value, int | Cut]], members: Container[Site] | None = None
     ):
         """Cuts each seed along the given dimension, and spreads that through `members`, or through all the sites."""
         self.sites, self.trips = sites, trips
@@ -40,10 +40,10 @@ class Split:
         """The level of the loop that closes each value."""
         self.needed_at = Counter[Value]()
         """The level of the first loop that needs each value, directly or not."""
-        self._spread([(value, Cut(dim, trips)) for value, dim in seeds], members)
+        self._spread([(value, cut if isinstance(cut, Cut) else Cut(cut, trips)) for value, cut in seeds], members)
         for site in reversed(sites.all):
             if site.is_link and len(site.operands) == 2 and site not in self.piecewise:
-                self._sum_in_carry(site)
+                self.sum_in_carry(site)
         self._find_levels()
 
     @property
@@ -97,7 +97,7 @@ class Split:
                             seen.add((other, its_cut))
                             waiting.append((other, its_cut))
 
-    def _sum_in_carry(self, carry: Site) -> None:
+    def sum_in_carry(self, carry: Site) -> None:
         """Lets a scan's carry add up each trip's terms, if adding things up is all that it does.
 
         It is then, for example, the gradient of weights that all iterations share. Without this, the terms would close

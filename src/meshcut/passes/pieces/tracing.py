@@ -30,6 +30,11 @@ def inline(code: Region, operands: Sequence[Value], source: Source, ops: list[Op
     return renamed(code.results, renaming)
 
 
+def call(function: Callable[..., Any], operands: Sequence[Value], source: Source, ops: list[Op]) -> Value:
+    """Appends to `ops` the code of a JAX function that has one result."""
+    return inline(trace(function, [operand.type for operand in operands]), operands, source, ops)[0]
+
+
 def constant(array: Any) -> Value:
     """Returns a value that holds a NumPy array or scalar."""
     array = np.asarray(array)

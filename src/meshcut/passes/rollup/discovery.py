@@ -17,8 +17,6 @@ MOST_RUNS = 6
 """How many runs are followed before giving up."""
 PERIOD_MULTIPLES = (1, 2, 3, 4, 6)
 """Layers with the same operations may still alternate in what they read, such as a local and a global mask."""
-LEAST_ROWS = LEAST_REPEATS - 1
-"""A first or last layer that differs is left outside the scans."""
 
 
 @dataclass
@@ -30,7 +28,9 @@ class _Stage:
     has_carries: bool = False
 
 
-def find_tables(region: Region, annotations: Mapping[Value, Hashable]) -> Iterator[tuple[RolledLoop, ...]]:
+def find_tables(
+    region: Region, annotations: Mapping[Value, Hashable], least_repeats: int = LEAST_REPEATS
+) -> Iterator[tuple[RolledLoop, ...]]:
     """Yields alternative ways to roll up one family of layers in a region, the most promising first.
 
     Each family is offered whole, and then without the loops that follow its last one with carries: the optimizer's.
@@ -38,11 +38,14 @@ def find_tables(region: Region, annotations: Mapping[Value, Hashable]) -> Iterat
     """
     indexed = IndexedRegion(region, annotations)
     covered: set[int] = set()
-    for run in find_runs(region.ops, indexed.labels)[:MOST_RUNS]:
+    least_rows = max(least_repeats - 1, 2)  # A first or last layer that differs is left outside the scans.
+    for run in find_runs(region.ops, indexed.labels, least_repeats)[:MOST_RUNS]:
         if (run.start + run.stop) // 2 in covered:
             continue
         longer = (run._replace(period=run.period * multiple) for multiple in PERIOD_MULTIPLES)
-        attempts = (_stages(indexed, _table(indexed, each)) for each in longer if each.repeats >= LEAST_ROWS)
+        attempts = (
+            _stages(indexed, _table(indexed, each, least_rows)) for each in longer if each.repeats >= least_rows
+        )
         if stages := next(filter(None, attempts), None):
             covered.update(position for stage in stages for column in stage.columns for position in column)
             yield _loops(stages)
@@ -51,7 +54,7 @@ def find_tables(region: Region, annotations: Mapping[Value, Hashable]) -> Iterat
                 yield _loops(stages[:layers])
 
 
-def _table(region: IndexedRegion, run: Run) -> list[Column]:
+def _table(region: IndexedRegion, run: Run, least_rows: int) -> list[Column]:
     """Returns the columns that follow from a run, aligned and trimmed to the rows that they all have."""
     matching = Matching(region, run)
     columns = [column for column in matching.ops if len(column) >= max(run.repeats - 2, 2)]
@@ -73,7 +76,7 @@ def _table(region: IndexedRegion, run: Run) -> list[Column]:
     return [
         column[rows.start - span.start : rows.stop - span.start]
         for span, column in zip(spans, columns, strict=True)
-        if len(rows) >= LEAST_ROWS and span.start <= rows.start and rows.stop <= span.stop
+        if len(rows) >= least_rows and span.start <= rows.start and rows.stop <= span.stop
     ]
 
 

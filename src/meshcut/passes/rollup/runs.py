@@ -24,7 +24,7 @@ class Run(NamedTuple):
         return (self.stop - self.start) // self.period
 
 
-def find_runs(ops: Sequence[Op], labels: Sequence[int]) -> list[Run]:
+def find_runs(ops: Sequence[Op], labels: Sequence[int], least_repeats: int = LEAST_REPEATS) -> list[Run]:
     """Returns the runs of equal labels that do not overlap, with the most trustworthy first.
 
     A run in which each repeat feeds the next has the layers in their true order, so those come first. An optimizer
@@ -34,10 +34,10 @@ def find_runs(ops: Sequence[Op], labels: Sequence[int]) -> list[Run]:
     positions = np.argsort(text, kind="stable")
     gaps = np.diff(positions)[np.diff(text[positions]) == 0]
     found = []
-    for period in np.flatnonzero(np.bincount(gaps) >= LEAST_REPEATS - 1).tolist():
+    for period in np.flatnonzero(np.bincount(gaps) >= least_repeats - 1).tolist():
         matches = np.concatenate([[False], text[period:] == text[:-period], [False]])
         stretches = np.flatnonzero(np.diff(matches)).reshape(-1, 2) + np.array([0, period])
-        is_long = stretches[:, 1] - stretches[:, 0] >= max(LEAST_REPEATS * period, LEAST_FRACTION * len(ops))
+        is_long = stretches[:, 1] - stretches[:, 0] >= max(least_repeats * period, LEAST_FRACTION * len(ops))
         found += [Run(start, stop, period) for start, stop in stretches[is_long].tolist()]
     chosen: list[Run] = []
     for run in sorted(found, key=lambda run: (run.start - run.stop, run.period)):
@@ -47,11 +47,12 @@ def find_runs(ops: Sequence[Op], labels: Sequence[int]) -> list[Run]:
 
 
 def _is_sequential(ops: Sequence[Op], run: Run) -> bool:
-    """Returns whether arrays flow from the first repeat to the fourth. Sums of scalars do not count."""
+    """Returns whether arrays flow from the first repeat to the fourth, or the last. Sums of scalars do not count."""
+    repeats = min(run.repeats, LEAST_REPEATS)
     reached = {result for op in ops[run.start : run.start + run.period] for result in op.results}
-    for position in range(run.start + run.period, run.start + LEAST_REPEATS * run.period):
+    for position in range(run.start + run.period, run.start + repeats * run.period):
         if any(operand.rank and operand in reached for operand in ops[position].operands):
-            if position >= run.start + (LEAST_REPEATS - 1) * run.period:
+            if position >= run.start + (repeats - 1) * run.period:
                 return True
             reached.update(ops[position].results)
     return False

@@ -21,5 +21,6 @@ from meshcut.rules.ops import (  # noqa: F401
     selection,
     shaping,
     sorting,
+    stages,
     wrappers,
 )

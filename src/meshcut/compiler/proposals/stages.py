@@ -1,0 +1,129 @@
+"""Chooses the schedule of a pipeline, by a formula that costs no run of the solver."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import chain
+
+from meshcut.compiler.proposals.microbatches import batch_of
+from meshcut.compiler.proposals.rollup import rolled_up_at_any_cost
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.ir import Region
+from meshcut.ir.control_flow import trips_of
+from meshcut.passes import PassDoesNotApply, PipelineStages
+from meshcut.passes.stages.layers import NoLayers, flowing
+from meshcut.rules import rule_for
+from meshcut.sharding.mesh import divisors
+from meshcut.target import Target
+
+CLOSE_ENOUGH = 1.1
+"""Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
+MOST_TRIED = 3
+"""How many numbers of microbatches to try. One may fail where the step reshapes its batch into groups."""
+ROUNDS_PER_TICK = 2
+"""The latencies that a hop costs. One is the message's own, and one is for waiting on the slower neighbour."""
+PASSES_OVER_WEIGHTS = 3
+"""How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
+
+
+def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Variant:
+    """Returns the variant with the number of stages that the user asked for, or raises BadInput."""
+    for flag, count in (("--stages", stages), ("--microbatches", microbatches)):
+        if count is not None and (not isinstance(count, int) or count < 1):
+            raise BadInput(f"{flag} is {count!r}. Give a whole number that is at least 1.")
+    reason = f"they do not divide the number of devices, which is {variant.mesh.size}"
+    if variant.mesh.size % stages == 0:
+        reason = "it has no scan over layers that the batch passes through, and no run of identical layers"
+        for each in chain([variant], rolled_up_at_any_cost(variant)):
+            try:
+                formula = _Formula.of(each, stages, microbatches)
+                # Two like operations in a row can be rolled up too, but they are no layers.
+                if each is variant or any(scan.work_s for scan in formula.scans):
+                    return _pipelined(each, formula.ranked(stages, microbatches))
+            except NoLayers:
+                continue
+            except PassDoesNotApply as error:
+                reason = str(error)
+                break
+    flags = "--stages or --microbatches" if microbatches else "--stages"
+    raise BadInput(f"The step cannot run in {stages} stages: {reason}.\nChange {flags}, or leave it out.")
+
+
+def _pipelined(variant: Variant, ranked: list[PipelineStages]) -> Variant:
+    """Returns the variant with the best schedule that applies to it. Raises the best one's objection if none does."""
+    objections = []
+    for pipeline in ranked:
+        staged = variant.pipelined(pipeline)
+        if staged.objection is None:
+            return staged
+        objections.append(staged.objection)
+    raise objections[0]
+
+
+@dataclass(frozen=True)
+class _Scan:
+    """What decides the cost of one scan over layers. The figures are for the whole batch and all the layers."""
+
+    layers: int
+    work_s: float
+    flowing_bytes: int
+    """The size of the carries."""
+    weight_bytes: int
+
+
+@dataclass(frozen=True)
+class _Formula:
+    """Estimates the part of a step's time that depends on the schedule, if a stage's devices split each microbatch."""
+
+    variant: Variant
+    scans: list[_Scan]
+    batch: tuple[tuple[int, int], ...]
+    examples: int
+
+    @staticmethod
+    def of(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
+        batch = batch_of(variant.function)
+        examples = min((variant.graph.params[index].shape[dim] for index, dim in batch), default=1)
+        count = microbatches or next(iter(divisors(examples)), 1)
+        split, found = PipelineStages(stages, 1, count, batch).find(variant.graph)
+        scans = []
+        for scan, _ in found:
+            weights = [each for each in (*scan.consts, *scan.inputs) if each[1] not in split.made]
+            weight_bytes = scan.length * sum(param.type.bytes for _, param in weights)
+            flowing_bytes = sum(value.type.bytes for value in flowing(scan, split))
+            scans.append(
+                _Scan(scan.length, scan.length * _work_s(scan.body, variant.target), flowing_bytes, weight_bytes)
+            )
+        return _Formula(variant, scans, batch, examples)
+
+    def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:
+        """Returns a few schedules, the best first. Hops cost more than their time: they are what stages are to save."""
+        seconds = {each: self.seconds(each) for each in self._schedules(stages, microbatches)}
+        enough_s = CLOSE_ENOUGH * min(seconds.values())
+        ordered = sorted(seconds, key=lambda each: (max(seconds[each], enough_s), each.laps, seconds[each]))
+        counts = list(dict.fromkeys(each.microbatches for each in ordered))[:MOST_TRIED]
+        return [next(each for each in ordered if each.microbatches == count) for count in counts]
+
+    def seconds(self, pipeline: PipelineStages) -> float:
+        target, devices, total_s = self.variant.target, self.variant.mesh.size / pipeline.stages, 0.0
+        for scan in self.scans:
+            schedule, examples = pipeline.schedule(scan.layers), math.ceil(self.examples / pipeline.microbatches)
+            share = examples / self.examples / devices
+            layer_s = share * scan.work_s + PASSES_OVER_WEIGHTS * scan.weight_bytes / target.memory_bytes_per_s
+            hop_s = share * scan.flowing_bytes / target.between.bytes_per_s + ROUNDS_PER_TICK * target.between.latency_s
+            total_s += schedule.ticks * (schedule.depth * layer_s / scan.layers + hop_s)
+        return total_s
+
+    def _schedules(self, stages: int, microbatches: int | None) -> Iterator[PipelineStages]:
+        """Unless the user says otherwise, each device has whole examples of a microbatch, if there are enough."""
+        most = min(max(self.examples * stages // self.variant.mesh.size, stages), self.examples)
+        counts = {1, *divisors(self.examples), *(stages << power for power in range(most.bit_length()))}
+        for count in [microbatches] if microbatches else sorted(count for count in counts if count <= most):
+            most_laps = 1 if count % stages else min(scan.layers for scan in self.scans) // stages
+            yield from (PipelineStages(stages, laps, count, self.batch) for laps in range(1, most_laps + 1))
+
+
+def _work_s(region: Region, target: Target) -> float:
+    nested_s = sum(trips_of(op) * _work_s(inner, target) for op in region.ops for inner in op.regions)
+    return nested_s + sum(target.seconds(rule.work) for op in region.ops if op.primitive and (rule := rule_for(op)))

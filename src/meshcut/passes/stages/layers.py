@@ -1,0 +1,79 @@
+"""Finds the scans that run a model's layers, and splits each into microbatches.
+
+Nothing is recognised by name. The batch is cut, the cut spreads through the graph (pieces/split.py), and a scan over
+layers is one whose carry it reaches.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import jax.numpy as jnp
+
+from meshcut.ir import Identity, Region, Scan, Value
+from meshcut.passes.base import PassDoesNotApply
+from meshcut.passes.pieces import Site, Sites, Split
+
+
+class NoLayers(PassDoesNotApply):
+    """No scan carries the batch. Rolling up the program's layers may change that."""
+
+
+class Layers(NamedTuple):
+    """A scan over layers, and the region in which it stands."""
+
+    scan: Scan
+    region: Region
+
+
+def find_layers(batch: Split, stages: int) -> list[Layers]:
+    """Returns the outermost scans that carry the batch through at least one layer for each stage, in program order.
+
+    If some have a stack of weights, the others are not layers: they may be a recurrence, or a loop over pieces.
+    """
+
+    def search(region: Region, least_length: int, needs_weights: bool) -> Iterator[Layers]:
+        for scan in (op for op in region.ops if isinstance(op, Scan)):
+            is_long = scan.length >= least_length
+            if is_long and flowing(scan, batch) and (stacked_weights(scan, batch) or not needs_weights):
+                yield Layers(scan, region)
+            else:
+                yield from search(scan.body, least_length, needs_weights)
+
+    graph = batch.sites.region
+    have_weights = any(search(graph, 1, needs_weights=True))
+    if found := list(search(graph, stages, have_weights)):
+        return found
+    if longest := max((each.scan for each in search(graph, 1, have_weights)), key=lambda s: s.length, default=None):
+        raise PassDoesNotApply(f"the loop at {longest.source} has only {longest.length} layers")
+    raise NoLayers("the program has no scan over layers")
+
+
+def flowing(scan: Scan, batch: Split) -> list[Value]:
+    """Returns the scan's carries that have a row for each example."""
+    return [carry.param for carry in scan.carries if batch.made.get(carry.param)]
+
+
+def stacked_weights(scan: Scan, batch: Split) -> list[Value]:
+    """Returns the scan's stacked floats that are the same for all examples."""
+    uncut = (stack for stack, row in scan.inputs if row not in batch.made and stack.constant is None)
+    return [stack for stack in uncut if not stack.type.is_key and jnp.issubdtype(stack.dtype, jnp.inexact)]
+
+
+class LayerSplit(Split):
+    """The split of one scan into microbatches, apart from the code around it, which stays whole."""
+
+    def __init__(self, layers: Layers, batch: Split):
+        scan, users = layers.scan, layers.region.users()
+        alone = Region([], [scan], [result for result in scan.results if result in users])
+        seeds = [(param, cut) for param in scan.body.params if (cut := batch.made.get(param))]
+        super().__init__(Sites(alone, opens=True), batch.trips, seeds)
+
+    def sum_in_carry(self, carry: Site) -> None:
+        """Stages add up their terms apart, so the carry must do nothing to its earlier total but add to it."""
+        value, update = carry.results[0], carry.operands[1]
+        while not carry.within and value is not update:
+            users = [site for site, port in self.sites.ports[value] if port < len(site.operands)]
+            if len(users) != 1 or not (users[0].op.name in ("add", "add_any") or isinstance(users[0].op, Identity)):
+                return
+            value = users[0].results[0]
+        super().sum_in_carry(carry)

@@ -1,0 +1,83 @@
+"""Defines the pass that runs each scan over layers as a pipeline.
+
+Each scan is pipelined by itself: all microbatches go forward, the loss is computed on the whole batch as written,
+and then they all go backward. So a loss may use any sum over the batch, and needs no stage of its own.
+"""
+
+from collections import defaultdict
+
+from meshcut.ir import Op, Region
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
+from meshcut.passes.keep_activations import keep_forward_values
+from meshcut.passes.microbatches import split_batch
+from meshcut.passes.pieces import Split
+from meshcut.passes.pieces.loops import write_uncut_results
+from meshcut.passes.stages.layers import Layers, LayerSplit, find_layers
+from meshcut.passes.stages.lifting import Lifter
+from meshcut.passes.stages.schedule import Schedule
+from meshcut.passes.stages.ticks import PipelineWriter, Shared
+
+
+class PipelineStages(Pass, frozen=True):
+    """Deals the layers of each scan to `stages` groups of devices, and sends microbatches through them."""
+
+    stages: int
+    laps: int
+    """How many times a microbatch goes round the stages. schedule.py has an example."""
+    microbatches: int
+    batch: tuple[tuple[int, int], ...]
+    """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
+
+    def apply(self, graph: Region) -> None:
+        self._keep_sums_over_the_batch(graph)
+        batch, found = self.find(graph)
+        splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
+        shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages)))
+        for scan, region in found:
+            split, ops = splits[scan], list[Op]()
+            for level in split.levels:
+                ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
+            position = region.ops.index(scan)
+            region.ops[position : position + 1] = [*ops, *write_uncut_results(split, scan, shared[region].wholes)]
+        for region, each in shared.items():
+            region.substitute(each.wholes)
+        bypass_unchanged_stacks(graph)
+        remove_dead_code(graph)
+
+    def describe(self, graph: Region) -> str:
+        scans = [layers.scan for layers in self.find(graph)[1]]
+        places = " and ".join(dict.fromkeys(str(scan.source) for scan in scans))
+        idle_fraction = max(self.schedule(scan.length).idle_fraction for scan in scans)
+        laps = f" in {self.laps} laps" if self.laps > 1 else ""
+        return (
+            f"pipeline the layers at {places} over {self.stages} stages, with {self.microbatches} microbatches{laps}, "
+            f"which leaves the stages idle for {idle_fraction:.0%} of that time"
+        )
+
+    def schedule(self, layers: int) -> Schedule:
+        """Returns the schedule for a scan of this length."""
+        return Schedule(layers, self.stages, self.laps, self.microbatches)
+
+    def find(self, graph: Region) -> tuple[Split, list[Layers]]:
+        """Returns the split of the whole graph into microbatches, and the scans to pipeline."""
+        if self.stages < 2 or self.laps < 1:
+            raise PassDoesNotApply("a pipeline needs at least two stages and one lap")
+        if self.laps > 1 and self.microbatches % self.stages:
+            raise PassDoesNotApply("several laps need a number of microbatches that the stages divide")
+        batch = split_batch(graph, self.microbatches, self.batch)
+        found = find_layers(batch, self.stages)
+        if any(layers.scan.length < self.stages * self.laps for layers in found):
+            raise PassDoesNotApply(f"there are too few layers for {self.laps} laps")
+        return batch, found
+
+    def _keep_sums_over_the_batch(self, graph: Region) -> None:
+        """Reads from the forward pass any sum over the batch that the backward pass would recompute.
+
+        A checkpointed mixture of experts recomputes each expert's load, and no microbatch's gradient can be known
+        before that is complete. It would take a pipeline of its own.
+        """
+        batch, found = self.find(graph)
+        for region in dict.fromkeys(layers.region for layers in found):
+            keep_forward_values(region, {value for value in batch.closing if batch.made[value] is None})
+        remove_dead_code(graph)

@@ -1,0 +1,273 @@
+"""Writes the pipeline that replaces a scan over layers. Each stage runs
+
+    for tick in ticks:
+        x = queue[microbatch] if one starts here else x          only the first stage uses its queue
+        for layer in the slot's layers:
+            x, saved[tick, layer], term = body(x, weights[row])
+            totals[row] += term, unless the slot is idle         such as gradients, which are sums over the batch
+        x = hop(x)
+        queue[microbatch] = x if one has ended
+
+A reversed scan hops the other way, and before its layers. Idle slots compute like any other, on whatever they hold, and
+their results are dropped. What comes before and after the scan still sees whole arrays, spread over the whole mesh.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import ArrayType, Op, Scan, Value
+from meshcut.ir.control_flow import Carry, Const, Input, Output
+from meshcut.ir.graph import Renaming
+from meshcut.passes.pieces import Cut, Site, Split
+from meshcut.passes.pieces.loops import Writer, accumulator_type, rounded
+from meshcut.passes.pieces.operation import piece_type
+from meshcut.passes.pieces.tracing import call, constant
+from meshcut.passes.stages.lifting import Lifter, stage_op
+from meshcut.passes.stages.schedule import Schedule
+from meshcut.rules import identity
+from meshcut.sharding import ReduceOp
+
+
+@dataclass
+class Shared:
+    """What the pipelines of one region share, so that the backward pass finds its arrays on the right stages."""
+
+    lifter: Lifter
+    wholes: Renaming = field(default_factory=dict)
+    """The new value for each that a pipeline has computed. One from inside the scan has a row for each layer."""
+    weights: Renaming = field(default_factory=dict)
+    """For each stack with a row for each layer, the array in which each stage has its own rows."""
+    saved: dict[tuple[Value, Cut | None], Value] = field(default_factory=dict)
+    """For each stacked output of a scan, and its cut into microbatches, the same data stacked by tick."""
+
+
+@dataclass
+class _Loop:
+    """The parts of a scan that is being written."""
+
+    ops: list[Op] = field(default_factory=list)
+    consts: list[Const] = field(default_factory=list)
+    carries: list[Carry] = field(default_factory=list)
+    inputs: list[Input] = field(default_factory=list)
+    outputs: list[Output] = field(default_factory=list)
+
+    def const(self, outer: Value, inside: ArrayType) -> Value:
+        self.consts.append(Const(outer, Value(inside)))
+        return self.consts[-1].param
+
+    def input(self, stack: Value, row: ArrayType) -> Value:
+        self.inputs.append(Input(stack, Value(row)))
+        return self.inputs[-1].row
+
+    def carry(self, initial: Value, param: Value, update: Value) -> Value:
+        self.carries.append(Carry(initial, param, update, Value(param.type)))
+        return self.carries[-1].final
+
+    def output(self, row: Value, length: int) -> Value:
+        self.outputs.append(Output(row, Value(row.type.stacked(length))))
+        return self.outputs[-1].stack
+
+    def build(self, length: int, like: Scan) -> Scan:
+        groups = {name: getattr(self, name) for name in ("consts", "carries", "inputs", "outputs")}
+        return Scan.build(length, self.ops, like.source, reverse=like.reverse, **groups)
+
+
+@dataclass
+class _Flow:
+    """A carry of the old scan, which now travels from stage to stage with each microbatch."""
+
+    link: Site
+    queue: Value
+    """The carry of every microbatch: its initial value until that has entered, and its final value once it has left."""
+    in_layer: Value
+
+
+class PipelineWriter:
+    """Writes one pipeline, which computes the values that one level of a scan's `Split` closes."""
+
+    def __init__(self, scan: Scan, split: Split, level: int, schedule: Schedule, shared: Shared):
+        self.scan, self.split, self.schedule, self.shared = scan, split, schedule, shared
+        self.closed = split.closed_by(level)
+        self.before: list[Op] = []
+        self.after: list[Op] = []
+        self.ticks, self.layers = _Loop(), _Loop()
+        self.body = Writer(split, split.sites_for(self.closed, level), self.closed, self._closed_earlier)
+        self.layers.ops = self.body.ops
+        self.body.trip = self.layers.const(self._per_tick(schedule.microbatch), self.body.trip.type)
+        self.row, self.is_real = self._per_layer(schedule.row), self._per_layer(schedule.is_real)
+
+    def write(self) -> list[Op]:
+        """Returns the pipeline with the operations around it, and adds the values that it closes to `shared`."""
+        flows = self._add_parameters()
+        self.body.add_all(self.scan.body.ops)
+        updates = [self._update_of(flow) for flow in flows]
+        finishers = [
+            self._collect(value) for value in self.closed if all(value not in f.link.results[1:] for f in flows)
+        ]
+        queues = self._add_flows(flows, updates)
+        loop = self.ticks.build(self.schedule.ticks, self.scan)
+        self.before += self.shared.lifter.lift([loop])
+        for flow, queue in zip(flows, queues, strict=True):
+            self._empty_queue(flow.link.results[1], queue)
+        for finish in finishers:
+            finish()
+        return [*self.before, *self.after]
+
+    def _call(self, function: Callable[..., Any], operands: list[Value], ops: list[Op]) -> Value:
+        return call(function, operands, self.scan.source, ops)
+
+    def _stage_op(self, name: str, operands: list[Value], result: ArrayType, ops: list[Op], **params: Any) -> Value:
+        return stage_op(name, operands, result, self.scan.source, ops, **params)
+
+    def _per_tick(self, table: np.ndarray) -> Value:
+        """Returns one stage's entry of a schedule's table in the present tick."""
+        staged = self.shared.lifter.declare(constant(table), table.ndim - 1)
+        return self.ticks.input(staged, ArrayType(table.shape[1:-1], table.dtype))
+
+    def _per_layer(self, table: np.ndarray) -> Value:
+        return self.layers.input(self._per_tick(table), ArrayType((), table.dtype))
+
+    def _everywhere(self, outer: Value, inside: ArrayType) -> Value:
+        return self.layers.const(self.ticks.const(outer, inside), inside)
+
+    def _row_of(self, stack: Value) -> Value:
+        """Returns the present layer's row of a whole stack, which each stage holds its part of throughout."""
+        shared, row = self.shared, ArrayType(stack.shape[1:], stack.dtype)
+        if stack not in shared.weights:
+            shared.weights[stack] = shared.lifter.declare(self._call(self.schedule.by_stage, [stack], self.before))
+        own = self._everywhere(shared.weights[stack], row.stacked(self.schedule.rows))
+        return self._stage_op("read_row", [own, self.row], row, self.body.ops)
+
+    def _closed_earlier(self, value: Value) -> Value:
+        return self._row_of(self.shared.wholes[value])
+
+    def _add_parameters(self) -> list[_Flow]:
+        """Gives the layer's code its consts, its rows and its carries, and returns the carries that flow."""
+        body, made = self.body, self.split.made
+        consts, carries, inputs = map(body.links, self.scan.split_operands(self.scan.body.params))
+        for link in (*consts, *inputs):
+            (outer,), (param,) = link.operands, link.results
+            if link in inputs and (saved := self.shared.saved.get((outer, made.get(param)))):
+                piece = piece_type(param, made[param])
+                body.pieces[param] = self.layers.input(
+                    self.ticks.input(saved, piece.stacked(self.schedule.depth)), piece
+                )
+                continue
+            whole = self._row_of(outer) if link in inputs else self._everywhere(outer, param.type)
+            if cut := made.get(param):
+                body.pieces[param] = self._call(cut.take, [whole, body.trip], body.ops)
+            else:
+                body.wholes[param] = whole
+        flows = []
+        for link in carries:
+            if self.split.is_term(param := link.results[0]):  # Each stage adds up its own terms, in `_collect`.
+                body.pieces[param] = self._call(partial(lax.full, param.shape, 0, param.dtype), [], body.ops)
+            else:
+                flows.append(_Flow(link, self._fill_queue(link.operands[0], made.get(param)), body.define(param)))
+        return flows
+
+    def _fill_queue(self, initial: Value, cut: Cut | None) -> Value:
+        def pieces(whole: jax.Array) -> jax.Array:
+            return lax.broadcast(cut.stack(whole) if cut else lax.broadcast(whole, (self.schedule.microbatches,)), (1,))
+
+        on_first = self._call(pieces, [initial], self.before)
+        staged = on_first.type._replace(shape=(self.schedule.stages, *on_first.shape[1:]))
+        return self.shared.lifter.declare(self._stage_op("first_stage", [on_first], staged, self.before))
+
+    def _empty_queue(self, final: Value, queue: Value) -> None:
+        if final in self.closed and (cut := self.split.made[final]):
+            on_first = queue.type._replace(shape=(1, *queue.shape[1:]))
+            pieces = self._stage_op("first_stage", [queue], on_first, self.after)
+            whole = self._call(
+                lambda each: cut.join(lax.squeeze(each, (0,)), final.shape[cut.dim]), [pieces], self.after
+            )
+            self.shared.wholes[final] = whole
+
+    def _update_of(self, flow: _Flow) -> Value:
+        update = self.body.operand(flow.link, 1)
+        if self.schedule.stages * self.schedule.rows == self.schedule.layers:
+            return update
+        return self._call(lax.select, [self.is_real, update, flow.in_layer], self.body.ops)
+
+    def _add_flows(self, flows: list[_Flow], updates: list[Value]) -> list[Value]:
+        """Writes the body of the scan over ticks around the scan over a slot's layers. Returns the final queues."""
+        ops, is_reversed, after_layers = self.ticks.ops, self.scan.reverse, list[Op]()
+        enters, entering = map(self._per_tick, self.schedule.at_end(is_last=is_reversed))
+        leaves, leaving = map(self._per_tick, self.schedule.at_end(is_last=not is_reversed))
+        queues = []
+        for flow, update in zip(flows, updates, strict=True):
+            piece, cut = flow.in_layer.type, self.split.made.get(flow.link.results[0])
+            hop = partial(self._stage_op, "hop", result=piece, examples_dim=cut and cut.dim + 1)
+            held, queue = Value(piece), Value(piece.stacked(self.schedule.microbatches))
+            x = self._call(lax.select, [enters, self._stage_op("read_row", [queue, entering], piece, ops), held], ops)
+            x = self.layers.carry(hop([x], ops=ops, step=-1) if is_reversed else x, flow.in_layer, update)
+            x = x if is_reversed else hop([x], ops=after_layers, step=1)
+            filled = self._stage_op("update_row", [queue, leaving, leaves, x], queue.type, after_layers, reduce_op=None)
+            # What a stage holds at first is never used, but not every dtype has a zero to put there.
+            first_rows = constant(np.zeros(self.schedule.stages, np.int32))
+            anything = self._stage_op(
+                "read_row", [flow.queue, first_rows], piece.stacked(first_rows.shape[0]), self.before
+            )
+            self.ticks.carry(self.shared.lifter.declare(anything), held, x)
+            queues.append(self.ticks.carry(flow.queue, queue, filled))
+        ops += [self.layers.build(self.schedule.depth, self.scan), *after_layers]
+        return queues
+
+    def _collect(self, value: Value) -> Callable[[], None]:
+        """Makes the loops collect a closed value. Returns the function that writes the code to make it whole."""
+        site, cut = self.split.sites.producers[value], self.split.made[value]
+        is_result = value in self.scan.results
+        piece = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.pieces[value]
+        if cut:
+            by_tick = self.ticks.output(self.layers.output(piece, self.schedule.depth), self.schedule.ticks)
+            if is_result:
+                self.shared.saved[value, cut.shifted(-1)] = by_tick
+            in_piece = cut.shifted(piece.rank - value.rank)
+            return partial(self._join, value, by_tick, in_piece, value.shape[cut.dim])
+        reduce_op = self.split.piecewise[site].reduce_op or ReduceOp.SUM
+        total = accumulator_type(piece.type, reduce_op).stacked(1 if is_result else self.schedule.rows)
+        fill = partial(lax.full, (self.schedule.stages, *total.shape), identity(reduce_op, total.dtype), total.dtype)
+        initial = self.shared.lifter.declare(self._call(fill, [], self.before))
+        in_tick, in_layer, row = Value(total), Value(total), constant(np.int32(0)) if is_result else self.row
+        operands = [in_layer, row, self.is_real, piece]
+        added = stage_op("update_row", operands, total, site.op.source, self.body.ops, reduce_op=reduce_op)
+        totals = self.ticks.carry(initial, in_tick, self.layers.carry(in_tick, in_layer, added))
+        return partial(self._add_to_carry if is_result else self._order_totals, value, totals)
+
+    def _join(self, value: Value, by_tick: Value, cut: Cut, size: int) -> None:
+        """Makes a whole stack of pieces that are stacked by tick. It is dead code if only pipelines read them."""
+        schedule, lifter, ops = self.schedule, self.shared.lifter, list[Op]()
+        own, stage = Value(_without_dim(by_tick.type, lifter.stage_dims.get(by_tick))), constant(np.int32(0))
+        busy_ticks = partial(lax.dynamic_slice_in_dim, slice_size=schedule.busy_ticks, allow_negative_indices=False)
+        busy = self._call(busy_ticks, [own, stage], ops)
+        first_ticks = lifter.declare(constant(np.arange(schedule.stages, dtype=np.int32)))
+        for op in ops:
+            op.operands = [{own: by_tick, stage: first_ticks}.get(each, each) for each in op.operands]
+        self.after += lifter.lift(ops)
+
+        def join(busy: jax.Array) -> jax.Array:
+            return cut.shifted(1).join(jnp.swapaxes(schedule.by_layer(schedule.by_row(busy)), 0, 1), size)
+
+        self.shared.wholes[value] = self._call(join, [busy], self.after)
+
+    def _order_totals(self, value: Value, totals: Value) -> None:
+        source = self.split.sites.producers[value].op.source
+        narrow = rounded(totals, value.dtype, source, self.after)
+        self.shared.wholes[value] = call(self.schedule.by_layer, [narrow], source, self.after)
+
+    def _add_to_carry(self, final: Value, totals: Value) -> None:
+        initial = self.split.sites.producers[final].operands[0]
+        total = self._call(partial(lax.reduce_sum, axes=(0, 1)), [totals], self.after)
+        narrow = rounded(total, final.dtype, self.scan.source, self.after)
+        self.shared.wholes[final] = self._call(lax.add, [initial, narrow], self.after)
+
+
+def _without_dim(array: ArrayType, dim: int | None) -> ArrayType:
+    return array if dim is None else array._replace(shape=(*array.shape[:dim], *array.shape[dim + 1 :]))
