@@ -73,15 +73,20 @@ def append_lines(run_dir: str | Path, lines: bytes) -> None:
                 print(f"meshcut: cannot record {line[:300]}: {error.strerror}", file=sys.stderr)
 
 
+def _is_damaged(line: bytes) -> bool:
+    """Tells whether a line is unfinished or holds zeros, which stand for blocks that never reached the disk."""
+    return b"\0" in line or not line.endswith(b"}\n")
+
+
 def _erase_damaged_lines(run_dir: str | Path) -> None:
-    """Overwrites each line that is unfinished or holds zeros, which stand for blocks that never reached the disk.
+    """Overwrites each damaged line.
 
     The line becomes white space at the start of the next one. Nothing moves, so followers keep their offsets.
     """
     with open(events_path(run_dir), "r+b") as file:
         offset = 0
         for line in file:
-            if b"\0" in line or not line.endswith(b"}\n"):
+            if _is_damaged(line):
                 os.pwrite(file.fileno(), ERASED * len(line), offset)
             if not line.endswith(b"\n"):
                 return  # Whatever comes next was appended meanwhile, and may begin inside a line.
@@ -213,10 +218,12 @@ class EventWriter:
 
     def _erase_old_damage(self) -> None:
         """A power cut can also lose a block in the middle of the file, where `append_lines` does not look."""
-        if events_path(self._run_dir).exists():
-            with _append_lock(self._run_dir) as is_locked:
-                if is_locked:
-                    _erase_damaged_lines(self._run_dir)
+        with open(events_path(self._run_dir), "rb") as file:
+            if not any(map(_is_damaged, file)):
+                return  # Without even taking the lock, because a run that is refused must leave no new file.
+        with _append_lock(self._run_dir) as is_locked:
+            if is_locked:
+                _erase_damaged_lines(self._run_dir)
 
     def _without_known(self, batch: list[_Queued]) -> list[bytes]:
         if any(queued.unless_repeated for queued in batch):
