@@ -66,6 +66,8 @@ of 93.5. Under 32 GB there is no room for unreduced accumulators, and it hardly 
   of it. Before that, and before some changes to the solver, the first row above was 30.9 GB and 122 GB sent.
 - **Microbatches on top of loops saved nothing** when both cut the same dimension. The search now takes the loops off, adds microbatches, and
   chooses loops again.
+- **Loops look free, so the search tried them before recomputation.** With the saved activations still filling the budget, it then chose 64 trips
+  where 8 would do. Loops that cannot suffice now wait their turn.
 - **Following light operations from a matmul's result** would lead along the residual stream, through every unrolled layer. So only the results of
   light operations, such as a softmax's sums, may pull further work into a loop.
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from meshcut.compiler.proposals import proposals
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.rewrite_search import best_candidate
@@ -91,13 +92,21 @@ def test_lines_phases_and_constraints_survive():
 def test_the_search_loops_inside_scanned_layers_and_around_the_loss():
     function, arguments = jax.value_and_grad(language_model), language_inputs(4, 64)
     plain = as_written(function, *arguments)
-    budget_bytes = plain.least_bytes / 6
+    budget_bytes = 53_000
+    assert plain.least_bytes > 4 * budget_bytes
     best = best_candidate(plain, budget_bytes)
     assert best.estimated_bytes <= budget_bytes
     assert not any(isinstance(each, Microbatch) for each in best.rewrites)
     for rewrite in best.rewrites:
         plain = plain.then(rewrite)
     assert_unchanged(plain, function, arguments)
+
+
+def test_loops_that_cannot_suffice_wait_for_recomputation():
+    """While the saved activations leave no room, the loops would be given far too many trips."""
+    plain = as_written(jax.value_and_grad(language_model), *language_inputs(4, 64))
+    order = [each.rewrites[0].name for each in proposals(plain, 35_000)]
+    assert order.index("RematerializeScans") < order.index("LoopOverPieces")
 
 
 def test_a_mask_that_jax_hoists_out_of_the_layers_is_made_in_pieces():

@@ -14,6 +14,7 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rollup import rolled_up
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
+from meshcut.passes import LoopOverPieces
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
@@ -55,10 +56,17 @@ def proposals(variant: Variant, budget_bytes: float | None) -> Iterator[Variant]
 
 
 def _memory_savers(variant: Variant, budget_bytes: float) -> list[Variant]:
-    """Returns the proposals that save memory, ordered by the arithmetic that they add for each useful byte saved."""
+    """Returns the proposals that save memory, ordered by the arithmetic that they add for each useful byte saved.
+
+    Loops that cannot suffice go last. Their trips are sized to the room that is left, which the others may enlarge.
+    """
+
+    def is_premature(other: Variant) -> bool:
+        return isinstance(other.rewrites[-1], LoopOverPieces) and other.least_bytes > budget_bytes
 
     def seconds_per_byte(other: Variant) -> float:
         floor_bytes = budget_bytes if variant.least_bytes > budget_bytes else 0
         return (other.work_s - variant.work_s) / max(variant.least_bytes - max(other.least_bytes, floor_bytes), 1)
 
-    return sorted((each for propose in MEMORY_SAVERS for each in propose(variant, budget_bytes)), key=seconds_per_byte)
+    found = (each for propose in MEMORY_SAVERS for each in propose(variant, budget_bytes))
+    return sorted(found, key=lambda each: (is_premature(each), seconds_per_byte(each)))
