@@ -144,7 +144,7 @@ def with_two_kinds(params, x):
 
 
 def with_two_masks(params, x):
-    masks = jnp.cos(x), jnp.sin(x)
+    masks = jax.lax.stop_gradient((jnp.cos(x), jnp.sin(x)))
     for index in range(len(params)):
         x = layer(x, params[str(index)]) * masks[index % 2]
     return x

@@ -48,15 +48,11 @@ class RollUp(Pass, frozen=True):
 
     def apply(self, graph: Region) -> None:
         region = self._region_in(graph)
-        stacks = _Stacks()
-        invariant = merge_invariant_columns(region, [column for loop in self.loops for column in loop.columns])
-        loops = [(loop, [column for column in loop.columns if column not in invariant]) for loop in self.loops]
-        scans = [
-            _ScanBuilder(region.ops, RolledLoop(tuple(kept), loop.reverse), stacks) for loop, kept in loops if kept
-        ]
+        stacks, loops = _Stacks(), self._without_invariants(region)
+        scans = [_ScanBuilder(region.ops, loop, stacks) for loop in loops]
         for scan in scans:
             scan.build_body()
-        rolled = {position for _, kept in loops for column in kept for position in column}
+        rolled = {position for loop in loops for column in loop.columns for position in column}
         places = {position: op for position, op in enumerate(region.ops) if position not in rolled}
         used = {operand for op in (*places.values(), *stacks.ops) for operand in op.operands}
         used.update(region.results, *(scan.single_operands for scan in scans))
@@ -71,6 +67,11 @@ class RollUp(Pass, frozen=True):
         ops, columns = list(graph.walk_regions())[self.region].ops, self.loops[0].columns
         lines = describe_lines(ops[column[0]] for column in columns)
         return f"run the {len(columns[0])} repeats of {lines} as a loop"
+
+    def _without_invariants(self, region: Region) -> list[RolledLoop]:
+        invariant = merge_invariant_columns(region, [column for loop in self.loops for column in loop.columns])
+        varying = ([column for column in loop.columns if column not in invariant] for loop in self.loops)
+        return [RolledLoop(tuple(kept), loop.reverse) for loop, kept in zip(self.loops, varying, strict=True) if kept]
 
     def _region_in(self, graph: Region) -> Region:
         """Returns the region to rewrite, after checking that each column holds distinct operations of one kind."""
