@@ -5,6 +5,8 @@ So supporting a new release means checking one file. docs/jax-versions.md has th
 
 import inspect
 import logging
+import math
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import fields, replace
 from functools import cache, lru_cache, partial
@@ -17,7 +19,7 @@ from jax.sharding import AbstractMesh, AxisType
 from meshcut.errors import MeshcutError
 
 try:
-    from jax._src import config, distributed, lib, tree_util, xla_bridge
+    from jax._src import config, dispatch, distributed, lib, tree_util, xla_bridge
     from jax._src.api_util import resolve_argnums
     from jax._src.core import internal_mutable_array_effect, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
@@ -91,6 +93,9 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
 
     By default, JAX 0.12 would add an argument for each constant of more than 1 KiB.
     """
+    # JAX marks cuDNN's attention as needing real devices, but only the wrappers that partition it do.
+    needing_devices = dispatch.prim_requires_devices_during_lowering
+    needing_devices -= {each for each in needing_devices if re.fullmatch("dot_product_attention_[fb]wd", each.name)}
     with config.embedded_constants_max_bytes(-1):
         return traced.lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
 
@@ -323,3 +328,10 @@ def plugin_client(name: str, options: Mapping[str, Any], coordination: Any) -> A
     if not xla_client.pjrt_plugin_initialized(name):
         xla_client.initialize_pjrt_plugin(name)
     return xla_client.make_c_api_client(name, dict(options), coordination)
+
+
+def replica_group_size(groups: Any, axis_sizes: Mapping[str, int]) -> int:
+    """Returns the size of a StableHLO collective's groups. JAX 0.12 names their mesh axes, and 0.10 lists them."""
+    if "replica_group_mesh_axes" in str(groups):
+        return math.prod(axis_sizes[name] for name in re.findall(r'axis_ref<name = "(.*?)"', str(groups)))
+    return groups.type.shape[1]

@@ -9,6 +9,9 @@ import jax.numpy as jnp
 import pytest
 from benchmarks.peer import hlo_traffic
 from jax import lax
+from jax.experimental import pallas as pl
+from jax.experimental.pallas import triton
+from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.accelerator import compiler
@@ -85,3 +88,17 @@ def test_the_lowering_for_accelerators_matches_one_device(tmp_path, dtype, flags
     (tmp_path / "job.py").write_text(DECODER_IN_DTYPE.format(examples=Path("examples").resolve(), dtype=dtype))
     done = run("check", tmp_path / "job.py", "--mesh", "data=3,model=2", "--target", "h100", *flags)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(("name", "call_target"), [("h100", "triton"), ("tpu-v4", "tpu_custom_call")])
+def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel(name, call_target):
+    def kernel(block, result):
+        result[...] = jnp.tanh(block[...])
+
+    def function(x):
+        blocks, params = pl.BlockSpec((128, 128), lambda i: (i, 0)), triton.CompilerParams() if name == "h100" else None
+        return pl.pallas_call(kernel, x, grid=(8,), in_specs=[blocks], out_specs=blocks, compiler_params=params)(x)
+
+    options = Options(target=TARGETS[name])
+    compiled = compile_function(function, [jnp.zeros((1024, 128))], {"x": 4}, P("x"), P("x"), options)
+    assert compiled.sent_bytes == 0 and call_target in compiled.stablehlo()

@@ -1,5 +1,6 @@
 """The lowering for accelerators, on virtual CPU devices against NumPy, and as the StableHLO that it exports."""
 
+import itertools
 import re
 from dataclasses import replace
 
@@ -45,6 +46,17 @@ def some_transfers(kind, shape, count):
     return [of_kind[index] for index in np.random.default_rng(0).choice(len(of_kind), count)]
 
 
+def first_group(collective):
+    """Returns the devices that communicate with device 0, in order. JAX 0.12 gives them by the names of their axes."""
+    groups, by_name = (
+        collective.attributes["replica_groups"],
+        dict(zip(axes.all_names(MESH), MESH.sub_axes, strict=True)),
+    )
+    named = [by_name[name] for name in re.findall(r'name = "(.*?)"', str(groups))]
+    steps = [range(0, each.size * each.stride, each.stride) for each in named]
+    return list(map(sum, itertools.product(*steps))) if named else np.array(groups)[0].tolist()
+
+
 def exported(transfer, dtype, trips=1, target=ONE_MACHINE, copies=1):
     def move(block):
         collectives = TiledCollectives(MESH, target, "cuda")
@@ -76,7 +88,7 @@ def test_a_transfer_travels_in_its_own_dtype_with_groups_in_mesh_order(kind):
             module = exported(transfer, jnp.bfloat16)
             found = mlir.operations(module, f"stablehlo.{kind.value}")
             assert not re.search(r"xf32>|xui16>", str(module))
-            assert found and all((np.diff(np.array(each.attributes["replica_groups"])) > 0).all() for each in found)
+            assert found and all((np.diff(first_group(each)) > 0).all() for each in found)
 
 
 @pytest.mark.parametrize("kind", [Kind.ALL_GATHER, Kind.REDUCE_SCATTER])
@@ -90,8 +102,8 @@ def test_a_bucket_of_matrices_across_machines(kind, name, shape):
 def test_a_bucket_crosses_between_machines_in_one_collective():
     gather = Transfer((24, 5), Sharding(((X, Y, Z), ())), Sharding(((), ())))
     found = mlir.operations(module := exported(gather, jnp.bfloat16, 1, TWO_MACHINES, 3), "stablehlo.all_gather")
-    assert [np.array(each.attributes["replica_groups"])[0].tolist() for each in found] == [[0, 6], *[[*range(6)]] * 3]
-    assert sent_bytes(module, MESH.size) == 3 * 22 * 5 * 2
+    assert [first_group(each) for each in found] == [[0, 6], *[[*range(6)]] * 3]
+    assert sent_bytes(module, MESH) == 3 * 22 * 5 * 2
 
 
 def test_a_gather_in_mesh_order_moves_nothing_locally():
@@ -109,4 +121,4 @@ def test_a_gather_in_mesh_order_moves_nothing_locally():
     ],
 )
 def test_the_bytes_of_a_module_count_every_trip(source, destination, elements):
-    assert sent_bytes(exported(Transfer((24,), source, destination), jnp.bfloat16, trips=5), MESH.size) == 10 * elements
+    assert sent_bytes(exported(Transfer((24,), source, destination), jnp.bfloat16, trips=5), MESH) == 10 * elements

@@ -66,7 +66,7 @@ class AcceleratorPlatform:
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         # MLIR is not thread-safe, so the module is read here and not in the background.
         text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
-        sent_bytes = traffic.sent_bytes(lowered.module, lowered.num_devices)
+        sent_bytes = traffic.sent_bytes(lowered.module, function.mesh)
         constant_bytes = _constant_bytes(lowered.module)
 
         def certify() -> Executable:

@@ -8,6 +8,9 @@ import numpy as np
 from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
+from meshcut.backends.xla import axes
+from meshcut.jax_compat import replica_group_size
+from meshcut.sharding import Mesh
 
 _PASSES_OVER_DATA = {
     "stablehlo.all_gather": 1,
@@ -17,14 +20,15 @@ _PASSES_OVER_DATA = {
 }
 
 
-def sent_bytes(module: ir.Module, num_devices: int) -> int:
+def sent_bytes(module: ir.Module, mesh: Mesh) -> int:
     """Returns what the busiest device sends in one call. The module's calls must have been inlined.
 
     A branch counts as its costliest case, and a loop whose length depends on the data counts as one trip.
     """
+    axis_sizes = axes.stacked(mesh).mesh.shape
 
     def in_region(region: ir.Region) -> np.ndarray:
-        total = np.zeros(num_devices)
+        total = np.zeros(mesh.size)
         for block in region.blocks:
             for op in block.operations:
                 total += in_operation(op.operation)
@@ -32,12 +36,12 @@ def sent_bytes(module: ir.Module, num_devices: int) -> int:
 
     def in_operation(op: ir.Operation) -> np.ndarray | float:
         if op.name in _PASSES_OVER_DATA:
-            group = ir.ShapedType(ir.DenseIntElementsAttr(op.attributes["replica_groups"]).type).shape[1]
+            group = replica_group_size(op.attributes["replica_groups"], axis_sizes)
             larger = max(sum(map(mlir.size_bytes, values)) for values in (op.operands, op.results))
             return _PASSES_OVER_DATA[op.name] * larger * (group - 1) / group
         if op.name == "stablehlo.collective_permute":
             senders, receivers = _pairs(op).T
-            return np.isin(np.arange(num_devices), senders[senders != receivers]) * mlir.size_bytes(op.operands[0])
+            return np.isin(np.arange(mesh.size), senders[senders != receivers]) * mlir.size_bytes(op.operands[0])
         if not len(op.regions):
             return 0.0
         inner = [in_region(region) for region in op.regions]

@@ -7,6 +7,7 @@ from meshcut.rules.ops import (  # noqa: F401
     dynamic_slice,
     elementwise,
     fourier,
+    fused_attention,
     gather,
     linalg,
     matmul,
