@@ -13,7 +13,6 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
-from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
@@ -76,14 +75,6 @@ def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options,
     if options.replay is None:
         traced = with_named_boundary(traced, mesh, options)
     return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
-
-
-def stand_in_bundle(compiled: Compiled) -> Bundle:
-    """Builds an accelerator's plan, with the accelerator's lowering, for CPU workers that communicate over Gloo."""
-    backend = backend_for("jax")
-    traced = {name: each.function for name, each in compiled.functions.items()}
-    builder = Builder(traced, "jax", backend, backend.platform.detect_numerics(), compiled.cap_bytes)
-    return builder.build_planned(compiled.functions).bundle
 
 
 def _settled(options: Options) -> Options:

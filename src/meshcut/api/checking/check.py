@@ -13,10 +13,10 @@ from meshcut.api.arguments import resolve_job
 from meshcut.api.checking.lockstep import MeshCall, compare_run
 from meshcut.api.checking.result import CheckResult
 from meshcut.api.plan_options import PlanOptions, compiler_options
+from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job
-from meshcut.compiler.driver import stand_in_bundle
 from meshcut.errors import BadInput
 from meshcut.frontend import Job
 from meshcut.planner.explain.advice import unsplit_warnings
@@ -73,7 +73,9 @@ def _warnings(compiled: Compiled) -> list[str]:
 
 @contextlib.contextmanager
 def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
-    bundle = stand_in_bundle(compiled) if compiled.bundle.target.accelerator else compiled.bundle
+    bundle = compiled.bundle
+    if bundle.target.accelerator:
+        bundle = with_stand_ins(bundle, {name: each.device_function for name, each in compiled.functions.items()})
     with LocalPool(bundle.engine) as workers:
         workers.load(bundle)
         yield workers.call

@@ -35,6 +35,8 @@ def compiler_options(target: Target) -> dict[str, bool]:
     return {
         # Atomic additions and autotuning would make two runs differ in their last bits.
         "xla_gpu_exclude_nondeterministic_ops": True,
+        # Without autotuning XLA guesses tiles for its matmuls, and for some shapes finds none. So cuBLAS runs them.
+        "xla_gpu_enable_triton_gemm": False,
         # Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to.
         "xla_gpu_enable_latency_hiding_scheduler": True,
     }
