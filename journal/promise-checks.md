@@ -323,3 +323,99 @@ A second reviewer found all three replacements sound (f567068).
 
 **Not checked this round:** a soak; five members of etcd, or TLS, under the checker; the limit on send buffers, which needs more connections
 than these meshes have; dropped messages inside a stream; direct writes on anything but ext4.
+
+## The third round
+
+This review was made by someone who wrote none of the code, after the runtime had gained hand-over from stalled machines,
+checksums, pacing on slow links and a synced history. The machine's load was 35 to 180 on 32 cores. Each run was made once,
+from a frozen build. A campaign here is one round of every kind, and its count includes the stop that ends each run.
+
+### Every run
+
+| Run | Commit | Faults | Outcome | Worst abort |
+|---|---|---|---|---|
+| Native, seed 211 | c6bdd28 | 109 | No violation | 7.49 s |
+| jax, seed 212 | c6bdd28 | 103 | **Bug 14, once**, and mistake 15 | 8.57 s |
+| jax, seed 213 | a6fcdf2 | 106 | No violation; mistake 15 | 8.71 s |
+| Native, seed 214 | a6fcdf2 | 110 | No violation | 8.39 s |
+| Five real machines, native | 012bed0 | 9 | **Bug 15**, which the judge did not look for yet | 5.05 s |
+| Four real machines, native, one at 50 Mbit/s | 012bed0 | 2 | No violation | |
+| `hang-save-thread` and `power-loss` with a planted bug, seed 218 | 012bed0 | 4 | The planted bug was caught | |
+| jax, seed 215 | 13d86a1 | 108 | No violation | 7.56 s |
+| Native, seed 216 | 13d86a1 | 110 | **Bug 16, once, which is open** | 5.52 s |
+| jax, six rounds of the two stalled batches, seed 217 | 13d86a1 | 14 | No violation | |
+| The simulator: 5,000 schedules, and 3,000 with stalls | 4c1a095 | 22,928 | No violation | 9.00 s |
+| The simulator: 10,000 schedules, and 5,000 with stalls | 6f0ff3e | 43,285 | No violation | 9.03 s |
+
+The first four campaigns had bug 15 too: 25 of their 93 runs recorded a damaged line, and nothing judged that (mistake 16).
+
+### On real machines
+
+**Twelve workers that all send to all**, on three machines and a spare, with local disks, a standby coordinator and three members
+of etcd. In turn a worker was killed, a machine paused, one cut off, the leader's power cut, a machine killed, and one cut off
+in one direction. Then the new leader, which also held a member of etcd, had 50 Mbit/s for 190 s: it made 15 steps and 4 commits, with no
+abort. Then all machines lost power. All 1,899 steps' metrics, 475 digests and 23 exports equal an undisturbed run's on another machine.
+
+A power cut took at most the last 0.4 s of `events.jsonl`. After the first, `status` on that machine said how many steps its history
+lacked. At the end it reported 60% of full speed, and the run had made 1,884 steps of 0.196 s in 610 s, which is 61%.
+
+**The case that used to fail**: decoder "small" on 16 workers and four machines, a commit at each step, and one machine at 50 Mbit/s
+for 384 s. It made 5 steps and 5 commits meanwhile, with no abort, and all 44 steps have the undisturbed run's bits. This was the
+first run of [the last two fixes for slow links](slow-links.md#what-was-tried) on real machines. The jax engine was not run on them.
+
+### Bugs in Meshcut
+
+14. **A stuck batch was reported late**: after 11.3 s in [an earlier campaign](xla-hang-detection.md#the-campaigns), and 10.9 s here.
+    The 6 s counted from when the workers began to wait, and they first used up to 64 batches that had been made ahead. With slow steps
+    that could have taken minutes. The report and the stall limit now count from when the batch was begun (1cc1807). That alone was not enough,
+    because a full ring asked for nothing until it was half empty. It is now refilled twice a second (dbf51d4).
+
+    A first version handed over only once the workers had run out of batches, to give up no work. Reading it showed that if a shared source
+    stalls, the first machine to run out then looks like the only one that is stuck, and is replaced for nothing.
+15. **A power cut left a line of zeros in `events.jsonl` for good, and it was copied to a healthy machine.** Meshcut's own readers skip such
+    lines, so nothing noticed until `grep` called the file binary. A plain `json.loads` of each line fails. Damaged lines are now
+    overwritten with white space, and never copied (dafe0bb). Truncating would be neater, but could cut off another writer's lines. The real
+    machines got this fix before their last power cut: the two coordinators' files had three damaged lines between them after it, old and new, and none at the end.
+16. **Open: a false abort under `overflowing-link`**, 26 s after a machine was capped at 50 Mbit/s, at a load of 130 to 180. It happened in one
+    of the six campaigns, each of which has that fault once. Four steps were repeated, and no bit was wrong. The leases of all three machines ran out
+    within 0.16 s, the leader's own included, and the leader had not declared anyone silent. That points to the rule that no lease extends 9 s
+    past the oldest sign of life in the mesh: a data link's silence and the delay of the control connection add up, though neither reaches 5 s.
+    The record has no TCP counters, so this is not confirmed. Pacing starts only after a near timeout and stops after 10 calm seconds, so such
+    losses can recur. Nothing was changed, because a fix needs dozens of runs to tell from luck.
+
+**The jax worker that exceeded its bound by 4.5 MB** ran before workers trimmed the heap after loading (c71df0b). Its memory was high
+from its first steps on, so this was no passing peak. We ran the heavy job ten times in each of three ways, on 60 workers each:
+
+| Allocator | A worker's `VmHWM`, MB | An idle worker plus `peak_bytes`, MB |
+|---|---|---|
+| As it was, imitated: glibc, not trimmed | 216.1 to 225.0 | 225.8 |
+| glibc, trimmed, which is now the fallback | 204.5 to 210.8 | 219.0 |
+| The block pool, trimmed, which is the default | 208.4 to 211.5 | 219.5 |
+
+So the old way had next to no margin and varied by 9 MB, and the default has 8 MB. That makes the untrimmed heap the likely cause, but the excess itself
+did not recur. Nothing was changed for it.
+
+### Mistakes in the checker
+
+15. On the jax engine, half of the kills and pauses of a worker on several machines waited for a call that Gloo never makes, and so struck
+    nothing. They now strike inside Gloo's sends (98d6a52).
+16. The recorder noted damaged lines of the history, and the judge ignored them. There is now a promise, `history`.
+
+### Review of changed fault tests
+
+The tests were compared with 3c9765a by their syntax trees with names left out, and the differences were then read.
+
+| Change | Verdict |
+|---|---|
+| `hang-save-thread`, which f567068 had weakened | **Restored.** It must abort within 10 s again, and `busiest_thread` may pick that thread. With the watchdog disabled (seed 218), the checker reports the missing abort. |
+| The trap on syncs passes over `events.jsonl` | As strict. That file used not to be synced, so the trap strikes the same calls as before. |
+| Each engine has its own required kinds of fault | As strict. The native engine leaves out only the new fault in Gloo's headers. |
+| `fuzz_frames.cc` | Stricter, since a damaged payload must now be refused. Its random draws changed, and a diverged peer is still among them. |
+| Waiting 40 s in a collective | As strict. A late batch no longer makes anyone wait in one, so a second test is late by computing. By reading, the old case for step 1 never did. |
+| Gloo's progress, formerly `test_jax_watch.py` | As strict: the same cases and limits. |
+| The simulator, its oracle and the planted bugs | As strict. Old faults, limits and the menu are unchanged, and each planted bug has its old effect. |
+| Skips for missing programs | As strict, since a skip is a failure in CI. |
+| A closed-over array within 1.6 times its size, instead of 1.1 | **Looser than it needed to be, and mended** (4c1a095). It is 1.1 again, and only JAX 0.12 is allowed the half that it stores. |
+| Scratch memory held against a bundle's bound, instead of an executable's | As strict. The three figures that we compared are the old ones, to 4 bytes. |
+
+**Not checked this round:** a soak; many rounds of each kind, which the rarer bugs of earlier rounds needed; faults on plans with rewrites.
