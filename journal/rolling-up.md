@@ -75,11 +75,14 @@ the forward MLP tensor-parallel, and the scanned decoder had only been lucky.
 | Table limit | rolled up: GB, CPU-seconds | scanned with its checkpoint |
 |--:|--:|--:|
 | 2,048 | 89.8, 18.2 | 78.5, 14.8 |
-| 4,096 | 76.5, 15.8 | 76.5, 15.6 |
-| **8,192** | 76.5, 14.7 | 76.5, 14.8 |
+| **4,096** | 76.5, 15.8 | 76.5, 15.6 |
+| 8,192 | 76.5, 14.7 | 76.5, 14.8 |
 | 32,768 | 76.5, 24.0 | 76.5, 17.1 |
 
-These are single runs. Of seven tiny examples, five are predicted to be 1 to 18% faster at 8,192, one the same, and one 1% slower.
+These are single runs. I first chose 8,192 (4ce903c), at which seven tiny examples were predicted to be between 18% faster and
+1% slower. But the unrolled job with 900 leaves was then 18% slower, and sent 136 MB in place of 100. At 4,096 it is 4% faster,
+and the seven are between 13% faster and 4% slower, so 4,096 has the better worst case. A larger limit is not always better:
+the search is local, and any change sends it down another path.
 
 ## Merging repeated nodes stays
 
