@@ -45,6 +45,9 @@ next call then needs another plan. Matching by shape alone, as donation does, go
 - Our first version also matched the tuple of all the arguments, which tied `(params, momentum)` to a returned `(momentum, params)`.
   Now the order of arguments is no evidence. A result that is an update of fewer arguments chooses first.
 
+That version also scored every pair of like arrays, which took 28 s for the 1,681 arrays of a model and its Adam state. Matching
+the largest containers first, and only then what is left, takes under a second.
+
 ## Agreement between processes
 
 One process could plan and send its plan to the rest. But they must compare programs anyway, and all would wait for that one. So each
@@ -55,7 +58,7 @@ error, so that the others do not wait for a timeout.
 ## What we checked
 
 The fuzzer's `stand_in` mode shuffles the devices, donates some arguments, starts others in shardings of their own, and calls twice.
-The first 400 programs all passed. We had expected trouble with typed keys in the dispatcher's shortcut, and with meshes whose axes
+The first 1,000 programs all passed. We had expected trouble with typed keys in the dispatcher's shortcut, and with meshes whose axes
 are explicit, and met neither.
 
 On a mesh of described H100s, and of TPU v4 chips, a test compiles it with those compilers and caps it at half of what it would take.

@@ -10,8 +10,9 @@ the results `opt_state` and `params` have the same structure and types as two of
 a transfer, but never a right answer.
 """
 
+import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -39,17 +40,13 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
     """Ties each fed-back result to its argument. `donated` has positions among the leaves of `arguments`."""
     inputs, outputs = list(function.inputs), list(function.outputs)
     pairs: dict[int, int] = {}
-    paired_results: set[int] = set()
-    for group in _candidates(function, arguments, donated):
-        if any(argument in pairs or result in paired_results for argument, result in group):
-            continue
-        for argument, result in group:
-            if (spec := _merged(inputs[argument].spec, outputs[result].spec)) is not None:
-                origin = inputs[argument].origin or outputs[result].origin
-                inputs[argument] = inputs[argument]._replace(spec=spec, origin=origin)
-                outputs[result] = outputs[result]._replace(spec=spec, origin=origin)
-                pairs[argument] = result
-                paired_results.add(result)
+    for argument, result in _Matching(function, arguments, donated).pairs.items():
+        if (spec := _merged(inputs[argument].spec, outputs[result].spec)) is not None:
+            origin = inputs[argument].origin or outputs[result].origin
+            inputs[argument] = inputs[argument]._replace(spec=spec, origin=origin)
+            outputs[result] = outputs[result]._replace(spec=spec, origin=origin)
+            pairs[argument] = result
+    paired_results = set(pairs.values())
     batch = _batch_positions(arguments, inputs, pairs)
     input_order = [*pairs, *(each for each in range(len(inputs)) if each not in pairs and each not in batch), *batch]
     output_order = [*pairs.values(), *(each for each in range(len(outputs)) if each not in paired_results)]
@@ -81,37 +78,50 @@ def _batch_positions(arguments: Sequence[Any], inputs: Sequence[AnnotatedLeaf], 
     return []
 
 
-def _candidates(
-    function: TracedFunction, arguments: Sequence[Any], donated: Collection[int]
-) -> Iterator[list[tuple[int, int]]]:
-    """Yields groups of (argument, result) positions that could be tied, with the best evidence first."""
-    graph = function.graph
-    updated = _updated_params(graph)
+class _Matching:
+    """Matches arguments with results, best evidence first: large containers, then small ones, then arrays."""
 
-    def updates(argument: int, result: int) -> bool:
-        return updated.get(graph.results[result], 0) >> argument & 1 == 1
+    def __init__(self, function: TracedFunction, arguments: Sequence[Any], donated: Collection[int]) -> None:
+        self.pairs: dict[int, int] = {}
+        """The position of the result for each matched argument."""
+        self._matched_results: set[int] = set()
+        updated = _updated_params(function.graph)
+        self._sources = [updated.get(result, 0) for result in function.graph.results]
 
-    def doubt(group: list[tuple[int, int]]) -> tuple[int, ...]:
+        given, returned = _grouped(_containers_inside(tuple(arguments))), _grouped(_containers(function.result_shapes))
+        for signature in sorted(given, key=lambda each: -len(given[each][0])):
+            self._match(given[signature], returned[signature])
+        given, returned = (
+            _grouped((leaf.type, range(position, position + 1)) for position, leaf in enumerate(leaves))
+            for leaves in (function.inputs, function.outputs)
+        )
+        for array_type, arrays in given.items():
+            self._match([each for each in arrays if each[0] in donated], returned[array_type])
+            self._match(arrays, returned[array_type], needs_update=True)
+
+    def _match(self, arguments: list[range], results: list[range], needs_update: bool = False) -> None:
+        """Pairs up runs of leaves that all have the same structure and types, and that are still unmatched."""
+        free = [each for each in arguments if self.pairs.keys().isdisjoint(each)]
+        free_results = [each for each in results if self._matched_results.isdisjoint(each)]
+        for ours, theirs in sorted(itertools.product(free, free_results), key=lambda pair: self._doubt(*pair)):
+            is_free = ours[0] not in self.pairs and theirs[0] not in self._matched_results
+            if is_free and (self._updates(ours, theirs) or not needs_update):
+                self.pairs.update(zip(ours, theirs, strict=True))
+                self._matched_results.update(theirs)
+
+    def _updates(self, arguments: range, results: range) -> int:
+        return sum(self._sources[result] >> argument & 1 for argument, result in zip(arguments, results, strict=True))
+
+    def _doubt(self, arguments: range, results: range) -> tuple[int, int]:
         """New weights are an update of the momentum too, but the new momentum is an update of nothing else."""
-        sources = sum(updated.get(graph.results[result], 0).bit_count() for _, result in group)
-        return -len(group), -sum(updates(*pair) for pair in group), sources
+        return -self._updates(arguments, results), sum(self._sources[result].bit_count() for result in results)
 
-    results = defaultdict(list)
-    for signature, positions in _containers(function.result_shapes):
-        results[signature].append(positions)
-    groups = [
-        list(zip(positions, others, strict=True))
-        for signature, positions in _containers_inside(tuple(arguments))
-        for others in results[signature]
-    ]
-    yield from sorted(groups, key=doubt)
 
-    of_type = defaultdict(list)
-    for position, leaf in enumerate(function.outputs):
-        of_type[leaf.type].append(position)
-    alike = [(argument, result) for argument, leaf in enumerate(function.inputs) for result in of_type[leaf.type]]
-    yield from sorted(([pair] for pair in alike if pair[0] in donated), key=doubt)
-    yield from sorted(([pair] for pair in alike if updates(*pair)), key=doubt)
+def _grouped(runs: Iterable[tuple[Any, range]]) -> dict[Any, list[range]]:
+    groups = defaultdict(list)
+    for signature, positions in runs:
+        groups[signature].append(positions)
+    return groups
 
 
 def _containers(tree: Any, first: int = 0) -> Iterator[tuple[Any, range]]:

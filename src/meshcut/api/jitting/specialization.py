@@ -24,6 +24,7 @@ from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded, platform_of
 from meshcut.compiler import compile_for_jax_arrays
 from meshcut.frontend.feedback import with_state_first
+from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import shape_of
 from meshcut.frontend.trace import trace_function
 from meshcut.report.plan import Plan
@@ -57,41 +58,10 @@ class Specialization:
         device = [*mesh.local_devices, *mesh.devices.flat][0]
         self._options = compiler_options({"target": target_of(device), **definition.options})
         self._xla_options = definition.xla_options
-        shapes = jax.tree.map(shape_of, call.arguments)
-        in_shardings = call.shardings_of_arguments(definition.in_shardings)
-        with _mesh_in_context({} if jax.sharding.get_abstract_mesh().empty else mesh.shape):
-            traced = trace_function(
-                call.bind(definition.function),
-                shapes,
-                mesh.shape,
-                in_shardings,
-                definition.out_shardings,
-                self._options.ignore_constraints,
-                platform_of(mesh),
-            )
+        traced = _trace(definition, call, mesh, self._options.ignore_constraints)
         self._follows_argument = [not leaf.origin for leaf in traced.inputs]
         """For each leaf, whether `in_shardings` is silent about it."""
-        held = [boundary.sharding_on(mesh, leaf) for leaf in call.leaves]
-        traced = boundary.dividing_evenly(boundary.following(traced, held), mesh)
-        given = boundary.spelled(shapes, in_shardings, mesh)
-        arguments = [each or other for each, other in zip(given, held, strict=True)]
-        results = boundary.spelled(traced.result_shapes, definition.out_shardings, mesh)
-        self._traced, input_order, output_order = with_state_first(traced, shapes, call.donated)
-        if mesh.is_multi_process:
-            self._traced = boundary.with_readable_metrics(self._traced)
-        for argument, result in zip(input_order[: self._traced.carried], output_order, strict=False):
-            results[result] = results[result] or arguments[argument]
-        self._convention = CallingConvention(
-            jax.tree.leaves(shapes),
-            jax.tree.leaves(traced.result_shapes),
-            arguments,
-            results,
-            input_order,
-            output_order,
-            call.donated,
-            jax.tree.structure(traced.result_shapes),
-            definition.name,
-        )
+        self._traced, self._convention = _with_boundary(traced, definition, call, mesh)
 
     @property
     def plan(self) -> Plan:
@@ -139,6 +109,41 @@ class Specialization:
         for position in misplaced:
             moved[position] = jax.device_put(leaves[position], self.loaded.in_shardings[position])
         return self.loaded.compiled(*moved), None
+
+
+def _trace(definition: Definition, call: Call, mesh: jax.sharding.Mesh, ignore_constraints: bool) -> TracedFunction:
+    shardings = call.shardings_of_arguments(definition.in_shardings), definition.out_shardings
+    with _mesh_in_context({} if jax.sharding.get_abstract_mesh().empty else mesh.shape):
+        function = call.bind(definition.function)
+        return trace_function(function, call.arguments, mesh.shape, *shardings, ignore_constraints, platform_of(mesh))
+
+
+def _with_boundary(
+    traced: TracedFunction, definition: Definition, call: Call, mesh: jax.sharding.Mesh
+) -> tuple[TracedFunction, CallingConvention]:
+    """Returns the function as the compiler is to see it, and how that relates to what the caller passes and gets."""
+    shapes, in_shardings = jax.tree.map(shape_of, call.arguments), call.shardings_of_arguments(definition.in_shardings)
+    held = [boundary.sharding_on(mesh, leaf) for leaf in call.leaves]
+    traced = boundary.dividing_evenly(boundary.following(traced, held), mesh)
+    given = boundary.spelled(shapes, in_shardings, mesh)
+    arguments = [each or other for each, other in zip(given, held, strict=True)]
+    results = boundary.spelled(traced.result_shapes, definition.out_shardings, mesh)
+    traced, input_order, output_order = with_state_first(traced, shapes, call.donated)
+    if mesh.is_multi_process:
+        traced = boundary.with_readable_metrics(traced)
+    for argument, result in zip(input_order[: traced.carried], output_order, strict=False):
+        results[result] = results[result] or arguments[argument]
+    return traced, CallingConvention(
+        jax.tree.leaves(shapes),
+        jax.tree.leaves(traced.result_shapes),
+        arguments,
+        results,
+        input_order,
+        output_order,
+        call.donated,
+        jax.tree.structure(traced.result_shapes),
+        definition.name,
+    )
 
 
 @contextmanager
