@@ -1,7 +1,7 @@
 """Measures what a call of `meshcut.jit` costs in Python, beside a call of `jax.jit`.
 
 The function adds 1 to tiny arrays, so that nearly all the time is dispatch. The two take turns, and each is judged by
-its median and by its fastest round. The fastest round is the better guide on a busy machine.
+its median round. The fastest rounds are shown too, but with several devices they depend on the scheduler's luck.
 
     python benchmarks/dispatch.py
 """

@@ -16,17 +16,18 @@ The options were weighed by reading JAX. Only the third was built.
 3. **Use `jax.jit`'s C++ dispatcher with our own handler for misses.** It already keys on shapes, shardings and static values. The
    handler plans, compiles ahead of time, and hands back the shortcut that JAX's own `Compiled` uses.
 
-The third costs two small functions in `jax_compat.py`, whose private names are the same in JAX 0.10.2 and 0.12.2. In 200
-alternating rounds on a busy machine (`benchmarks/dispatch.py`):
+The third costs two small functions in `jax_compat.py`, whose private names are the same in JAX 0.10.2 and 0.12.2. `benchmarks/dispatch.py`
+alternates 200 rounds. These are the ranges over three runs, on a very busy machine:
 
-| devices | arrays | `jax.jit`, µs | `meshcut.jit`, µs | ratio of medians |
+| devices | arrays | `jax.jit`, µs | with a `__call__` method, ratio of medians | now |
 |--:|--:|--:|--:|--:|
-| 1 | 1 | 5.9 | 6.4 | 1.08 |
-| 8 | 1 | 283 | 289 | 1.02 |
-| 8 | 30 | 841 | 815 | 0.97 |
-| 8 | 300 | 5,344 | 5,082 | 0.95 |
+| 1 | 1 | 4.4 to 7.0 | 1.08 to 1.12 | 1.01 to 1.03 |
+| 8 | 1 | 278 to 327 | 1.01 to 1.02 | 0.98 to 1.00 |
+| 8 | 30 | 828 to 1,290 | 0.97 to 0.99 | 0.97 to 1.03 |
+| 8 | 300 | 5,244 to 6,681 | 0.95 to 1.00 | 0.97 to 1.00 |
 
-The half microsecond is one Python `__call__`. The other rows differ only by noise.
+We had assumed that one forwarding method would be free. It cost half a microsecond, which missed the goal of 10% for the smallest
+call. `__call__` is now a property that returns the dispatcher, so no Python runs. The rows for 8 devices differ only by noise.
 
 ## Arguments that JAX can hold
 

@@ -1,6 +1,7 @@
 """`meshcut.jit` on a `jax.sharding.Mesh`, where it stands in for `jax.jit`."""
 
 import functools
+import inspect
 import os
 import sys
 from types import SimpleNamespace
@@ -124,6 +125,7 @@ def test_static_and_keyword_arguments_and_the_decorator():
             assert_close(got, 1 + (1 + by_name) * (x**power).sum(0) * bool(power))
             assert total.is_deleted()
     assert (accumulate.__name__, accumulate.__doc__) == ("accumulate", "Adds up powers.")
+    assert list(inspect.signature(accumulate).parameters) == ["x", "power", "total", "scale"]
     assert accumulate.__wrapped__.traces == 6
 
 
@@ -159,7 +161,7 @@ def test_a_call_that_has_been_seen_runs_no_python_of_meshcut_or_jax():
         seconds = train(*calls[0]), train(*calls[1])
     finally:
         sys.setprofile(None)
-    assert not {"cache_miss", "_on_miss"} & set(entered)
+    assert not {"__call__", "cache_miss", "_on_miss"} & set(entered)
     assert_close(list(seconds), firsts)
 
 

@@ -5,6 +5,7 @@ directly. Only a new kind of call reaches Python, where it is planned, compiled 
 """
 
 import functools
+import operator
 import threading
 import types
 from collections import defaultdict
@@ -21,6 +22,9 @@ from meshcut.api.jitting.specialization import Definition, Specialization
 from meshcut.frontend.jaxprs import shape_of
 from meshcut.report.plan import Plan
 
+_DISPATCH: Any = property(operator.attrgetter("_dispatch"))
+"""As `__call__`, this calls an object's `_dispatch` with no Python frame, which would add a tenth to a small call."""
+
 
 class JitFunction:
     """What `meshcut.jit` returns for a `jax.sharding.Mesh`. It is planned once for each signature of its arguments."""
@@ -31,8 +35,7 @@ class JitFunction:
         self._lock = threading.RLock()
         self.clear_cache()
 
-    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
-        return self._dispatch(*args, **kwargs)
+    __call__ = _DISPATCH
 
     def __get__(self, instance: Any, owner: Any = None) -> Any:
         return self if instance is None else types.MethodType(self, instance)
@@ -142,8 +145,7 @@ class Compiled:
         self.input_shardings = jax.tree.unflatten(self._structure, specialization.loaded.in_shardings)
         self._dispatch = jax_compat.dispatcher(self.plan.title, self._on_miss, (), ())
 
-    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
-        return self._dispatch(*args, **kwargs)
+    __call__ = _DISPATCH
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._specialization.loaded.compiled, name)
