@@ -44,10 +44,15 @@ OLDEST_TESTED, NEWEST_TESTED = (0, 10, 2), (0, 12, 2)
 """The releases in constraints.txt and constraints-newest.txt. Those in between are supported too."""
 
 
+def is_tested(version: tuple[int, ...] = jax.__version_info__) -> bool:
+    """Tells whether a release of JAX, by default the installed one, is in the range that the tests cover."""
+    return OLDEST_TESTED <= version[:3] <= NEWEST_TESTED
+
+
 @cache
 def warn_if_untested(version: tuple[int, ...] = jax.__version_info__) -> None:
     """Logs a warning, once in a process, if the installed JAX is outside the range that the tests cover."""
-    if not OLDEST_TESTED <= version[:3] <= NEWEST_TESTED:
+    if not is_tested(version):
         installed, oldest, newest = (".".join(map(str, each)) for each in (version, OLDEST_TESTED, NEWEST_TESTED))
         logger.warning(
             f"Meshcut is tested with JAX {oldest} to {newest}, and this is JAX {installed}. "
@@ -69,6 +74,9 @@ jaxlib_core, xla_client, lapack = lib._jax, lib.xla_client, lib.lapack
 
 LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
 """Whether XLA's CPU loader can crash on a program with over a thousand kernels."""
+
+HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
+"""Whether JAX comes with ml_dtypes 0.7 and a later Python, which together hold about 12 MB more once imported."""
 
 INFERRED_SHARDINGS = ("sharding", "out_sharding")
 """The parameters in which primitives record the sharding of their whole result."""

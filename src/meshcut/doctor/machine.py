@@ -12,7 +12,7 @@ from meshcut.backends.accelerator import compiler, cuda
 from meshcut.backends.registry import check_engine
 from meshcut.doctor.findings import Finding
 from meshcut.errors import BadInput
-from meshcut.jax_compat import NEWEST_TESTED, OLDEST_TESTED
+from meshcut.jax_compat import is_tested
 from meshcut.target import Target
 from meshcut.units import describe_bytes
 
@@ -39,7 +39,7 @@ def _versions(target: Target, engine: str) -> Finding:
     found = f"Meshcut {meshcut.__version__}, Python {platform.python_version()}, JAX {jax.__version__}"
     if target.accelerator:
         found += f", {compiler.compiler_version(target)}"
-    if OLDEST_TESTED <= jax.__version_info__[:3] <= NEWEST_TESTED:
+    if is_tested():
         return Finding("versions", "ok", found)
     return Finding("versions", "warning", f"{found}. This JAX has not been tested; see docs/jax-versions.md.")
 

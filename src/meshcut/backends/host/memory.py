@@ -12,10 +12,11 @@ from meshcut.backends.executable import Executable
 from meshcut.backends.host.compiler import Code
 from meshcut.backends.interface import MemoryBounds
 from meshcut.errors import BadInput
+from meshcut.jax_compat import HAS_LARGER_IMPORTS
 
 MIB = 1 << 20
 
-IDLE_BYTES = 136 * MIB
+IDLE_BYTES = (160 if HAS_LARGER_IMPORTS else 136) * MIB
 """The estimate for a worker with nothing loaded: Python, JAX, and the pages of their libraries that it touches."""
 
 LAPACK_BYTES = 40 * MIB

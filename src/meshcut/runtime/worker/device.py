@@ -52,6 +52,6 @@ def check_idle_memory(bundle: Bundle) -> None:
         raise IdleMemoryTooLarge(
             f"A worker holds {describe_bytes(resident_bytes)} before its first step, {describe_bytes(excess_bytes)} "
             f"more than was estimated, so it could exceed its bound of {describe_bytes(bundle.process_bytes)}.\n"
-            "Meshcut assumes that Python and JAX take 136 MiB, or MESHCUT_IDLE_MIB if that is set. "
+            "Meshcut assumes that Python and JAX take 136 MiB (160 from JAX 0.11 on), or MESHCUT_IDLE_MIB if set. "
             f"Raise that variable by at least {(excess_bytes >> 20) + 16} and run the command again."
         )
