@@ -65,6 +65,8 @@ class PipelineStages(Pass, frozen=True):
             raise PassDoesNotApply("a pipeline needs at least two stages and one lap")
         if self.laps > 1 and self.microbatches % self.stages:
             raise PassDoesNotApply("several laps need a number of microbatches that the stages divide")
+        if any(op.name == "hop" for op in graph.walk()):
+            raise PassDoesNotApply("it is a pipeline already")
         batch = split_batch(graph, self.microbatches, self.batch)
         found = find_layers(batch, self.stages)
         if any(layers.scan.length < self.stages * self.laps for layers in found):
