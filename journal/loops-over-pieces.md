@@ -71,6 +71,12 @@ of 93.5. Under 32 GB there is no room for unreduced accumulators, and it hardly 
 - **Following light operations from a matmul's result** would lead along the residual stream, through every unrolled layer. So only the results of
   light operations, such as a softmax's sums, may pull further work into a loop.
 
+## How far it is fuzzed
+
+`--mode rewritten` applies up to three random rewrites, with uneven trips and poisoned padding, and interprets the graph on one device. It has
+passed 9,637 rewritings of 1,270 programs, which is short of the 20,000 that we aimed for: each costs about 0.3 CPU seconds, and the machine was
+shared. 100 more ran on real workers. Random strategies after random rewrites (`--mode rewritten_forced`) have had little more than the suite's share.
+
 ## What is left
 
 - `KeepActivations` does not see through a loop, so attention's output is always recomputed. At 32,768 that is a large share of the step.
