@@ -223,6 +223,12 @@ def test_choices_from_a_damaged_plan_file_are_refused(choices):
         variant_of(training(plain), draw(4, 4, 4), draw(8, 4)).then(PipelineStages(*choices, BATCH))
 
 
+def test_a_pipeline_is_not_pipelined_again():
+    pipeline = PipelineStages(2, 1, 2, BATCH)
+    with pytest.raises(PassDoesNotApply, match="already"):
+        variant_of(training(plain), draw(4, 4, 4), draw(8, 4)).then(pipeline).then(pipeline)
+
+
 def test_a_stored_pipeline_replays_to_the_same_program():
     variant = variant_of(training(checkpointed), draw(4, 4, 4), draw(8, 4))
     candidate = with_stages(variant, 2, None).candidate(None)

@@ -30,6 +30,11 @@ def stage_op(
     return ops[-1].results[0]
 
 
+def has_stages(graph: Region) -> bool:
+    """Returns whether any of the graph's operations has a stage dimension."""
+    return any(op.name == "per_stage" or op.name in _OWN_PRIMITIVES for op in graph.walk())
+
+
 class Lifter:
     """Adds stage dimensions to code in place, and remembers where each value has one."""
 

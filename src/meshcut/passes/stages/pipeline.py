@@ -14,7 +14,7 @@ from meshcut.passes.microbatches import split_batch
 from meshcut.passes.pieces import Split
 from meshcut.passes.pieces.loops import write_uncut_results
 from meshcut.passes.stages.layers import Layers, LayerSplit, find_layers
-from meshcut.passes.stages.lifting import Lifter
+from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
 
@@ -65,7 +65,7 @@ class PipelineStages(Pass, frozen=True):
             raise PassDoesNotApply("a pipeline needs at least two stages and one lap")
         if self.laps > 1 and self.microbatches % self.stages:
             raise PassDoesNotApply("several laps need a number of microbatches that the stages divide")
-        if any(op.name == "hop" for op in graph.walk()):
+        if has_stages(graph):
             raise PassDoesNotApply("it is a pipeline already")
         batch = split_batch(graph, self.microbatches, self.batch)
         found = find_layers(batch, self.stages)
