@@ -59,7 +59,7 @@ BUGS = {
     ),
     "an understated memory bound": Bug(
         "compiler/building.py",
-        {"target, _held_by_training(executables))": "target, 0)"},
+        {"target, _held_by_training(executables))": "target, HeldBytes())"},
         "heavy",
         ["kill-worker"],
         {"memory"},
