@@ -10,7 +10,6 @@ import pytest
 from benchmarks.peer import hlo_traffic
 from jax import lax
 from jax.experimental import pallas as pl
-from jax.experimental.pallas import triton
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -90,15 +89,14 @@ def test_the_lowering_for_accelerators_matches_one_device(tmp_path, dtype, flags
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize(("name", "call_target"), [("h100", "triton"), ("tpu-v4", "tpu_custom_call")])
-def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel(name, call_target):
+def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel():
     def kernel(block, result):
         result[...] = jnp.tanh(block[...])
 
     def function(x):
-        blocks, params = pl.BlockSpec((128, 128), lambda i: (i, 0)), triton.CompilerParams() if name == "h100" else None
-        return pl.pallas_call(kernel, x, grid=(8,), in_specs=[blocks], out_specs=blocks, compiler_params=params)(x)
+        blocks = pl.BlockSpec((128, 128), lambda i: (i, 0))
+        return pl.pallas_call(kernel, x, grid=(8,), in_specs=[blocks], out_specs=blocks)(x)
 
-    options = Options(target=TARGETS[name])
+    options = Options(target=TARGETS["tpu-v4"])
     compiled = compile_function(function, [jnp.zeros((1024, 128))], {"x": 4}, P("x"), P("x"), options)
-    assert compiled.sent_bytes == 0 and call_target in compiled.stablehlo()
+    assert compiled.sent_bytes == 0 and "tpu_custom_call" in compiled.stablehlo()

@@ -3,7 +3,7 @@
 - Blocks travel in their planned dtype. A sum of 16-bit floats is therefore rounded on the way, as it is in JAX itself.
 - Collectives are *tiled*: they join or split a real dimension, so XLA can fuse and overlap them with their neighbours.
 - A group lists its devices in mesh order, which is their order on the hardware (tile_layout.py).
-- A gather or a reduce-scatter that spans machines has two stages, and the stage between machines serves a whole bucket.
+- A gather or a reduce-scatter that spans machines has two stages. On GPUs, the slow one serves a whole bucket.
 
 For example, seven weights are gathered over 64 machines of 8 devices. Each device joins its seven blocks into one
 message, and gathers that with its 63 counterparts on the other machines, so the ring's long latency is paid once.
@@ -48,6 +48,8 @@ class TiledCollectives(ShardMapCollectives):
         self._inside, self._over_gloo = target.inside_sub_axes(mesh), over_gloo
         # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.
         self._scatters_stacks = target.platform == "tpu"
+        # Flattening a block undoes a TPU's tiles, which costs memory and compile time, and slices are few hops apart.
+        self._joins_buckets = target.platform != "tpu"
         if platform_name != "cpu":
             self._primitives = _AcceleratorPrimitives
 
@@ -59,10 +61,11 @@ class TiledCollectives(ShardMapCollectives):
             is_sum = transfer.kind is Kind.REDUCE_SCATTER and _adds_on_the_way(transfer, block)
             if (is_sum or transfer.kind is Kind.ALL_GATHER) and _suits_tiles(transfer):
                 _, between = self._stages(transfer)
-                alike[is_sum, between and between.group, block.dtype].append(position)
+                shared = (between and between.group, block.dtype) if self._joins_buckets else position
+                alike[is_sum, shared].append(position)
             else:
                 moved[position] = self._move(primitives, transfer, block)
-        for (is_sum, _, _), positions in alike.items():
+        for (is_sum, _), positions in alike.items():
             chosen = [moves[position] for position in positions]
             moved.update(zip(positions, self._scatter_all(chosen) if is_sum else self._gather_all(chosen), strict=True))
         return [moved[position] for position in range(len(moves))]

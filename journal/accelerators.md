@@ -1,0 +1,71 @@
+# Planning and lowering for accelerators
+
+**The problem.** A plan certified at 29.4 GB on CPUs needed up to 35 GB on GPUs, was refused by TPU v4, and aborted the v6e compiler.
+XLA's own model put it at 4.55 s a step on H100, against 3.54 s for plain FSDP. All figures here are compilers' estimates for the
+decoder "full" on 64x8. Compiles are deterministic, so each is from one run.
+
+## Certifying
+
+The target's compiler replaces the CPU's inside the existing search, as a `Platform`. Two choices:
+
+- **The reserve is not in `peak_bytes`.** It lowers the highest possible cap instead. Otherwise a job with a cap of 256 MB could never
+  fit a GPU, and `peak_bytes` could not be compared with XLA's figure.
+- **The bundle holds StableHLO, not machine code.** It is then the same text that is certified, exported, counted and run.
+
+Our H100 description, written from the data sheet, gave JAX's FSDP 18.2 GB and 3.55 s. XLA's own file had given 18.1 GB and 3.54 s.
+
+## H100: the step, by XLA's latency-hiding scheduler
+
+| | step, s | |
+|---|--:|---|
+| JAX, FSDP on 512x1 | 3.52 to 3.55 | its other styles take 4.3 |
+| bfloat16 sums, tiled collectives, no chain; the planner counts bytes | 3.28 | 232 ms of gathers before the loop |
+| + a discount for transfers that can overlap, and two stages | 5.63 | worse |
+| + no credit for sharing a fetch outside a group | 3.64 | |
+| + one message between machines for each bucket; 300 µs of latency | 3.05 | |
+| the same with 30 µs | 2.79 | |
+| the same with 100 µs (kept) | 2.61 | |
+| + cuBLAS for every matmul, and a wider search in the solver | 2.50 | |
+
+The latency was chosen among those three on this one job, so it is fitted, though a ring of 64 machines should take about that.
+
+**The discount exposed a bug in the cost model.** The model assumed that what several devices of a machine need crosses the slow link
+once, which is true of our CPU transport and false of NCCL. With weights cheap to move, the planner found the hole: it gathered inside
+machines first, and then sent eight copies between them.
+
+**Latency, not bandwidth, was the rest.** XLA charges about 5 ms for any collective over 64 machines, and a layer has seven weights.
+Joining them for the stage between machines copies only an eighth of the bytes. A latency that is too high misleads too: the planner
+then gathers all layers before the loop to pay it once, where nothing hides the wait.
+
+The plan that wins sends 109 GB, where the CPUs' sends 77. Seven eighths of it stays on NVLink, so bytes were the wrong measure.
+
+With deterministic kernels and so no autotuning, XLA found no tiles for one of `vit`'s matmuls and gave up. Matmuls now go to cuBLAS.
+
+## TPU v4: cycles of arithmetic, and bytes after compiling
+
+| | 10^9 cycles | GB |
+|---|--:|--:|
+| JAX, FSDP | 10.72 | 144.7 |
+| links all alike, one collective for each transfer | 10.68 | 96.8 |
+| a torus, with the links of all a group's axes added up (3a98c15) | 11.21 | 144.7 |
+| links all alike, one collective for each dimension | 10.42 | 89.1 |
+| a torus, adding up only the axes of the largest dimension | 13.6 to 14.4 | 101 to 137 |
+| a torus, counting only the best axis | 10.51 | 122.3 |
+| the same, with matrices scattered as stacks (kept) | 10.51 | 98.3 |
+
+**Rewarding groups that span the whole torus was a wrong guess.** The planner cut weights into slivers ten elements wide to earn six links.
+The TPU pads those to its tiles, and turns a reduce-scatter over all three axes into an all-reduce anyway.
+
+Ignoring the torus gives the best figures in this table, with tensor parallelism in pairs. We did not keep it, because neither column
+sees the time on links, and a pair has one link where a ring has two. Only hardware can settle this.
+
+One collective over two dimensions needs a transpose of the whole block, which cost 0.8 billion cycles of copies. One collective for each
+dimension needs none. Whether libtpu keeps a reduce-scatter depends on its shape: it kept arrays of rank 3 and stacks of matrices, but not
+matrices or stacks of rank 4. The lowering follows that observation, and a new libtpu may make it pointless, though not wrong.
+
+On two slices of v6e, joining a bucket as on GPUs needed 26.0 GB and not 22.5, and compiled more slowly, so TPUs do not join them.
+
+## Barriers
+
+On CPUs every dynamic slice gets a barrier, against XLA's wrong merging of nested slices. On accelerators a barrier forces a copy of each
+layer's weights, so only a slice whose result can reach another slice gets one. That left 6 of 88, most of them the job's own.
