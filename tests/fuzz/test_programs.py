@@ -13,12 +13,16 @@ from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
+MADE_BY_PIPELINES = {"first_stage", "hop", "read_row", "update_row"}
+"""No JAX program has these, so no generator can. The "rewritten" modes reach them by drawing pipelines."""
+ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
+"""cuDNN's attention cannot run on the fuzzer's CPUs."""
 
 
 def test_every_rule_has_a_generator():
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
     built_in = {name for name, rule in (RULES | DECOMPOSITIONS).items() if rule.__module__.startswith("meshcut.")}
-    assert existing(*built_in - claimed) == []
+    assert existing(*built_in - claimed - MADE_BY_PIPELINES - ONLY_ON_GPUS) == []
 
 
 @pytest.mark.parametrize("name", GENERATORS)
