@@ -75,14 +75,19 @@ the forward MLP tensor-parallel, and the scanned decoder had only been lucky.
 | Table limit | rolled up: GB, CPU-seconds | scanned with its checkpoint |
 |--:|--:|--:|
 | 2,048 | 89.8, 18.2 | 78.5, 14.8 |
-| **4,096** | 76.5, 15.8 | 76.5, 15.6 |
-| 8,192 | 76.5, 14.7 | 76.5, 14.8 |
+| 4,096 | 76.5, 15.8 | 76.5, 15.6 |
+| **8,192** | 76.5, 14.7 | 76.5, 14.8 |
 | 32,768 | 76.5, 24.0 | 76.5, 17.1 |
 
 These are single runs. I first chose 8,192 (4ce903c), at which seven tiny examples were predicted to be between 18% faster and
 1% slower. But the unrolled job with 900 leaves was then 18% slower, and sent 136 MB in place of 100. At 4,096 it is 4% faster,
-and the seven are between 13% faster and 4% slower, so 4,096 has the better worst case. A larger limit is not always better:
-the search is local, and any change sends it down another path.
+and the seven are between 13% faster and 4% slower, so 4,096 seemed to have the better worst case (5d4e077). A larger limit is
+not always better: the search is local, and any change sends it down another path.
+
+That sample had no job on several machines. The "deep" decoder on 64 machines with links of 100 MB/s is predicted to take 5.7 to 6.2 s a
+step at 2,048 and at 4,096, under two budgets, and 3.5 s at 8,192, where the search also takes 18 CPU-seconds instead of 57 to 69. So the
+limit is 8,192 again, and the job with 900 leaves keeps its loss. Such sensitivity is a weakness of the search. Giving the parallel starts
+different limits is the next thing to try.
 
 ## Merging repeated nodes stays
 

@@ -13,7 +13,7 @@
 namespace meshcut::solver {
 namespace {
 
-constexpr std::size_t kTableLimit = 4096;  // At 2048, moves through a transformer layer were inexact and got stuck.
+constexpr std::size_t kTableLimit = 8192;  // With less, the search got stuck on transformer layers.
 constexpr std::size_t kArenaBytesPerNode = 4096;  // The arena grows if a move needs more.
 constexpr std::size_t kMostCandidates = 8;
 constexpr double kNegligible = 1e-11;        // The least gain that counts, as a fraction of what a change replaces.
