@@ -52,6 +52,7 @@ With deterministic kernels and so no autotuning, XLA found no tiles for one of `
 | a torus, adding up only the axes of the largest dimension | 13.6 to 14.4 | 101 to 137 |
 | a torus, counting only the best axis | 10.51 | 122.3 |
 | the same, with matrices scattered as stacks (kept) | 10.51 | 98.3 |
+| + a wider search in the solver | 10.52 | 95.9 |
 
 **Rewarding groups that span the whole torus was a wrong guess.** The planner cut weights into slivers ten elements wide to earn six links.
 The TPU pads those to its tiles, and turns a reduce-scatter over all three axes into an all-reduce anyway.
