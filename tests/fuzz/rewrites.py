@@ -34,6 +34,7 @@ MOST_REWRITES = 3
 MOST_DRAWS = 24
 MOST_TRIPS = 7
 MOST_STAGES = 4
+MOST_LAPS = 2
 
 
 def rewrite_at_random(graph: Region, rng: random.Random) -> tuple[Region, list[Pass]]:
@@ -95,7 +96,7 @@ def _stages(graph: Region, rng: random.Random) -> Pass | None:
     if longest < 2 or not (split := _microbatch(graph, rng)):
         return None
     stages = rng.randint(2, min(longest, MOST_STAGES))
-    laps = rng.randint(1, longest // stages)
+    laps = rng.randint(1, min(longest // stages, MOST_LAPS))
     return PipelineStages(stages, laps, split.count if laps == 1 else stages * rng.randint(1, 2), split.batch)
 
 
