@@ -27,7 +27,7 @@ class Options:
     microbatches: int | None = None
     """The number of microbatches to force. None leaves it to the search, which uses them only as a last resort."""
     stages: int | None = None
-    """The number of pipeline stages to force, which then take `microbatches` as theirs. 1 forbids a pipeline."""
+    """The number of pipeline stages, which then take `microbatches` as theirs. None or 1 means no pipeline."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own. It never exceeds what an accelerator has."""

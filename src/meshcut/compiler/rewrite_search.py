@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import proposals
-from meshcut.compiler.proposals.stages import propose_stages, wins
 from meshcut.compiler.variant import Variant
 from meshcut.units import describe_bytes
 
@@ -27,21 +26,6 @@ class _Cost(NamedTuple):
 
 
 def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
-    """Returns the best variant's solution. A pipeline changes which other rewrites pay, so it gets its own climb."""
-    best = _climb(root, budget_bytes)
-    if budget_bytes is None or best.fits(budget_bytes):
-        flat = best.solutions.within(budget_bytes)
-        if staged := propose_stages(root, flat):
-            logger.info("Trying pipeline stages")
-            staged = _climb(staged, budget_bytes)
-            if (budget_bytes is None or staged.fits(budget_bytes)) and wins(
-                staged.solutions.within(budget_bytes), flat
-            ):
-                best = staged
-    return replace(best.candidate(budget_bytes), overlaps=root.target.has_slow_links(root.mesh))
-
-
-def _climb(root: Variant, budget_bytes: float | None) -> Variant:
     """Takes proposals for as long as one brings the memory nearer to the budget, or saves time within it."""
     variant, cost = root, _cost(root, budget_bytes)
     untried = proposals(variant, budget_bytes)
@@ -52,7 +36,7 @@ def _climb(root: Variant, budget_bytes: float | None) -> Variant:
         logger.debug("With %s: %s, %.5g s", names, describe_bytes(other_cost.needed_bytes), other_cost.seconds)
         if _is_better(other_cost, cost, budget_bytes or 0):
             variant, cost, untried = other, other_cost, proposals(other, budget_bytes)
-    return variant
+    return replace(variant.candidate(budget_bytes), overlaps=root.target.has_slow_links(root.mesh))
 
 
 def _cost(variant: Variant, budget_bytes: float | None) -> _Cost:

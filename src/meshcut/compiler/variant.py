@@ -35,8 +35,6 @@ class Variant:
     """Whether the search may try further rewrites."""
     may_microbatch: bool = True
     """Whether microbatches may be among them."""
-    may_pipeline: bool = False
-    """Whether pipeline stages may be among them."""
     pipeline: PipelineStages | None = None
     """A last rewrite that `graph` lacks. It follows any others that the search adds, so they see plain layers."""
     memo: Memo | None = None
@@ -65,21 +63,9 @@ class Variant:
         """Returns the same variant, with microbatches forbidden."""
         return replace(self, may_microbatch=False, _children={})
 
-    def open_to_stages(self) -> "Variant":
-        """Returns the same variant, which the search may now pipeline."""
-        return replace(self, may_pipeline=True, _children={})
-
     def pipelined(self, pipeline: PipelineStages) -> "Variant":
         """Returns the same variant, in pipeline stages. These make their own microbatches."""
-        if pipeline not in self._pipelined:
-            self._pipelined[pipeline] = replace(
-                self, pipeline=pipeline, _children={}, may_microbatch=False, may_pipeline=False
-            )
-        return self._pipelined[pipeline]
-
-    @cached_property
-    def _pipelined(self) -> dict[PipelineStages, "Variant"]:
-        return {}
+        return replace(self, pipeline=pipeline, may_microbatch=False, _children={})
 
     def then(self, rewrite: Rewrite) -> "Variant":
         """Returns the variant that results from one more rewrite, or this one if that would spoil its pipeline."""

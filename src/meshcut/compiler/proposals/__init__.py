@@ -34,8 +34,6 @@ def starting_point(
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:
         start = with_microbatches(start, options.microbatches)
-    elif options.stages is None:
-        start = start.open_to_stages()
     return start.frozen() if options.as_written else start
 
 

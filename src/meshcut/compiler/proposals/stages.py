@@ -1,4 +1,4 @@
-"""Decides whether a pipeline is worth trying, and with which schedule, by a formula that needs no solver."""
+"""Chooses the schedule of a pipeline, by a formula that costs no run of the solver."""
 
 import math
 from collections.abc import Iterator
@@ -13,13 +13,10 @@ from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing
-from meshcut.planner.solver import Solution
 from meshcut.rules import rule_for
-from meshcut.sharding.mesh import divisors, num_shards
+from meshcut.sharding.mesh import divisors
 from meshcut.target import Target
 
-LEAST_GAIN = 0.1
-"""The fraction of the step's time that stages must be predicted to save, to be taken without being asked for."""
 CLOSE_ENOUGH = 1.1
 """Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
 MOST_TRIED = 3
@@ -28,39 +25,6 @@ ROUNDS_PER_TICK = 2
 """The latencies that a hop costs. One is the message's own, and one is for waiting on the slower neighbour."""
 PASSES_OVER_WEIGHTS = 3
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
-
-
-def propose_stages(root: Variant, flat: Solution) -> Variant | None:
-    """Returns `root` in the most promising pipeline, if that may beat the best solution that has none.
-
-    Stages pay by keeping weights off the links between machines, so they are considered only where a training step
-    spends most of its time on such links. The gain has been measured only on CPUs.
-    """
-    target, machines = root.target, root.mesh.size // num_shards(root.target.inside_sub_axes(root.mesh))
-    is_allowed = root.may_rewrite and root.may_pipeline and root.boundary.carried and not target.accelerator
-    if not (is_allowed and target.has_slow_links(root.mesh)) or flat.reshard_seconds < flat.seconds / 2:
-        return None
-    gains_s: dict[PipelineStages, float] = {}
-    for stages in divisors(machines):
-        try:
-            formula = _Formula.of(root, stages, None)
-        except PassDoesNotApply:
-            break
-        pipeline = formula.ranked(stages, None)[0]
-        gains_s[pipeline] = formula.gain_s(pipeline, machines)
-    best = max(gains_s, key=gains_s.__getitem__, default=None)
-    if best is None or gains_s[best] < LEAST_GAIN * flat.seconds:
-        return None
-    staged = root.pipelined(best)
-    return None if staged.objection else staged
-
-
-def wins(staged: Solution, flat: Solution) -> bool:
-    """Returns whether a pipeline is clearly faster, even if the other plan hid all its arithmetic behind transfers.
-
-    That plan streams its weights beside its layers, while a pipeline waits for them.
-    """
-    return staged.seconds < (1 - LEAST_GAIN) * flat.reshard_seconds
 
 
 def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Variant:
@@ -150,15 +114,6 @@ class _Formula:
             hop_s = share * scan.flowing_bytes / target.between.bytes_per_s + ROUNDS_PER_TICK * target.between.latency_s
             total_s += schedule.ticks * (schedule.depth * layer_s / scan.layers + hop_s)
         return total_s
-
-    def gain_s(self, pipeline: PipelineStages, machines: int) -> float:
-        """Returns the time that the weights no longer spend between machines, less all that the pipeline adds."""
-        devices, link = self.variant.mesh.size, self.variant.target.between
-        saved_bytes = sum(scan.weight_bytes for scan in self.scans) * (1 - 1 / pipeline.stages) * (machines - 1)
-        # The whole batch enters and leaves each pipeline through the first stage's links.
-        added_bytes = sum(2 * scan.flowing_bytes for scan in self.scans) * pipeline.stages
-        added_s = self.seconds(pipeline) - sum(scan.work_s for scan in self.scans) / devices
-        return (saved_bytes - added_bytes) / devices / link.bytes_per_s - added_s
 
     def _schedules(self, stages: int, microbatches: int | None) -> Iterator[PipelineStages]:
         """Unless the user says otherwise, each device has whole examples of a microbatch, if there are enough."""
