@@ -34,3 +34,19 @@ All three gave right answers, and showed only against the hand-checkpointed plan
 
 The first row is after a second round with a larger budget, and the others are for the first budget. We took the third row for noise in
 the solver. A twelve-line model showed the cause: two gathers of each weight in the backward pass, 45.1 GB against 38.6.
+
+## On real workers
+
+`benchmarks/rematerialization.py` trains each example without checkpoints, under a cap that refuses it as written, alternately with the
+original. Losses agreed and the memory bound held in every run that finished. These are step times over the original's, on an idle machine.
+
+| "small" | Runs | Median |
+|---|---|--:|
+| `decoder` | 0.988, 1.038, 1.022, 0.981 | 1.005 |
+| `gqa_lm` | 1.049, 1.091, 1.038, 0.961 | 1.04 |
+| `moe` | 1.025, 0.985, 0.998 | 0.998 |
+| `vit` | 1.029, 1.002, 1.013 | 1.013 |
+
+Two more runs of the first two rows, each the first in its checkout, were cut off by the harness's limit of 130 s before they printed anything.
+The others took 100 s. `gqa_lm` needed a cap of 0.9 times
+its original's unconstrained peak, because with more room the planner fits it as written, by splitting its activations further.
