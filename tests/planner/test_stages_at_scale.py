@@ -9,6 +9,7 @@ MESH = {"data": 64, "model": 8}
 def test_the_full_model_in_eight_stages_fits_and_sends_a_third_as_much():
     plan = meshcut.plan(JOB, MESH, settings={"size": "full"}, stages=8)
     assert plan.peak_bytes <= 32e9 and plan.sent_bytes <= 23e9
+    assert "8-way pipeline parallelism" in plan.parallelism[0]
 
 
 def test_the_deep_model_in_eight_stages_fits_and_keeps_its_weights_off_the_links():

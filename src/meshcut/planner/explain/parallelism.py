@@ -9,6 +9,7 @@ combines a weight with an activation. Every factor that the operation splits is 
     in the activation only, a later one       sequence parallelism (or spatial, for images)
     in the weight, and not in everything      tensor parallelism
     in weight, activation and result          expert parallelism
+    the dimension that stages add             pipeline parallelism
 """
 
 import re
@@ -18,6 +19,7 @@ from typing import NamedTuple
 from meshcut.ir import Value
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.planner.problem import Problem
+from meshcut.rules.factors import StageFactor
 from meshcut.sharding import SubAxes, num_shards
 
 LEAST_FRACTION = 0.05
@@ -32,10 +34,11 @@ class _Parallelism(NamedTuple):
     sequence: int
     tensor: int
     expert: int
+    pipeline: int
     gathers_weight: bool
 
     def __str__(self) -> str:
-        kinds = {"sequence": self.sequence, "tensor": self.tensor, "expert": self.expert}
+        kinds = {"sequence": self.sequence, "tensor": self.tensor, "expert": self.expert, "pipeline": self.pipeline}
         others = [f"{ways}-way {kind} parallelism" for kind, ways in kinds.items() if ways > 1]
         if self.data == 1:
             return " and ".join(others) or "no splitting"
@@ -68,6 +71,8 @@ def _leaves_behind(problem: Problem) -> dict[Value, Value]:
     leaves = {leaf: leaf for leaf in problem.graph.params[: problem.boundary.carried]}
     for node in problem.nodes:
         operands = [value for value in node.values[: node.num_operands] if value.constant is None and value.rank]
+        if node.op and node.op.name == "read_row":
+            operands = operands[:1]  # The other is a pipeline's schedule.
         if operands and all(value in leaves for value in operands):
             leaf = max((leaves[value] for value in operands), key=lambda each: each.type.size)
             leaves.update((value, leaf) for value in node.values[node.num_operands :] if value not in leaves)
@@ -75,9 +80,11 @@ def _leaves_behind(problem: Problem) -> dict[Value, Value]:
 
 
 def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _Parallelism:
-    ports, strategy = plan.problem.nodes[index].rule.ports, plan.strategies[index]
+    rule, strategy = plan.problem.nodes[index].rule, plan.strategies[index]
+    stages = [slot for slot, factor in enumerate(rule.factors) if isinstance(factor, StageFactor)]
     weight, activation, result = (
-        [slot for dim in ports[port].dims for slot in dim] for port in (weight_port, 1 - weight_port, -1)
+        [slot for dim in rule.ports[port].dims for slot in dim if slot not in stages]
+        for port in (weight_port, 1 - weight_port, -1)
     )
 
     def sub_axes(slots: list[int]) -> SubAxes:
@@ -85,10 +92,12 @@ def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _
 
     own = [slot for slot in activation if slot not in weight]
     shared = [slot for slot in weight if slot in activation and slot in result]
-    splits = (own[:1], own[1:], [slot for slot in weight if slot not in shared], shared)
-    data, sequence, tensor, expert = (num_shards(sub_axes(slots)) for slots in splits)
+    splits = (own[:1], own[1:], [slot for slot in weight if slot not in shared], shared, stages)
+    data, sequence, tensor, expert, pipeline = (num_shards(sub_axes(slots)) for slots in splits)
     stored = plan.sharding(*plan.problem.producers[leaf]).split_sub_axes
-    return _Parallelism(data, sequence, tensor, expert, gathers_weight=not set(stored).isdisjoint(sub_axes(own)))
+    return _Parallelism(
+        data, sequence, tensor, expert, pipeline, gathers_weight=not set(stored).isdisjoint(sub_axes(own))
+    )
 
 
 def _short_names(paths: list[str]) -> dict[str, str]:
