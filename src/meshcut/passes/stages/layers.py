@@ -40,7 +40,8 @@ def find_layers(batch: Split, stages: int) -> list[Layers]:
                 yield from search(scan.body, least_length, needs_weights)
 
     graph = batch.sites.region
-    have_weights = any(search(graph, 1, needs_weights=True))
+    # A backward scan proves nothing, because JAX may hand it a stack of copies of shared weights.
+    have_weights = any(not each.scan.source.is_backward for each in search(graph, 1, needs_weights=True))
     if found := list(search(graph, stages, have_weights)):
         return found
     if longest := max((each.scan for each in search(graph, 1, have_weights)), key=lambda s: s.length, default=None):
