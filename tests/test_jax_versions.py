@@ -5,10 +5,11 @@ import tomllib
 from pathlib import Path
 
 import jax
+import numpy as np
 import pytest
 
 from meshcut import jax_compat
-from tests.support import newest_python
+from tests.support import newest_python, one_device
 from tests.support.jax_versions import why_no_nnx
 
 ROOT = Path(__file__).parent.parent
@@ -71,3 +72,10 @@ def test_a_later_python_is_found_through_pyenv_or_else_missed_aloud(tmp_path, mo
     assert newest_python.main() == (bool(ci) and not has_python)
     said = capsys.readouterr()
     assert (said.out.strip(), "Left out" in said.err) == ((str(installed), False) if has_python else ("", True))
+
+
+@pytest.mark.parametrize("function", [jax.lax.lgamma, jax.lax.digamma])
+def test_workers_run_what_only_some_releases_lower_to_a_custom_call(function):
+    x = np.linspace(3, 9, 16, dtype=np.float32)
+    executable = one_device.compile_local(lambda x: [function(x)], [x])
+    np.testing.assert_allclose(one_device.run(executable, [x])[0], function(x), rtol=1e-5)

@@ -3,6 +3,7 @@
 It runs as a script and imports jaxlib but not JAX, so that it starts quickly.
 """
 
+import importlib.util
 import json
 import math
 import os
@@ -46,6 +47,8 @@ def register_jaxlib_handlers() -> None:
     for library in (lapack, cpu_sparse):
         for target, handler, api_version in library.registrations()["cpu"]:
             xla_client.register_custom_call_target(target, handler, "cpu", api_version=api_version)
+    if importlib.util.find_spec("jaxlib.cpu._math"):  # Later releases have lgamma and digamma here.
+        register_handlers("jaxlib.cpu._math:registrations")
 
 
 @cache
