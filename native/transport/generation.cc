@@ -156,6 +156,7 @@ void Generation::watch_links() {
   for (pollfd abort_flag{abort_flag_.fd(), POLLIN, 0}; poll(&abort_flag, 1, kWatchTickMs) <= 0;) {
     int64_t longest_ns = 0;
     for (Link& link : links) {
+      link.channel->repeat_unanswered_probe();
       std::optional<uint32_t> packets = link.channel->packets_received();
       link.silent_ns = packets && packets == link.packets ? link.silent_ns + kWatchTickMs * kMillisecondNs : 0;
       link.packets = packets;

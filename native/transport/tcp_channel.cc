@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kMaxBufferBytes = 128 * 1024;
 constexpr size_t kSliceBytes = 512 * 1024;
 constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
+constexpr int kKeepaliveS = 1;              // The shortest period that Linux allows.
+constexpr int kMaxProbes = 127;             // The most that Linux allows. Repeated probes count too.
 constexpr int kMaxRetransmitMsOption = 44;  // TCP_RTO_MAX_MS, from Linux 6.15.
 constexpr int kMinRetransmitUsOption = 45;  // TCP_RTO_MIN_US, likewise.
 constexpr uint8_t kEstablished = 1;         // TCP_ESTABLISHED, whose header clashes with linux/tcp.h.
@@ -41,9 +43,9 @@ class TcpChannel final : public Channel {
     set(IPPROTO_TCP, TCP_NODELAY, 1);
     // Both kernels send keepalive probes every second on an idle connection, which packets_received() counts.
     set(SOL_SOCKET, SO_KEEPALIVE, 1);
-    set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
-    set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-    set(IPPROTO_TCP, TCP_KEEPCNT, 60);
+    set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveS);
+    set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveS);
+    set(IPPROTO_TCP, TCP_KEEPCNT, kMaxProbes);
     // Where the kernel supports it, this limits the backoff, so that a short outage does not look twice as long.
     set(IPPROTO_TCP, kMaxRetransmitMsOption, 1000);
     // The whole mesh waits for a lost segment, and the usual 200 ms is meant for the Internet.
@@ -111,8 +113,16 @@ class TcpChannel final : public Channel {
     return info.tcpi_segs_in;
   }
 
+  // Setting the idle time again restarts the kernel's timer, which fires at once if the connection is that idle.
+  void repeat_unanswered_probe() const override {
+    tcp_info info{};
+    socklen_t length = sizeof info;
+    getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &info, &length);
+    if (info.tcpi_probes > 0) set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveS);
+  }
+
  private:
-  void set(int level, int option, int value) { setsockopt(socket_.fd(), level, option, &value, sizeof value); }
+  void set(int level, int option, int value) const { setsockopt(socket_.fd(), level, option, &value, sizeof value); }
 
   // Replaces BBR by CUBIC, because steps on 64 machines were slower with it (journal/cluster.md). Any other congestion
   // control that the site has chosen is kept.

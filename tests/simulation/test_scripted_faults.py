@@ -340,6 +340,19 @@ def test_timeouts_do_not_add_up_when_a_machine_dies_just_before_it_finds_a_data_
     assert aborted_ranks(world, began + world.timing.abort_by_s + 0.1) == [0, 1]
 
 
+def test_timeouts_do_not_add_up_when_a_machine_stops_hearing_the_leader_and_then_dies():
+    """So a status cannot vouch for any time after the last assignment that the agent got."""
+    world = running(step_s=0.3, commit_every=2)
+    began = world.kernel.now
+    world.network.conditions = [Condition("coordinator0", "host1", cut=True)]
+    world.run(4)
+    world.machines["host1"].power_off()
+    world.run(4.4)  # The leader is about to find the machine silent.
+    world.cut_off("coordinator0")
+    world.run(10)
+    assert aborted_ranks(world, began + world.timing.abort_by_s + 0.1) == [0, 1]
+
+
 def test_workers_that_all_wait_for_each_other_abort():
     world = running()
     began, contribute = world.kernel.now, world.data_plane.contribute

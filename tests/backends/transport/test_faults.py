@@ -19,6 +19,7 @@ from meshcut.backends.cpu.transport.connect import CHALLENGE_BYTES, GREETING, SI
 from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
 from meshcut.backends.cpu.transport.transport import Aborted, Transport, TransportFault
 from meshcut.backends.executable import Bucket, Move
+from meshcut.runtime.os.processes import own_sockets
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
 from tests.support.ranks import SECRET, Ranks
@@ -26,6 +27,8 @@ from tests.support.ranks import SECRET, Ranks
 PAIR, FOUR = Mesh.of({"x": 2}), Mesh.of({"x": 2, "y": 2})
 PROMISE_S = 10
 SO_ATTACH_FILTER, BPF_RETURN = 26, 0x06
+TCPI_PROBES = 3
+"""The offset of the number of unanswered probes in Linux's `struct tcp_info`."""
 DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
 both_channels = pytest.mark.parametrize("per_machine", [1, 4], ids=["tcp", "shared"])
 
@@ -197,6 +200,21 @@ def test_a_cut_link_is_found(busy):
         wait_until(ranks.transports[0].fault)
         assert ranks.transports[0].fault()[::2] == ("cut", 1)
         assert ranks.transports[0].link_silence_s() > 3, "the lease must have been told of the silence as it grew"
+
+
+def test_an_idle_link_that_loses_its_probes_is_probed_many_times_before_it_is_taken_for_cut():
+    """The kernel alone sends five probes in that time, and an overloaded link can lose them all."""
+
+    def unanswered_probes(port: int) -> Iterator[int]:
+        for _, sock in own_sockets():
+            with contextlib.suppress(OSError):
+                if sock.family == socket.AF_INET and sock.getpeername()[1] == port:
+                    yield sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCPI_PROBES + 1)[TCPI_PROBES]
+
+    with connected(PAIR, 1, summing(PAIR.sub_axes, 8)) as ranks:
+        time.sleep(0.5)  # A connection is idle only once its greeting has been acknowledged.
+        with deaf(port := ranks.addresses[0].port):
+            wait_until(lambda: max(unanswered_probes(port), default=0) >= 12)
 
 
 def test_a_short_outage_only_delays():
