@@ -376,12 +376,14 @@ first run of [the last two fixes for slow links](slow-links.md#what-was-tried) o
     lines, so nothing noticed until `grep` called the file binary. A plain `json.loads` of each line fails. Damaged lines are now
     overwritten with white space, and never copied (dafe0bb). Truncating would be neater, but could cut off another writer's lines. The real
     machines got this fix before their last power cut: the two coordinators' files had three damaged lines between them after it, old and new, and none at the end.
-16. **Open: a false abort under `overflowing-link`**, 26 s after a machine was capped at 50 Mbit/s, at a load of 130 to 180. It happened in one
+16. **Made rarer, but not ruled out: a false abort under `overflowing-link`**, 26 s after a machine was capped at 50 Mbit/s, at a load of 130 to 180. It happened in one
     of the six campaigns, each of which has that fault once. Four steps were repeated, and no bit was wrong. The leases of all three machines ran out
     within 0.16 s, the leader's own included, and the leader had not declared anyone silent. That points to the rule that no lease extends 9 s
     past the oldest sign of life in the mesh: a data link's silence and the delay of the control connection add up, though neither reaches 5 s.
     The record has no TCP counters, so this is not confirmed. Pacing starts only after a near timeout and stops after 10 calm seconds, so such
-    losses can recur. Nothing was changed, because a fix needs dozens of runs to tell from luck.
+    losses can recur. [Later measurements](slow-links.md#the-false-aborts-that-remained) found data links silent for nearly 5 s in most runs,
+    and reproduced a false abort from that alone, but not this one. Repeated probes and changes to pacing cut a run's worst silence from
+    4.2 s to 2.6 s in the median. The control connection can still come within a second of its lease.
 
 **The jax worker that exceeded its bound by 4.5 MB** ran before workers trimmed the heap after loading (c71df0b). Its memory was high
 from its first steps on, so this was no passing peak. We ran the heavy job ten times in each of three ways, on 60 workers each:

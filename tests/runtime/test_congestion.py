@@ -2,7 +2,7 @@
 
 import socket
 
-from meshcut.runtime.os.congestion import CALM_PERIODS, RateCap, Traffic, _read_counters
+from meshcut.runtime.os.congestion import CALM_PERIODS, LONG_ALERT_PERIODS, RateCap, Traffic, _read_counters
 
 MB = 10**6
 
@@ -26,6 +26,18 @@ def test_loss_is_left_to_tcp_if_it_endangers_no_timeout_or_comes_without_a_queue
 
 def test_one_near_miss_does_not_slow_a_lossy_link_for_good():
     assert cap_after(period(MB, 0.3, 0.1, is_near_timeout=True), *[period(MB, 0.3, 0.1)] * 40) is None
+
+
+def test_a_link_that_keeps_nearing_a_timeout_is_paced_without_waiting_for_the_next_time():
+    near_miss, lossy = period(MB, 0.3, 0.1, is_near_timeout=True), period(MB, 0.3, 0.1)
+    recurring = [near_miss, *[period(MB)] * 60] * 2
+    assert cap_after(*recurring) is None
+    assert cap_after(*recurring, lossy) < MB
+    assert cap_after(*recurring, *[lossy] * LONG_ALERT_PERIODS) is None
+
+
+def test_the_cap_lets_two_large_segments_through_each_second():
+    assert cap_after(*[period(20_000, 0.3, 0.1, is_near_timeout=True)] * 10) >= 2 * 60_000
 
 
 def test_an_overflowing_or_a_long_queue_caps_the_rate_below_what_is_delivered():

@@ -35,12 +35,15 @@ NEAR_TIMEOUT_S = 1.0
 """A connection whose retransmissions have backed off this far is on its way to the five seconds that end a lease."""
 ALERT_PERIODS = 20
 """Each such near miss adds this many periods of traffic to the time in which overload lowers the cap."""
+LONG_ALERT_PERIODS = 240
+"""A second near miss within this many periods of traffic shows that the link stays slow, so the alert lasts as long."""
 MAX_ALERT_PERIODS = 600
 MANY_CONNECTIONS = 6
 """A process with this many connections to other hosts has enough in flight even if each has a small send buffer."""
 BULK_BYTES = 8 << 10
 """A connection that sends less in one period carries only control messages, and says little about the link."""
-MIN_BYTES_PER_S = 64 << 10
+MIN_BYTES_PER_S = 128 << 10
+"""Pacing delays retransmissions too, so with segments of 60 kB a lower cap would itself silence a link for seconds."""
 CALM_PERIODS = 20
 """A cap is removed after this many periods of traffic without overload. By then it has grown 2,000-fold."""
 
@@ -102,13 +105,18 @@ class RateCap:
         self._floor = 0.0
         self._calm_periods = 0
         self._alert_periods = 0
+        self._periods_since_danger = LONG_ALERT_PERIODS
 
     def update(self, traffic: Traffic) -> None:
         """Takes account of one period's traffic."""
         is_in_danger = traffic.is_near_timeout or traffic.queue_s >= MAX_QUEUE_S
-        self._alert_periods = max(self._alert_periods, ALERT_PERIODS if is_in_danger else 0)
+        if is_in_danger:
+            is_recurring = self._periods_since_danger < LONG_ALERT_PERIODS
+            self._alert_periods = max(self._alert_periods, LONG_ALERT_PERIODS if is_recurring else ALERT_PERIODS)
+            self._periods_since_danger = 0
         if traffic.delivered_bytes < BULK_BYTES or traffic.busy_s <= 0:
             return  # The link is idle or cut, and neither says how fast it is.
+        self._periods_since_danger += 1
         if is_in_danger and self.bytes_per_s:
             self._alert_periods = min(self._alert_periods + ALERT_PERIODS, MAX_ALERT_PERIODS)
         if self._alert_periods and traffic.is_overload:
