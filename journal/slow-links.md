@@ -71,6 +71,9 @@ The runs were side by side in batches on one host, at a load of 100 to 370. We k
 with a link's second near timeout, so that a single one does not slow a fast link for two minutes. At 360 Mbit/s in the same
 namespaces, three runs of the last row moved 4.9 to 5.0 GB in the minute, against 4.9 to 5.2 GB without any change.
 
+An independent check then ran 33 copies of the scenario on loaded 8-core machines. Before these changes 15 aborted under
+`overflowing-link`, each for a data link's silence. With them none did.
+
 ## What is not known
 
 - Bug 16's own abort, in which all leases ended together, was not reproduced. The three aborts above without repeated probes were a data
