@@ -17,7 +17,8 @@ We have not looked into why the unrolled step sends more.
 ## Time
 
 "Deep" on 64 machines of 8 cores with their links capped, planned for those links. The figures are median seconds a step, over 5
-or 7 steps, in alternating runs. The machines shared no disk, so these runs time steps and say nothing about commits.
+or 7 steps, in alternating runs. The machines shared no disk, and the copy that ran there had its check for that turned off.
+So these runs time steps and say nothing about commits.
 
 | link of a machine | | predicted | measured | worst step |
 |---|---|--:|---|--:|
