@@ -27,6 +27,9 @@ from tests.support.interpreter import interpret
 
 REWRITINGS = 8
 """How many rewritings of each program the mode "rewritten" draws. They share its tracing and its right answer."""
+MOST_OPS_ON_A_MESH = 400
+"""Rewrites multiply a graph's size, and random strategies turn each operation into up to 200 lines of StableHLO. XLA
+did not finish a case of 4,607 operations in five minutes. The mode "rewritten" has no mesh, and no such limit."""
 
 
 class NothingToRewrite(Exception):
@@ -184,7 +187,8 @@ def _check_without_a_mesh(case: Case, wanted: list[np.ndarray]) -> None:
 
 
 def _rewritten_problem(case: Case) -> Problem:
-    graph, applied = rewrite_at_random(partitioned.graph_of(case.function, case.arguments()), random.Random(case.seed))
+    graph = partitioned.graph_of(case.function, case.arguments())
+    graph, applied = rewrite_at_random(graph, random.Random(case.seed), MOST_OPS_ON_A_MESH)
     if not applied:
         raise NothingToRewrite
     case.rewritings.append(applied)
