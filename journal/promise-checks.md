@@ -421,3 +421,44 @@ The tests were compared with 3c9765a by their syntax trees with names left out, 
 | Scratch memory held against a bundle's bound, instead of an executable's | As strict. The three figures that we compared are the old ones, to 4 bytes. |
 
 **Not checked this round:** a soak; many rounds of each kind, which the rarer bugs of earlier rounds needed; faults on plans with rewrites.
+
+## The repeat after the third round's last fixes
+
+Another independent review repeated the check at **16909f7**, with the checker unchanged. It used up to 22 machines of 8 cores, but each run
+stayed inside one machine's namespaces. Busy loops were added, and the load was 11 to 87. No run was repeated after a failure.
+
+A *copy* is the scenario of bug 16: `overflowing-link`, then `bloated-link`. Each machine ran three copies beside 24 busy loops.
+The rewritten plans are the layered job's, with the flag added to `train` through the command under test. Each had three runs with kills and pauses
+of workers, agents and machines, and was held against an undisturbed run of the same plan and against one device.
+
+| Run | Commit | Faults | Outcome | Worst abort |
+|---|---|---|---|---|
+| 33 copies, native, before the last fixes | 45d0b49 | 99 | **15 copies aborted falsely**, 17 times in all; two of them also broke `progress` | |
+| `--stages 2`, native, seed 301, without busy loops | 45d0b49 | 31 | No violation | 5.05 s |
+| 33 copies, native, just before the fixes landed | The code of 16909f7 | 99 | No violation | |
+| 33 copies, native | 16909f7 | 99 | **2 copies aborted falsely**, 3 times in all | |
+| 3 copies, jax | 16909f7 | 9 | No violation | |
+| Campaign, native, seed 311 | 16909f7 | 110 | No violation | 5.50 s |
+| Campaign, jax, seed 312 | 16909f7 | 106 | No violation; one pair of faults found nothing to strike | 8.43 s |
+| `--microbatches 2`, `--stages 2`, recomputation under `--memory 25MiB`, and `--stages 3`: native, seeds 326 to 329 | 16909f7 | 124 | No violation | 5.10 s |
+| The same four on jax, seeds 336 to 339 | 16909f7 | 124 | No violation | 5.19 s |
+
+**Bug 16 is rarer, and still open: 2 of 66 copies, against 15 of 33.** Every false abort was under `overflowing-link`, and each copy's first was
+"nothing came over the link from rank N for 5000 ms". None was an expired lease, so the third round's own abort did not recur. After
+the fixes, one of the two copies aborted again while it recovered, with "no connection to rank 11 after 8 s". Before them, two copies committed nothing
+for 91 s under the cap; none did after. No run had a wrong bit, a lost commit, a late abort or a worker over its memory bound.
+
+**The list of promises** lacked those of accelerators, GPU workers, `meshcut.jit`'s cap and agreement, rolled-up layers, stages and the doctor. They were added (5809ee2).
+
+**Changed tests**, read as diffs:
+
+| Change | Verdict |
+|---|---|
+| Kills and pauses inside Gloo's sends (98d6a52); the `history` promise (dafe0bb) | Stricter. `history` does not read the spare's file, and the list now says so. |
+| The unit test of `history` (6f0ff3e) | It still requires exactly one such violation. It no longer forbids the others, which a record without a commit must have. |
+| Stuck batches (1cc1807, dbf51d4); probes and pacing (f386902, 16909f7) | New tests only. |
+| The planted memory bug (e8e215e); the simulator's settings by keyword (9756498) | As strict. Both restore what a change of types or fields had broken. |
+| A closed-over array (4c1a095, f7cf886), which is not a fault test | The first is stricter. The second allows 24 MiB more from JAX 0.11 on, and follows Meshcut's own idle estimate, so it no longer notices if that grows. |
+
+**Not checked:** a soak; the simulator; faults between real machines; more than one round of each kind; loops over pieces and rolled-up layers under
+faults; faults of disks and links on rewritten plans; anything on an accelerator. Three faults in the campaigns met no running step, so their aborts were not timed.

@@ -72,7 +72,8 @@ with a link's second near timeout, so that a single one does not slow a fast lin
 namespaces, three runs of the last row moved 4.9 to 5.0 GB in the minute, against 4.9 to 5.2 GB without any change.
 
 An independent check then ran 33 copies of the scenario on loaded 8-core machines. Before these changes 15 aborted under
-`overflowing-link`, each for a data link's silence. With them none did.
+`overflowing-link`, each for a data link's silence. With them none did, but
+[2 of the next 33](promise-checks.md#the-repeat-after-the-third-rounds-last-fixes) did.
 
 ## What is not known
 
