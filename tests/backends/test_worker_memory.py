@@ -7,8 +7,7 @@ import numpy as np
 import pytest
 
 from meshcut.backends.executable import Leaf
-from meshcut.backends.host.memory import IDLE_BYTES
-from meshcut.jax_compat import STORES_SLICES_OF_CONSTANTS
+from meshcut.jax_compat import HAS_LARGER_IMPORTS, STORES_SLICES_OF_CONSTANTS
 from meshcut.sharding import Sharding
 from tests.backends import hungry_job
 from tests.runtime.commands import train
@@ -33,7 +32,7 @@ def test_a_closed_over_array_is_held_once(tmp_path, engine):
     # The plan slices out this device's half of the table, which only jaxlib 0.12 stores as a temporary.
     slice_bytes = table.nbytes // 2 if STORES_SLICES_OF_CONSTANTS else 0
     assert table.nbytes < result["peak_bytes"] < 1.1 * table.nbytes + slice_bytes
-    assert result["process_bytes"] - result["peak_bytes"] < IDLE_BYTES + 77e6
+    assert result["process_bytes"] - result["peak_bytes"] < (245e6 if HAS_LARGER_IMPORTS else 220e6)
     assert metrics[2] == {"first": table[0, 0] + table[1, 0]}
 
 

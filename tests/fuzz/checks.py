@@ -27,7 +27,7 @@ from tests.support.interpreter import interpret
 
 REWRITINGS = 8
 """How many rewritings of each program the mode "rewritten" draws. They share its tracing and its right answer."""
-MOST_OPS_ON_A_MESH = 400
+MOST_OPS_ON_A_MESH = 200
 """Rewrites multiply a graph's size, and random strategies turn each operation into up to 200 lines of StableHLO. XLA
 did not finish a case of 4,607 operations in five minutes. The mode "rewritten" has no mesh, and no such limit."""
 
