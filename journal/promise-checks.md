@@ -462,3 +462,10 @@ for 91 s under the cap; none did after. No run had a wrong bit, a lost commit, a
 
 **Not checked:** a soak; the simulator; faults between real machines; more than one round of each kind; loops over pieces and rolled-up layers under
 faults; faults of disks and links on rewritten plans; anything on an accelerator. Three faults in the campaigns met no running step, so their aborts were not timed.
+
+### One failure that we cannot explain
+
+In the whole suite at 16909f7, at a load of about 80, `test_losing_the_batch_loader_aborts_nothing` failed once with SIGSTOP. The paused
+process was never replaced, and yet the run went on at full speed to its last step, with no abort. At the moment of the signal, no run on
+that machine recorded any event for 2.4 s. So we suspect that the whole machine was paused and then continued, which would have woken the
+loader. We have no proof. Eight further runs, made to reproduce it, all passed. Neither the test nor the system was changed.
