@@ -9,7 +9,7 @@ from meshcut.hardware import TARGETS, target_for_device_kind
 from meshcut.target import Target
 
 NEAREST = {"gpu": "h100", "tpu": "tpu-v6e"}
-"""For each platform, the target whose rates are assumed for a device that has none. They only affect the speed."""
+"""This maps each platform to the target whose rates are assumed for an unknown device. They only affect the speed."""
 POOL_UNIT_BYTES = 256 << 20
 """The pool's size is rounded down to this, because like devices in two processes must give the same target."""
 

@@ -23,7 +23,7 @@ from meshcut.frontend.jaxprs import shape_of
 from meshcut.report.plan import Plan
 
 _DISPATCH: Any = property(operator.attrgetter("_dispatch"))
-"""As `__call__`, this calls an object's `_dispatch` with no Python frame, which would add a tenth to a small call."""
+"""This is a `__call__` that reaches `_dispatch` with no Python frame, which would add a tenth to a small call."""
 
 
 class JitFunction:

@@ -60,7 +60,7 @@ class Specialization:
         self._xla_options = definition.xla_options
         traced = _trace(definition, call, mesh, self._options.ignore_constraints)
         self._follows_argument = [not leaf.origin for leaf in traced.inputs]
-        """For each leaf, whether `in_shardings` is silent about it."""
+        """This says, for each leaf, whether `in_shardings` is silent about it."""
         self._traced, self._convention = _with_boundary(traced, definition, call, mesh)
 
     @property

@@ -20,7 +20,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.target import Target
 
 PACKAGES = {"cuda": ("jax-cuda12-plugin", "jax-cuda13-plugin"), "tpu": ("libtpu",)}
-"""For each platform, the packages of which any one brings its compiler."""
+"""This maps each platform to the packages that bring its compiler. Any one of them is enough."""
 
 _ENVIRONMENT = {
     "JAX_PLATFORMS": "cpu",

@@ -26,7 +26,7 @@ CONNECT_TIMEOUT_S = 8.0
 """The first timeout, which lets a link that is cut during a recovery abort in time. It doubles after each failure."""
 MAX_CONNECT_DOUBLINGS = 3
 COMFORTABLE_WORKERS_PER_CORE = 4
-"""With more workers on each core than this, the timeout grows in proportion."""
+"""This is the number of workers on each core above which the timeout grows in proportion."""
 
 
 class CpuDevice:

@@ -43,7 +43,7 @@ class CallingConvention:
     """How the caller wrote each argument's sharding. If the plan's is equivalent, this one is used."""
     out_spellings: Sequence[NamedSharding | None]
     input_order: Sequence[int]
-    """For each of the program's inputs, its position in `arguments`."""
+    """This gives the position in `arguments` of each of the program's inputs."""
     output_order: Sequence[int]
     donated: Collection[int]
     """Positions in `arguments`."""

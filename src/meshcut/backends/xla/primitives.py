@@ -30,7 +30,7 @@ class Primitives:
     def __init__(self, mesh: Mesh) -> None:
         self.mesh = mesh
         self.intact: list[jax.Array] = []
-        """For each collective so far, whether this device's messages matched their checksums."""
+        """This says, for each collective so far, whether this device's messages matched their checksums."""
 
     def all_gather(self, block: jax.Array, sub_axes: SubAxes) -> jax.Array:
         """Returns the blocks of the whole group as a stack."""

@@ -16,10 +16,10 @@ from meshcut.backends.xla.collectives import piece_shape
 from meshcut.sharding import SubAxes, SubAxis, Transfer
 
 Splits = Sequence[SubAxes]
-"""For each dimension, the sub-axes that a transfer adds to it or removes from it."""
+"""This lists the sub-axes that a transfer adds to each dimension or removes from it."""
 
 _Layout = list[dict[object, int]]
-"""For each dimension, the sizes of its factors from major to minor. A factor is a sub-axis or a piece's dimension."""
+"""This lists the sizes of each dimension's factors, major first. A factor is a sub-axis or a piece's dimension."""
 
 
 class Stage(NamedTuple):

@@ -43,7 +43,7 @@ class TiledCollectives(ShardMapCollectives):
     """Traces transfers as accelerators run them. It must be used inside `axes.on_stacks`, or a like `shard_map`."""
 
     def __init__(self, mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> None:
-        """With the platform "cpu", CPUs stand in for accelerators, and the collectives are also kept in order."""
+        """The platform "cpu" lets CPUs stand in for accelerators, and also keeps the collectives in order."""
         super().__init__(mesh, platform_name)
         self._inside, self._over_gloo = target.inside_sub_axes(mesh), over_gloo
         # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.

@@ -40,7 +40,7 @@ class ShardMapCollectives:
     streams = None
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", checksums: bool = False) -> None:
-        """With `checksums`, every message between devices carries one."""
+        """The flag `checksums` adds a checksum to every message between devices."""
         self._primitives: type[Primitives] = CheckedPrimitives if checksums else Primitives
         self._ordering = ordering_for(platform_name)
         self.mesh = mesh

@@ -8,7 +8,7 @@ from meshcut.backends.cpu.contraction import Contraction, Pair, count, dot_contr
 from meshcut.backends.cpu.hlo import contract, views
 
 MIN_MULTIPLIES = 512
-"""With fewer multiplies than this for each matrix of a batch, the kernel takes longer to set up than to multiply."""
+"""This is the number of multiplies in one matrix of a batch below which the kernel's set-up takes most of its time."""
 
 
 def replace_dots(module: ir.Module) -> None:
