@@ -12,6 +12,7 @@ from jax.sharding import PartitionSpec as P
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
+from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
@@ -235,3 +236,12 @@ def test_a_stored_pipeline_replays_to_the_same_program():
     replayed = FunctionPlan.of(candidate).replay(variant)
     assert replayed.lower().hash == candidate.lower().hash
     assert "over 2 stages" in replayed.describe_rewrites()[0]
+
+
+def test_a_rewrite_that_would_spoil_the_pipeline_is_passed_over():
+    def model(ws, x):
+        return lax.scan(jax.checkpoint(lambda x, w: (x + jax.nn.gelu(x @ w) @ w.T, None)), x, ws)[0]
+
+    shapes = jax.ShapeDtypeStruct((4, 32, 512), np.float32), jax.ShapeDtypeStruct((6000, 32), np.float32)
+    staged = with_stages(variant_of(training(model), *shapes, mesh={"x": 2}), 2, None)
+    assert isinstance(best_candidate(staged, staged.least_bytes / 2).rewrites[-1], PipelineStages)

@@ -68,5 +68,5 @@ def _memory_savers(variant: Variant, budget_bytes: float) -> list[Variant]:
         floor_bytes = budget_bytes if variant.least_bytes > budget_bytes else 0
         return (other.work_s - variant.work_s) / max(variant.least_bytes - max(other.least_bytes, floor_bytes), 1)
 
-    found = (each for propose in MEMORY_SAVERS for each in propose(variant, budget_bytes))
+    found = (each for propose in MEMORY_SAVERS for each in propose(variant, budget_bytes) if each is not variant)
     return sorted(found, key=lambda each: (is_premature(each), seconds_per_byte(each)))
