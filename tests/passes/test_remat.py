@@ -94,6 +94,21 @@ def test_it_needs_no_more_than_a_checkpoint_around_each_layer(loss, monkeypatch)
     assert automatic.least_bytes <= 1.1 * by_hand.least_bytes and automatic.work_s <= by_hand.work_s
 
 
+def test_the_plan_names_the_layer_and_not_the_norm_that_has_most_of_its_operations():
+    def norm(x):
+        for _ in range(10):
+            x = (x - x.mean(-1, keepdims=True)) / x.std(-1, keepdims=True)
+        return x
+
+    class Block:
+        def __call__(self, x, w):
+            return x + norm(x) @ w @ w.T, None
+
+    graph = as_written(jax.grad(lambda w, x: jax.lax.scan(Block(), x, w)[0].sum()), *ARGUMENTS).graph
+    line = Block.__call__.__code__.co_firstlineno + 1
+    assert f"activations of `Block` (test_remat.py:{line})" in RematerializeScans((0,)).describe(graph)
+
+
 @pytest.mark.parametrize(
     "rewrite",
     [RematerializeScans((1,)), RematerializeSegments(9, ()), RematerializeSegments(0, ((3, 2),))],

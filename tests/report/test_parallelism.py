@@ -9,6 +9,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.planner.explain.parallelism import _short_names
 from meshcut.report import planning_progress as progress
 
 
@@ -38,6 +39,14 @@ def plan_of(stored, used, rows):
 )
 def test_the_report_opens_with_the_name_of_the_strategy(stored, used, rows, sentence):
     assert str(plan_of(stored, used, rows)).splitlines()[1] == sentence
+
+
+@pytest.mark.parametrize(
+    ("pattern", "ending"), [("{}", ""), ("params/layers/3/{}", "/kernel"), ("model.blocks.0.{}", "/kernel/value")]
+)
+def test_weights_are_named_by_what_tells_them_apart(pattern, ending):
+    names = ["up", "head", "self/query", "cross/query"]
+    assert list(_short_names([pattern.format(name) + ending for name in names]).values()) == names
 
 
 def test_stages_are_shown_only_once_planning_is_slow(monkeypatch, tmp_path):

@@ -30,8 +30,8 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     variant, cost = root, _cost(root, budget_bytes)
     untried = proposals(variant, budget_bytes)
     while (other := next(untried, None)) is not None:
-        names = ", ".join(each.name for each in other.rewrites)
-        logger.info("Trying the rewrites %s", names)
+        names = ", ".join(dict.fromkeys(each.activity for each in other.rewrites))
+        logger.info("Trying %s", names)
         other_cost = _cost(other, budget_bytes)
         logger.debug("With %s: %s, %.5g s", names, describe_bytes(other_cost.needed_bytes), other_cost.seconds)
         if _is_better(other_cost, cost, budget_bytes or 0):

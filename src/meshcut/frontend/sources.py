@@ -8,11 +8,13 @@ which every layer shares.
 import os
 import sys
 import sysconfig
-from functools import cache
+from functools import cache, lru_cache
 from types import CodeType
 from typing import Any
 
-from meshcut.ir.graph import Phase, Source, installed_path
+from jax.extend.source_info_util import new_name_stack
+
+from meshcut.ir.graph import Frame, Phase, Source, installed_path
 
 FRAMEWORKS = frozenset(
     {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
@@ -20,6 +22,10 @@ FRAMEWORKS = frozenset(
     | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
 )
 """Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
+
+_TRANSPOSE = new_name_stack().transform("transpose").stack[0]
+"""The entry that JAX's transposition leaves in the name stack of each equation that it makes."""
+_FRONT_END = os.path.dirname(__file__) + os.sep
 
 
 @cache
@@ -36,19 +42,32 @@ def is_model_file(path: str) -> bool:
 
 
 def source_of(equation: Any, caller: Source) -> Source:
-    """Returns the innermost line of model code in an equation's traceback, and whether it is in the backward pass.
+    """Returns the lines of model code in an equation's traceback, and whether JAX derived it for a backward pass.
 
     An equation inside a framework's jitted function may have no such line. It takes that of the `caller`, which is the
-    equation that contains it. JAX marks the backward pass with a "transpose" entry in the equation's name stack.
+    equation that contains it.
     """
     info = equation.source_info
-    backward = caller.is_backward or any(getattr(scope, "name", "") == "transpose" for scope in info.name_stack.stack)
-    phase = Phase.BACKWARD if backward else Phase.FORWARD
-    codes, offsets = info.traceback.raw_frames() if info.traceback else ((), ())
-    for code, offset in zip(codes, offsets, strict=True):
+    # The type matters, because a scope that the user names "transpose" is an equal tuple.
+    is_transposed = any(type(each) is type(_TRANSPOSE) and each == _TRANSPOSE for each in info.name_stack.stack)
+    phase = Phase.BACKWARD if is_transposed else caller.phase
+    if not (stack := _model_frames(info.traceback) if info.traceback else ()):
+        return caller.in_phase(phase)
+    if stack[0] not in caller.stack:  # JAX may start a nested jaxpr's tracebacks at the function that it traced.
+        stack = caller.stack + stack
+    return Source(stack[-1].file, stack[-1].line, phase, stack)
+
+
+@lru_cache(maxsize=1 << 14)
+def _model_frames(traceback: Any) -> tuple[Frame, ...]:
+    """Returns the frames of model code below Meshcut's own call of it, outermost first."""
+    frames: list[Frame] = []
+    for code, offset in zip(*traceback.raw_frames(), strict=True):
         if is_model_file(code.co_filename):
-            return Source(code.co_filename, _line(code, offset), phase)
-    return Source(caller.file, caller.line, phase)
+            frames.append(Frame(code.co_filename, _line(code, offset), code.co_qualname))
+        elif frames and code.co_filename.startswith(_FRONT_END):
+            break
+    return tuple(frames[::-1])
 
 
 @cache

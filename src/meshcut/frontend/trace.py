@@ -19,6 +19,7 @@ from meshcut.frontend.placement import ConstraintPolicy
 from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
+from meshcut.ir.phases import infer_phases
 from meshcut.ir.printer import fingerprint
 from meshcut.jax_compat import abstract_mesh
 from meshcut.passes import Simplify, run_pass
@@ -104,6 +105,7 @@ def _to_graph(
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     for param, leaf in zip(graph.params, inputs, strict=True):
         param.name = leaf.name
+    infer_phases(graph)
     run_pass(graph, Simplify())
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
     batch_leaves = len(jax.tree.leaves(batch))

@@ -99,15 +99,29 @@ class Phase(enum.Enum):
     FORWARD = "forward"
     """The user wrote the operation. The optimizer's update counts as forward too."""
     BACKWARD = "backward"
-    """Differentiation made the operation, or it is a forward one that the backward pass recomputes."""
+    """The operation computes gradients, or recomputes what they need. A front end says so, or phases.py finds it."""
 
 
-class Source(NamedTuple):
+class Frame(NamedTuple):
+    """A line of model code, and the qualified name of the function that it is in."""
+
+    file: str
+    line: int
+    function: str
+
+
+@dataclass(frozen=True, slots=True)
+class Source:
     """Where an operation came from: a line of model code, and whether differentiation derived it from there."""
 
     file: str = ""
     line: int = 0
     phase: Phase = Phase.FORWARD
+    stack: tuple[Frame, ...] = field(default=(), compare=False, repr=False)
+    """The calls in model code that led to the line, from the outermost to the line itself."""
+
+    def in_phase(self, phase: Phase) -> "Source":
+        return Source(self.file, self.line, phase, self.stack)
 
     @property
     def is_backward(self) -> bool:

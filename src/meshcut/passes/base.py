@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Iterator, Sequence
+from typing import ClassVar
 
 import msgspec
 
@@ -23,6 +24,9 @@ class Pass(msgspec.Struct, frozen=True, tag=True, tag_field="pass"):
     The choices are the fields of a subclass. They are plain data, so a plan file can store the pass, and a resumed
     run can repeat it exactly. `apply` must therefore depend on nothing but those fields and the graph.
     """
+
+    activity: ClassVar[str] = "rewriting the program"
+    """What the pass does to any graph, in plain words, for lines of progress."""
 
     def apply(self, graph: Region) -> None:
         """Rewrites `graph` in place. Its parameters and results must keep their order, types and values."""

@@ -23,6 +23,8 @@ from meshcut.target import Work
 class KeepActivations(Pass, frozen=True):
     """Replaces some recomputed operations by the results of the forward operations that they repeat."""
 
+    activity = "keeping costly activations"
+
     chosen: tuple[int, ...]
     """Positions in the list that `find_recomputations` returns."""
 

@@ -17,9 +17,9 @@ import msgspec
 from meshcut.ir import Region, Value
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.describe import describe_code
 from meshcut.passes.pieces import Site, Sites, Split, write_loops
 from meshcut.passes.pieces.expansions import copy_expansions
-from meshcut.passes.recompute import describe_lines
 from meshcut.passes.simplify import Simplify
 
 LARGE_FRACTION = 0.5
@@ -39,6 +39,8 @@ class Temporary(msgspec.Struct, frozen=True):
 
 class LoopOverPieces(Pass, frozen=True):
     """Puts a loop, or one for each pass over it, around each of some temporaries."""
+
+    activity = "tiling large temporaries"
 
     temporaries: tuple[Temporary, ...]
 
@@ -61,7 +63,7 @@ class LoopOverPieces(Pass, frozen=True):
             sites = Sites(region, opens=False)
             ops = [site.op for site in members_around(sites, value)]
             when = ", in the backward pass" if all(op.source.is_backward for op in ops) else ""
-            loops.append(f"{value.type} at {describe_lines(ops)} ({each.trips} along dimension {each.dim}{when})")
+            loops.append(f"{value.type} in {describe_code(ops)}, {each.trips} along dimension {each.dim}{when}")
         return f"loop over pieces of {', and of '.join(dict.fromkeys(loops))}"
 
     def _found_in(self, graph: Region) -> list[tuple[Temporary, Region, Value]]:

@@ -14,6 +14,8 @@ from meshcut.passes.simplify import Simplify
 class Microbatch(Pass, frozen=True):
     """Runs everything that depends on the batch in `count` trips of a loop."""
 
+    activity = "microbatches"
+
     count: int
     batch: tuple[tuple[int, int], ...]
     """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""

@@ -2,8 +2,9 @@
 
 from collections.abc import Collection, Iterable, Sequence
 
-from meshcut.ir import Op, Phase, Source, Value
+from meshcut.ir import Op, Value
 from meshcut.ir.graph import Renaming
+from meshcut.ir.phases import mark_backward
 
 
 def slice_for(ops: Sequence[Op], wanted: Iterable[Value], known: Collection[Value] = ()) -> list[Op]:
@@ -20,17 +21,5 @@ def recomputed(ops: Sequence[Op], renaming: Renaming) -> list[Op]:
     """Returns copies of `ops` that belong to the backward pass. Their results are added to `renaming`."""
     copies = [op.clone(renaming) for op in ops]
     for copy in copies:
-        for op in (copy, *(nested for region in copy.regions for nested in region.walk())):
-            op.source = op.source._replace(phase=Phase.BACKWARD)
+        mark_backward(copy)
     return copies
-
-
-def describe_lines(ops: Iterable[Op]) -> str:
-    """Names the range of lines that some operations come from, in the file that has most of them: "model.py:80-91"."""
-    by_file: dict[str, list[Source]] = {}
-    for op in ops:
-        if op.source.file:
-            by_file.setdefault(op.source.file, []).append(op.source)
-    sources = max(by_file.values(), key=len, default=[Source()])
-    first, last = (extreme(sources, key=lambda source: source.line) for extreme in (min, max))
-    return str(first) if first.line == last.line else f"{first}-{last.line}"

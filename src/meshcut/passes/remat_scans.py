@@ -19,7 +19,8 @@ from meshcut.ir import Barrier, Region, Scan, Value
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.recompute import describe_lines, recomputed, slice_for
+from meshcut.passes.describe import describe_code
+from meshcut.passes.recompute import recomputed, slice_for
 from meshcut.passes.simplify import Simplify
 
 SMALL_FRACTION = 1 / 64
@@ -28,6 +29,8 @@ SMALL_FRACTION = 1 / 64
 
 class RematerializeScans(Pass, frozen=True):
     """Recomputes, in the second scan of each chosen pair, the activations that the first one stacks for it."""
+
+    activity = "recomputing layers"
 
     chosen: tuple[int, ...]
     """Positions in the list that `find_scan_pairs` returns."""
@@ -39,7 +42,7 @@ class RematerializeScans(Pass, frozen=True):
 
     def describe(self, graph: Region) -> str:
         loops = (
-            f"{describe_lines(pair.forward.body.ops)} (the loop at {pair.forward.source})"
+            f"{describe_code(pair.forward.body.ops)} in the loop at {pair.forward.source}"
             for pair in self._chosen_in(graph)
         )
         return f"recompute in the backward pass the activations of {', and of '.join(dict.fromkeys(loops))}"

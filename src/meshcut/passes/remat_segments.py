@@ -14,12 +14,15 @@ from itertools import pairwise
 from meshcut.ir import Barrier, Op, Region, Value
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.recompute import describe_lines, recomputed, slice_for
+from meshcut.passes.describe import describe_code
+from meshcut.passes.recompute import recomputed, slice_for
 from meshcut.passes.simplify import Simplify
 
 
 class RematerializeSegments(Pass, frozen=True):
     """Recomputes the activations of some segments of one region."""
+
+    activity = "recomputing segments"
 
     region: int
     """A position in `graph.walk_regions()`."""
@@ -41,7 +44,7 @@ class RematerializeSegments(Pass, frozen=True):
 
     def describe(self, graph: Region) -> str:
         region = self._region_in(graph)
-        lines = describe_lines(op for start, stop in self.segments for op in region.ops[start:stop])
+        lines = describe_code(op for start, stop in self.segments for op in region.ops[start:stop])
         return f"recompute in the backward pass the activations of {lines}, in {len(self.segments)} segments"
 
     def _region_in(self, graph: Region) -> Region:

@@ -20,7 +20,7 @@ from jax import lax
 from meshcut.ir import Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry, Const, Input, Output
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.recompute import describe_lines
+from meshcut.passes.describe import describe_code
 from meshcut.passes.rollup.invariants import are_equal_constants, merge_invariant_columns
 from meshcut.passes.rollup.kinds import kind_of
 from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
@@ -41,6 +41,8 @@ class RolledLoop(msgspec.Struct, frozen=True):
 
 class RollUp(Pass, frozen=True):
     """Replaces repeated operations by scans, which shrinks the program and lets the passes for loops apply to it."""
+
+    activity = "rerolling layers into a loop"
 
     region: int
     """A position in the graph's `walk_regions`."""
@@ -65,7 +67,7 @@ class RollUp(Pass, frozen=True):
 
     def describe(self, graph: Region) -> str:
         ops, columns = list(graph.walk_regions())[self.region].ops, self.loops[0].columns
-        lines = describe_lines(ops[column[0]] for column in columns)
+        lines = describe_code(ops[column[0]] for column in columns)
         return f"run the {len(columns[0])} repeats of {lines} as a loop"
 
     def _without_invariants(self, region: Region) -> list[RolledLoop]:

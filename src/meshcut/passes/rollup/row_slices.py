@@ -21,6 +21,8 @@ from meshcut.passes.rollup.runs import LEAST_REPEATS
 class MergeRowSlices(Pass, frozen=True):
     """Unstacks each array most of whose rows are read one by one, and stacks each sum of padded rows."""
 
+    activity = "unstacking arrays"
+
     def apply(self, graph: Region) -> None:
         for region in graph.walk_regions():
             _unstack_sliced(region)

@@ -22,6 +22,8 @@ from meshcut.passes.stages.ticks import PipelineWriter, Shared
 class PipelineStages(Pass, frozen=True):
     """Deals the layers of each scan to `stages` groups of devices, and sends microbatches through them."""
 
+    activity = "pipeline stages"
+
     stages: int
     laps: int
     """How many times a microbatch goes round the stages. schedule.py has an example."""

@@ -101,11 +101,27 @@ def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _
 
 
 def _short_names(paths: list[str]) -> dict[str, str]:
-    """Shortens each path to its last informative part, so "layers/3/mlp/up/kernel" becomes "up"."""
-    parts = {path: [part for part in re.split(r"[/.]", path) if not part.isdigit()] or [path] for path in paths}
-    distinct = {tuple(each) for each in parts.values()}
-    endings = Counter(each[-1] for each in distinct)
-    return {path: each[-2] if len(each) > 1 and endings[each[-1]] > 1 else each[-1] for path, each in parts.items()}
+    """Shortens each path to the parts that tell it from the others, so "layers/3/mlp/up/kernel/value" becomes "up"."""
+    parts = {path: tuple(part for part in re.split(r"[/.]", path) if not part.isdigit()) or (path,) for path in paths}
+    while generic := _generic_endings(set(parts.values())):
+        parts = {path: each[:-1] if each in generic else each for path, each in parts.items()}
+    distinct = set(parts.values())
+
+    def shortest(own: tuple[str, ...]) -> str:
+        others = distinct - {own}
+        length = next((n for n in range(1, len(own)) if all(other[-n:] != own[-n:] for other in others)), len(own))
+        return "/".join(own[-length:])
+
+    names = {own: shortest(own) for own in distinct}
+    return {path: names[own] for path, own in parts.items()}
+
+
+def _generic_endings(paths: set[tuple[str, ...]]) -> set[tuple[str, ...]]:
+    """Returns the paths whose last part says nothing: it has no sibling, and most of the paths end in it."""
+    endings, parents = Counter(each[-1] for each in paths), Counter(each[:-1] for each in paths)
+    return {
+        each for each in paths if each[1:] and parents[each[:-1]] == 1 and endings[each[-1]] > max(len(paths) / 2, 1)
+    }
 
 
 def _listed(names: list[str]) -> str:
