@@ -8,6 +8,7 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 
+from meshcut.backends import disturb
 from meshcut.backends.emit_loops import emit_pipelined_scan
 from meshcut.backends.emit_streams import Streamed, emit_streaming_scan
 from meshcut.backends.interface import Collectives
@@ -50,9 +51,9 @@ def emit(program: Program, collectives: Collectives, observe: Observer | None = 
 
     def function(*blocks: Block) -> list[Block]:
         typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
-        token, results = _Emitter(collectives, observe, collectives.rank(), collectives.start()).run(
-            program.main, typed
-        )
+        disturbance = None if (seed := disturb.seed()) is None else disturb.Disturbance(program, seed)
+        emitter = _Emitter(collectives, observe, disturbance, collectives.rank(), collectives.start())
+        token, results = emitter.run(program.main, typed)
         return [*map(to_stored, results), *collectives.final_checks(token, _may_diverge(program))]
 
     return function
@@ -75,9 +76,17 @@ class _InFlight(NamedTuple):
 class _Emitter:
     """Emits the instructions of one body, and threads the token through its collectives."""
 
-    def __init__(self, collectives: Collectives, observe: Observer | None, rank: jax.Array, token: Any):
+    def __init__(
+        self,
+        collectives: Collectives,
+        observe: Observer | None,
+        disturbance: disturb.Disturbance | None,
+        rank: jax.Array,
+        token: Any,
+    ):
         self.collectives = collectives
         self.observe = observe
+        self.disturbance = disturbance
         self.rank = rank
         self.token = token
         self.latest_heavy_result: list[Block] = []
@@ -93,6 +102,8 @@ class _Emitter:
     def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
         """Emits one instruction, and adds its results to `blocks`. Its transfers are needed only if `when` holds."""
         operands = [blocks[operand] for operand in instruction.operands]
+        if self.disturbance:
+            operands = self.disturbance.read(instruction, operands)
         if isinstance(instruction, Stream):
             blocks.update(zip(instruction.results, self.stream(instruction, operands), strict=True))
             return
@@ -101,7 +112,10 @@ class _Emitter:
             self.token, pending = self.collectives.begin(self.token, moves, self.latest_heavy_result, when)
             blocks.update(dict.fromkeys(instruction.results, _InFlight(pending)))
             return
-        for array, block in zip(instruction.results, self.execute(instruction, operands, when), strict=True):
+        results = self.execute(instruction, operands, when)
+        if self.disturbance:
+            results = self.disturbance.written(instruction, operands, results)
+        for array, block in zip(instruction.results, results, strict=True):
             blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Streamed) else block
 
     def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
@@ -115,7 +129,7 @@ class _Emitter:
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         """Emits the body of a loop or a branch, with an emitter of its own."""
-        return _Emitter(self.collectives, self.observe, self.rank, token).run(body, operands)
+        return _Emitter(self.collectives, self.observe, self.disturbance, self.rank, token).run(body, operands)
 
     def execute(self, instruction: Instruction, blocks: list[Block], when: Block | bool) -> Sequence[Block]:
         match instruction:
@@ -232,7 +246,7 @@ class _Emitter:
         return [*carried, *stacks]
 
     def pipelined_scan(self, loop: PipelinedScan, blocks: list[Block]) -> list[Block]:
-        new_emitter = partial(_Emitter, self.collectives, self.observe, self.rank)
+        new_emitter = partial(_Emitter, self.collectives, self.observe, self.disturbance, self.rank)
         self.token, results = emit_pipelined_scan(loop, blocks, self.token, new_emitter)
         return results
 

@@ -12,6 +12,7 @@ import msgspec
 import xxhash
 
 import meshcut
+from meshcut.backends import disturb
 from meshcut.backends.executable import Bundle
 from meshcut.ir import Region
 from meshcut.rules.registry import RULES
@@ -29,7 +30,8 @@ class Entry(msgspec.Struct, frozen=True):
 
 def key_for(*inputs: object) -> str:
     """Returns a hash of Meshcut's own code and of `inputs`, whose repr must say everything about them."""
-    return hashlib.sha256(repr((_own_code(Path(meshcut.__file__).parent), inputs)).encode()).hexdigest()[:32]
+    compiler = (_own_code(Path(meshcut.__file__).parent), disturb.seed())
+    return hashlib.sha256(repr((compiler, inputs)).encode()).hexdigest()[:32]
 
 
 def can_hold(graph: Region) -> bool:

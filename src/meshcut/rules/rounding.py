@@ -1,0 +1,140 @@
+"""Says what rounding can do to an operation: whether it rounds, and whether the last bit of an operand can flip it.
+
+Two copies of an operation that *rounds* may differ in their last bits, because XLA fuses and vectorises each in its own
+way, and each may be sharded differently. That is harmless until a *decision* reads them. A decision is an operation
+with a result that jumps, such as a comparison, a sort, or a conversion to an integer. Such a result is an *outcome*.
+
+Dtypes settle most of it, also for a user's own primitives: a float result is taken to be rounded, and any other result
+of float operands is an outcome. The tables below list the exceptions. passes/decisions/ builds on this.
+"""
+
+import enum
+from functools import cache
+from typing import Any
+
+import jax
+import numpy as np
+from jax.extend.core import Jaxpr, jaxprs_in_params
+
+from meshcut.ir import Op, Value
+
+MATERIALIZE = "materialize"
+"""The name of the operation that stores a complete array, so that all its users read the same bits."""
+
+
+class Arithmetic(enum.Enum):
+    """How an operation's float results come from its operands."""
+
+    EXACT = "Each element is an operand's, perhaps with another sign or a wider type, or is a whole number."
+    POLYNOMIAL = "They are sums of products, which are rounded unless the operands are whole numbers."
+    ROUNDED = "They are rounded."
+
+
+_MOVES = (
+    "broadcast_in_dim complex concatenate conj dynamic_slice dynamic_update_slice first_stage gather hop imag iota pad "
+    "read_row real reshape rev scatter select_n slice split squeeze stack transpose unstack"
+)
+_SELECTIONS = (
+    "abs clamp cummax cummin max min neg reduce_max reduce_min reduce_window_max reduce_window_min scatter-max "
+    "scatter-min select_and_gather_add sort top_k"
+)
+_TO_WHOLE_NUMBERS = {"ceil", "floor", "round", "sign"}
+_POLYNOMIALS = "add add_any cumsum dot_general mul reduce_sum scatter-add scatter-sub square sub update_row"
+_ARITHMETIC = {
+    **dict.fromkeys([*_MOVES.split(), *_SELECTIONS.split(), *_TO_WHOLE_NUMBERS], Arithmetic.EXACT),
+    **dict.fromkeys(["bitcast_convert_type", MATERIALIZE], Arithmetic.EXACT),
+    **dict.fromkeys(_POLYNOMIALS.split(), Arithmetic.POLYNOMIAL),
+}
+_CASTS = ("convert_element_type", "reduce_precision")
+_FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
+"""These choose pivots, signs or an order for their vectors."""
+_POOL_GRADIENTS = {"select_and_gather_add": 1, "select_and_scatter_add": 1, "select_and_scatter": 0}
+"""The position of the operand whose extremes each of these finds."""
+_FINE_MANTISSA_BITS = 7
+"""A step of a float with fewer bits than bfloat16 is so coarse that rounding to it counts as a decision."""
+
+
+def name_of(op: Op) -> str:
+    """Returns an operation's name, or that of the operation which it applies in every pipeline stage."""
+    return op.params["per_stage"].name if op.name == "per_stage" else op.name
+
+
+def is_float(value: Any) -> bool:
+    """Returns whether the elements of a value are floats or complex numbers."""
+    return _is_inexact(value.dtype)
+
+
+def arithmetic_of(op: Op) -> Arithmetic:
+    """Returns how an operation that applies a primitive computes its float results."""
+    name = name_of(op)
+    if name in _CASTS:
+        is_exact = not (is_float(op.operands[0]) and is_float(op.results[0]) and _drops_bits(op))
+        return Arithmetic.EXACT if is_exact else Arithmetic.POLYNOMIAL
+    return _ARITHMETIC.get(name, Arithmetic.ROUNDED)
+
+
+def gives_whole_numbers(op: Op) -> bool:
+    """Returns whether an operation's results are whole numbers, whatever its float operands are."""
+    return name_of(op) in _TO_WHOLE_NUMBERS
+
+
+def examined_by(op: Op) -> list[Value]:
+    """Returns the operands whose last bits can flip an operation's outcomes, or nothing if it is no decision."""
+    name = name_of(op)
+    if name == "sort":
+        examined = op.operands[: op.params["num_keys"]]
+    elif name in _POOL_GRADIENTS:
+        examined = [op.operands[_POOL_GRADIENTS[name]]]
+    else:
+        examined = op.operands
+    return [value for value in examined if value.constant is None and is_float(value)] if outcomes_of(op) else []
+
+
+def outcomes_of(op: Op) -> list[Value]:
+    """Returns the results that would jump if a float operand crossed some threshold."""
+    name = name_of(op)
+    if name in _TO_WHOLE_NUMBERS or name in _FACTORIZATIONS or name in _POOL_GRADIENTS or name == "rem":
+        return op.results
+    if name == "sort":
+        return op.results[1:]  # The first key, once sorted, changes no more than it did before.
+    if name in _CASTS and is_float(op.results[0]):
+        return op.results if _mantissa_bits(op) < _FINE_MANTISSA_BITS and _drops_bits(op) else []
+    if name == "custom_partitioning" and any(map(_decides, jaxprs_in_params(op.params))):
+        return op.results
+    outcomes = [result for result in op.results if not is_float(result)]
+    return [] if outcomes and _tests_for_special_values(op) else outcomes
+
+
+def _tests_for_special_values(op: Op) -> bool:
+    """No last bit makes a number infinite or NaN, unless it is about to overflow anyway."""
+    if op.results[0].dtype != np.bool_ or len(op.operands) != 2:
+        return name_of(op) == "is_finite"
+    scalars = (value.constant for value in op.operands if value.constant is not None and not value.rank)
+    return op.operands[0] is op.operands[1] or not all(map(np.isfinite, scalars))
+
+
+def _decides(code: Jaxpr) -> bool:
+    """Returns whether code that stays wrapped in an operation computes anything discrete from floats."""
+    for equation in code.eqns:
+        reads, writes = ([is_float(var.aval) for var in each] for each in (equation.invars, equation.outvars))
+        if (any(reads) and not all(writes)) or any(map(_decides, jaxprs_in_params(equation.params))):
+            return True
+    return False
+
+
+def _mantissa_bits(cast: Op) -> int:
+    return cast.params.get("mantissa_bits", _mantissa_bits_of(cast.results[0].dtype))
+
+
+def _drops_bits(cast: Op) -> bool:
+    return is_float(cast.operands[0]) and _mantissa_bits(cast) < _mantissa_bits_of(cast.operands[0].dtype)
+
+
+@cache
+def _mantissa_bits_of(dtype: Any) -> int:
+    return int(jax.dtypes.finfo(dtype).nmant)
+
+
+@cache
+def _is_inexact(dtype: Any) -> bool:
+    return jax.dtypes.issubdtype(dtype, np.inexact)
