@@ -7,6 +7,8 @@ import inspect
 import logging
 import math
 import re
+import sys
+import weakref
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import fields, replace
 from functools import cache, lru_cache, partial
@@ -19,7 +21,7 @@ from jax.sharding import AbstractMesh, AxisType
 from meshcut.errors import MeshcutError
 
 try:
-    from jax._src import config, dispatch, distributed, lib, tree_util, xla_bridge
+    from jax._src import array, config, dispatch, distributed, lib, literals, tree_util, util, xla_bridge
     from jax._src.api_util import resolve_argnums
     from jax._src.core import internal_mutable_array_effect, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
@@ -90,6 +92,42 @@ KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
 
+DeviceArray, KeyDtype = array.ArrayImpl | prng.PRNGKeyArray, prng.KeyTy
+TypedScalar = literals.TypedInt | literals.TypedFloat | literals.TypedComplex
+"""Python numbers with a dtype, which are the values of some literals."""
+
+SOURCE_LOCATIONS = {"DebugInfo", "NameAndSrcInfo", "SourceInfo"}
+"""The classes in which parameters record where their code was written."""
+
+SETTINGS: Mapping[str, Any] = config.config_states
+"""JAX's settings by name. Each has a `value`, and can be called with another to get a context manager."""
+
+
+def parse_setting(name: str, value: Any) -> Any:
+    """Returns a setting's value in the form in which JAX holds it, which may be an enum for a string."""
+    return SETTINGS[name](value).new_val
+
+
+def traced_setting_names() -> set[str]:
+    """Returns the settings that are in the key of JAX's own caches, but for those that a later import would add."""
+    always_there = {each.name for each in vars(config).values() if isinstance(each, config.State)}
+    return always_there & set(config.config_ext.trace_context_names())
+
+
+def equation_setting_names() -> Sequence[str]:
+    """Returns the settings that JAX records with each equation. Older releases have no list of them."""
+    return getattr(config.config_ext, "jaxpr_eqn_ctx_names", lambda: ["jax_threefry_partitionable"])()
+
+
+def global_name(value: Any) -> str | None:
+    """Returns the name that an object has at the top level of one of JAX's or Meshcut's modules, if it has one."""
+    home = sys.modules.get(getattr(value, "__module__", ""))
+    if (name := getattr(value, "__qualname__", None)) is not None:
+        return name if getattr(home, name, None) is value else None
+    packages = ("jax._src.", "jax.experimental.", "meshcut.")
+    modules = [module for name, module in list(sys.modules.items()) if name.startswith(packages)]
+    return min((name for module in modules for name, each in vars(module).items() if each is value), default=None)
+
 
 def abstract_mesh(sizes: Mapping[str, int]) -> AbstractMesh:
     """Returns a mesh without devices, whose axes are left to the compiler. JAX 0.11 made them explicit by default."""
@@ -104,7 +142,7 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
     # JAX marks cuDNN's attention as needing real devices, but only the wrappers that partition it do.
     needing_devices = dispatch.prim_requires_devices_during_lowering
     needing_devices -= {each for each in needing_devices if re.fullmatch("dot_product_attention_[fb]wd", each.name)}
-    with config.embedded_constants_max_bytes(-1):
+    with config.embedded_constants_max_bytes(sys.maxsize):
         return traced.lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
 
 
@@ -326,6 +364,26 @@ def coordination_client() -> Any:
 def trace_settings() -> Any:
     """Returns JAX's settings that affect tracing, such as 64-bit types and matmul precision, as a hashable value."""
     return config.trace_context()
+
+
+class _OwnCaches:
+    """The objects whose `clear_cache` method `jax.clear_caches` is to call."""
+
+    def __init__(self) -> None:
+        self.owners: weakref.WeakSet[Any] = weakref.WeakSet()
+
+    def cache_clear(self) -> None:
+        for owner in list(self.owners):
+            owner.clear_cache()
+
+
+_OWN_CACHES = _OwnCaches()
+util.register_cache(_OWN_CACHES, "meshcut.jit")
+
+
+def clear_with_jax_caches(owner: Any) -> None:
+    """Has `jax.clear_caches` call `owner.clear_cache`, for as long as the owner lives."""
+    _OWN_CACHES.owners.add(owner)
 
 
 def plugin_client(name: str, options: Mapping[str, Any], coordination: Any) -> Any:

@@ -143,7 +143,7 @@ def build(mesh):
 
 @pytest.mark.processes
 def test_training_stops_at_a_batch_that_would_change_the_program(tmp_path, monkeypatch, request):
-    monkeypatch.setenv("PYTHONPATH", str(request.config.rootpath))
+    monkeypatch.setenv("PYTHONPATH", str(request.config.rootpath), prepend=":")
     with Command("train", __file__, "--mesh", "d=2", "--steps", 4, run_dir=tmp_path / "file") as command:
         assert command.wait() != 0
         assert "batch(2) differs from batch(0)" in command.errors

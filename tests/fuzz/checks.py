@@ -13,8 +13,9 @@ import numpy as np
 import meshcut
 from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import to_stored
-from meshcut.ir.printer import fingerprint, print_region
+from meshcut.ir.printer import print_region
 from meshcut.planner import Problem
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Program, overlap

@@ -10,8 +10,8 @@ from jax import lax
 
 from meshcut.backends.blocks import poisonous
 from meshcut.ir import ArrayType, Region, Scan
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import from_stored, stored_type
-from meshcut.ir.printer import fingerprint
 from meshcut.passes import (
     KeepActivations,
     LoopOverPieces,

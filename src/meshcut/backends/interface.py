@@ -69,6 +69,8 @@ class DeviceFunction:
     """The number of leading inputs whose memory is reused for the same leading outputs."""
     mesh: Mesh
     target: Target
+    settings: tuple[tuple[str, Any], ...] = ()
+    """The settings of JAX to trace and lower it under (ir/settings.py)."""
 
 
 class Collectives(Protocol):

@@ -1,7 +1,6 @@
 """Lowers a traced JAX function to StableHLO, in the way that every platform needs."""
 
 import contextlib
-from collections.abc import Sequence
 from typing import Any
 
 import jax
@@ -11,8 +10,9 @@ from jax.extend.mlir.dialects import stablehlo
 from meshcut import jax_compat
 from meshcut.backends import mlir
 from meshcut.backends.assumptions import expect
-from meshcut.backends.executable import Leaf
+from meshcut.backends.interface import DeviceFunction
 from meshcut.errors import BadInput
+from meshcut.ir.settings import own_settings
 
 _SLICING = ("stablehlo.dynamic_slice", "stablehlo.gather", "stablehlo.scatter")
 _COMBINING = ("stablehlo.dot_general", "stablehlo.convolution", "stablehlo.reduce")
@@ -23,10 +23,11 @@ _OPAQUE = {
 """Operations that XLA's simplifier never sees through."""
 
 
-def keeping_dtypes(leaves: Sequence[Leaf]) -> contextlib.AbstractContextManager[Any]:
-    """Returns a context in which JAX keeps the leaves' dtypes, even if they have 64 bits."""
+def settings_for(function: DeviceFunction) -> contextlib.AbstractContextManager[Any]:
+    """Returns the context in which to trace and lower a function. In it, 64-bit arguments keep their dtypes."""
+    leaves = (*function.inputs, *function.outputs)
     has_64_bits = any(jax.dtypes.canonicalize_dtype(leaf.dtype) != leaf.dtype for leaf in leaves)
-    return jax.enable_x64(True) if has_64_bits else contextlib.nullcontext()
+    return own_settings((*function.settings, ("jax_enable_x64", True)) if has_64_bits else function.settings)
 
 
 def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:

@@ -1,6 +1,5 @@
 """Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
-import hashlib
 import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
@@ -12,6 +11,7 @@ from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.spmd.traffic import traffic
 
 BATCHES_AHEAD = 2
@@ -59,16 +59,13 @@ class Builder:
             building[name] = self._start(name, functions[name])
         # The figures are worked out while XLA compiles.
         mesh, target, sent = main.problem.mesh, main.target, traffic(main.program, main.target)
-        deciding = [each for name, each in functions.items() if name != "evaluate"]
-        # Which devices share a machine decides the order of reductions, and so the bits.
-        plan_hash = _joined([repr(target.inside_sub_axes(mesh)), *(each.hash for each in deciding)])
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
         bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
         bundle = Bundle(
-            plan_hash=plan_hash,
-            program_hash=_joined(each.function.fingerprint for each in deciding),
+            plan_hash=plan_hash(functions),
+            program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
             engine=self.engine,
             mesh=mesh,
             target=target,
@@ -93,6 +90,17 @@ class Builder:
         build = self.backend.build(planned_function.device_function, self.numerics)
         self._builds.append((name, planned_function, build))
         return build
+
+
+def plan_hash(functions: Mapping[str, PlannedFunction]) -> str:
+    """Hashes the per-device programs, and which devices share a machine, which decides the order of reductions."""
+    main = functions[main_name(functions)]
+    return _joined([main.target.inside_sub_axes(main.problem.mesh), *(each.hash for each in _deciding(functions))])
+
+
+def _deciding(functions: Mapping[str, PlannedFunction]) -> list[PlannedFunction]:
+    """Returns the functions that decide the state's bits."""
+    return [functions[name] for name in sorted(functions) if name != "evaluate"]
 
 
 def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
@@ -128,5 +136,5 @@ def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
     return 2 * step + reported_bytes(executables["evaluate"].outputs) if "evaluate" in executables else step
 
 
-def _joined(hashes: Iterable[str]) -> str:
-    return hashlib.sha256(" ".join(hashes).encode()).hexdigest()[:16]
+def _joined(parts: Iterable[object]) -> str:
+    return fingerprint(*parts).digest[:16]

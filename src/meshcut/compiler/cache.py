@@ -1,11 +1,12 @@
 """Keeps compiled bundles and the solver's results on disk. Losing one only costs time, so any failure is a miss."""
 
 import contextlib
-import hashlib
 import os
 import tempfile
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
+from importlib import metadata
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,9 @@ import xxhash
 import meshcut
 from meshcut.backends import disturb
 from meshcut.backends.executable import Bundle
-from meshcut.ir import Region
+from meshcut.frontend.function import TracedFunction
+from meshcut.ir.fingerprint import fingerprint
+from meshcut.ir.settings import compiler_settings
 from meshcut.rules.registry import RULES
 
 _CHECKSUM_BYTES = 16
@@ -28,18 +31,20 @@ class Entry(msgspec.Struct, frozen=True):
     plan_file: bytes
 
 
-def key_for(*inputs: object) -> str:
-    """Returns a hash of Meshcut's own code and of `inputs`, whose repr must say everything about them."""
-    compiler = (_own_code(Path(meshcut.__file__).parent), disturb.seed())
-    return hashlib.sha256(repr((compiler, inputs)).encode()).hexdigest()[:32]
+def key_for(functions: Mapping[str, TracedFunction], *inputs: object) -> str | None:
+    """Returns the key for compiling these functions with these other inputs, or None if the result may not be cached.
 
-
-def can_hold(graph: Region) -> bool:
-    """Returns False if the graph uses a user's own primitive or rule, whose code could change unnoticed."""
-    if any(op.name == "custom_partitioning" for op in graph.walk()):
-        return False
-    makers = (RULES.get(op.name) for op in graph.walk() if op.primitive)
-    return all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers)
+    It may not if some part has no exact fingerprint, or a user's own rule is needed, whose code could change unnoticed.
+    """
+    makers = {RULES.get(op.name) for each in functions.values() for op in each.graph.walk() if op.primitive}
+    if not all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers):
+        return None
+    described = {
+        name: (each.fingerprint, each.inputs, each.outputs, each.carried, each.batch_leaves)
+        for name, each in functions.items()
+    }
+    hashed = fingerprint(described, compiler_settings(), _installed_versions(), disturb.seed(), *inputs)
+    return hashed.digest if hashed.is_exact else None
 
 
 def load(key: str) -> Entry | None:
@@ -68,7 +73,7 @@ class DiskCache:
 
     def path(self, key: str) -> Path:
         """Returns the file for a key. Another version of Meshcut's code uses other files."""
-        return self.folder / key_for(key)
+        return self.folder / fingerprint(_own_code(Path(meshcut.__file__).parent), key).digest
 
     def get(self, key: str) -> bytes | None:
         """Returns what was put under a key, or None if it is missing or damaged."""
@@ -100,6 +105,14 @@ def _checksum(key: str, data: bytes) -> bytes:
     checksum = xxhash.xxh3_128(key.encode())
     checksum.update(data)
     return checksum.digest()
+
+
+@cache
+def _installed_versions() -> dict[str, str]:
+    """Returns the versions of what lowers and compiles here, whatever numerics a run has pinned."""
+    plugins = [entry.dist for entry in metadata.entry_points(group="jax_plugins") if entry.dist]
+    packages = [metadata.distribution("jax"), metadata.distribution("jaxlib"), *plugins]
+    return dict(sorted((each.name, each.version) for each in packages))
 
 
 @cache

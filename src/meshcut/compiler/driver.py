@@ -4,10 +4,11 @@
                                    ^                                                       |
                                    +------------- again, if it is over the cap ------------+
 
-A cached bundle skips all but the first step, and a stored plan skips the search.
+A stored plan skips the search, and a cached bundle skips the backend too.
 """
 
 import gc
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -16,7 +17,7 @@ from typing import Any
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
-from meshcut.compiler.building import Builder
+from meshcut.compiler.building import Builder, plan_hash
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.mesh_search import with_inner_axis
 from meshcut.compiler.named_boundary import with_named_boundary
@@ -28,10 +29,14 @@ from meshcut.compiler.proposals.rollup import may_fit_unrolled
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
 from meshcut.frontend import Job
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
+from meshcut.ir.settings import own_settings
 from meshcut.sharding import Mesh
+
+logger = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -73,7 +78,8 @@ def compile_function(
 def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend) -> Compiled:
     """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
     if options.replay is None:
-        traced = with_named_boundary(traced, mesh, options)
+        with own_settings(traced.settings):
+            traced = with_named_boundary(traced, mesh, options)
     return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
 
 
@@ -90,23 +96,40 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
     backend = backend_for(options.engine, options.target)
     platform = backend.platform
     numerics = options.numerics or platform.detect_numerics()
-    described = {name: (each.fingerprint, each.inputs, each.outputs) for name, each in functions.items()}
-    key = cache.key_for(
-        platform.compiler_identity(), described, mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
-    )
-    uses_cache = options.cache and all(cache.can_hold(each.graph) for each in functions.values())
-    if uses_cache and (entry := cache.load(key)):
-        text = entry.plan_file
-        return Compiled(entry.bundle, text, cap_bytes, lambda: PlanFile.decode(text).replay(functions, mesh))
+    with own_settings():
+        request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
+        key = cache.key_for(functions, platform.compiler_identity(), request) if options.cache else None
+    if key and (compiled := _from_cache(key, functions, mesh, cap_bytes)):
+        return compiled
 
     platform.warm_up(numerics, len(functions))
     compiled = _search(Builder(functions, options.engine, backend, numerics, cap_bytes), mesh, options)
-    if uses_cache:
+    if key:
         cache.store(cache.Entry(key, compiled.bundle, compiled.plan_file))
     return compiled
 
 
+def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None) -> Compiled | None:
+    """Returns a cached compilation, unless its plan fails to give the very program that its bundle was built from."""
+    if not (entry := cache.load(key)):
+        return None
+    try:
+        planned = PlanFile.decode(entry.plan_file).replay(functions, mesh)
+    except BadInput as error:
+        logger.debug("The cached plan is not used: %s", error)
+        return None
+    if plan_hash(planned) != entry.bundle.plan_hash:
+        logger.debug("The cached plan is not used, because it gives another program")
+        return None
+    return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: planned)
+
+
 def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
+    with own_settings(builder.traced[main_name(builder.traced)].settings):
+        return _plan_and_build(builder, mesh, options)
+
+
+def _plan_and_build(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
     functions, cap_bytes = builder.traced, builder.cap_bytes
     if options.replay is not None:
         planned = PlanFile.decode(options.replay).replay(functions, mesh)

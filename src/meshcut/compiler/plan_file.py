@@ -14,6 +14,7 @@ from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_n
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
+from meshcut.ir.settings import own_settings
 from meshcut.passes import PassDoesNotApply, Rewrite
 from meshcut.planner import Problem
 from meshcut.planner.cost import numbered
@@ -22,7 +23,7 @@ from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
-VERSION = 2
+VERSION = 3
 
 
 class PlanDoesNotApply(BadInput):
@@ -53,7 +54,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
         """Records a candidate's choices."""
         numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(candidate.strategies))}
         return FunctionPlan(
-            candidate.function.fingerprint,
+            candidate.function.fingerprint.digest,
             candidate.rewrites,
             [[numbered(slot, candidate.problem.mesh) for slot in strategy] for strategy in numbers],
             [numbers[strategy] for strategy in candidate.strategies],
@@ -139,13 +140,15 @@ class PlanFile(_Versioned, frozen=True):
             raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {mesh}.")
         for name, function in functions.items():
             stored = self.functions.get(name)
-            if name != "evaluate" and (stored is None or stored.fingerprint != function.fingerprint):
+            if name != "evaluate" and (stored is None or stored.fingerprint != function.fingerprint.digest):
                 raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`.")
         name = main_name(functions)
-        planned = {name: self.functions[name].replay(Variant.as_written(functions[name], mesh, self.target)).lower()}
-        if "init" in functions:
-            init = auxiliary_variant("init", functions["init"], planned[name])
-            planned["init"] = self.functions["init"].replay(init).lower()
+        with own_settings(functions[name].settings):
+            as_written = Variant.as_written(functions[name], mesh, self.target)
+            planned = {name: self.functions[name].replay(as_written).lower()}
+            if "init" in functions:
+                init = auxiliary_variant("init", functions["init"], planned[name])
+                planned["init"] = self.functions["init"].replay(init).lower()
         return planned
 
 

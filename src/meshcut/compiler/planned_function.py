@@ -17,7 +17,7 @@ from meshcut.rules import Strategy
 from meshcut.sharding import Sharding
 from meshcut.spmd import Array, Program
 from meshcut.spmd.lowering import lower
-from meshcut.spmd.printer import program_hash
+from meshcut.spmd.program import program_hash
 from meshcut.target import Target
 
 
@@ -76,7 +76,8 @@ class PlannedFunction(Candidate):
         function, main = self.function, self.program.main
         inputs, outputs = _leaves(function.inputs, main.params), _leaves(function.outputs, main.results)
         trace = partial(emit, self.program)
-        return DeviceFunction(trace, tuple(inputs), tuple(outputs), function.carried, self.problem.mesh, self.target)
+        ends = tuple(inputs), tuple(outputs)
+        return DeviceFunction(trace, *ends, function.carried, self.problem.mesh, self.target, function.settings)
 
 
 def main_name(functions: Mapping[str, object]) -> str:

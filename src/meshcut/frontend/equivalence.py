@@ -4,14 +4,14 @@ Each value gets a hash of the operation that makes it and of its operands' hashe
 results have equal hashes. The order of operations, unused work and casts that only change a weak type play no part.
 """
 
-import hashlib
 from collections.abc import Sequence
 
 from jax.extend.core import ClosedJaxpr
 
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.ir import Barrier, Op, Region, Source, Value
-from meshcut.ir.printer import describe_constant, describe_params
+from meshcut.ir.fingerprint import fingerprint
+from meshcut.ir.settings import function_settings, own_settings
 from meshcut.passes.dead_code import remove_dead_code
 
 
@@ -19,10 +19,11 @@ class ValueNumbering:
     """The hash, or "number", of each value in one jaxpr, and the user's line that first computes it."""
 
     def __init__(self, jaxpr: ClosedJaxpr):
-        graph = import_jaxpr(jaxpr, decomposer=lambda op: None)
-        remove_dead_code(graph)
         self._sources: dict[str, Source] = {}
-        self._results = self._number_region(graph)
+        with own_settings(function_settings(jaxpr.jaxpr)):
+            graph = import_jaxpr(jaxpr, decomposer=lambda op: None)
+            remove_dead_code(graph)
+            self._results = self._number_region(graph)
 
     def difference(self, other: "ValueNumbering") -> Source | None:
         """Returns the user's line at which the two programs first differ, or None if they are the same."""
@@ -39,7 +40,7 @@ class ValueNumbering:
         numbers = {param: _hash("param", index, param.type) for index, param in enumerate(region.params)}
 
         def read(values: Sequence[Value]) -> list[str]:
-            return [numbers[value] if value.constant is None else describe_constant(value) for value in values]
+            return [numbers[value] if value.constant is None else _hash(value.type, value.constant) for value in values]
 
         for op in region.ops:
             numbers.update(zip(op.results, self._number_results(op, read(op.operands)), strict=True))
@@ -51,10 +52,10 @@ class ValueNumbering:
         if isinstance(op, Barrier) or (is_cast and op.operands[0].type == op.results[0].type):
             return operands
         regions = [self._number_region(region) for region in op.regions]
-        number = _hash(op.name, "" if is_cast else describe_params(op), operands, regions)
+        number = _hash(op.name, None if is_cast else op.attributes, op.context, operands, regions)
         self._sources.setdefault(number, op.source)
         return [_hash(number, index, result.type) for index, result in enumerate(op.results)]
 
 
 def _hash(*parts: object) -> str:
-    return hashlib.sha256(repr(parts).encode()).hexdigest()
+    return fingerprint(*parts).digest

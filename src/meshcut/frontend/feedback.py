@@ -21,7 +21,7 @@ import jax
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Region, Spec, Value
-from meshcut.ir.printer import fingerprint
+from meshcut.ir.fingerprint import fingerprint
 
 _CONTRACTIONS = ("dot_general", "conv_general_dilated")
 """A result of these may have the type of an operand by chance, as when a square matrix is applied to a batch."""
@@ -55,7 +55,7 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
     reordered = replace(
         function,
         graph=graph,
-        fingerprint=fingerprint(graph),
+        fingerprint=fingerprint(function.fingerprint, input_order, output_order),
         inputs=[inputs[each] for each in input_order],
         outputs=[outputs[each] for each in output_order],
         carried=len(pairs),

@@ -29,6 +29,7 @@ from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
+from meshcut.ir.settings import applied, context_of
 from meshcut.jax_compat import (
     INFERRED_SHARDINGS,
     compute_type,
@@ -145,6 +146,7 @@ class _Importer:
                 _params_without_shardings(equation),
                 source_of(equation, caller),
                 equation.primitive,
+                context=context_of(equation),
             )
             if request := ignored_request(op, compute_type(equation)):
                 self.warn(f"{self.nearest_source(op)} {request}")
@@ -169,7 +171,9 @@ class _Importer:
         if op.name in STRUCTURED:
             return STRUCTURED[op.name](self, op)
         _refuse_if_unsupported(op)
-        if function := on_one_device(op) or self.decomposer(op):
+        with applied(op.context):
+            function = on_one_device(op) or self.decomposer(op)
+        if function:
             return self.decompose(function, op)
         self.folder.fold(op)
         self.ops.append(op)
@@ -179,7 +183,9 @@ class _Importer:
         """Inlines a JAX function in place of an operation. The new operations keep the old one's source line."""
         arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in op.operands]
         first = len(self.ops)
-        results = self.inline(to_plain_jaxpr(jax.make_jaxpr(function)(*arguments)), op.operands, op.source)
+        with applied(op.context):
+            jaxpr = to_plain_jaxpr(jax.make_jaxpr(function)(*arguments))
+        results = self.inline(jaxpr, op.operands, op.source)
         for added in self.ops[first:]:
             added.source = op.source
         return results

@@ -5,6 +5,8 @@ from typing import Any
 
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.ir import Region
+from meshcut.ir.fingerprint import Fingerprint
+from meshcut.ir.settings import Settings
 from meshcut.planner import Boundary
 from meshcut.sharding import Mesh
 
@@ -14,8 +16,8 @@ class TracedFunction:
     """One of the user's functions, traced and simplified. It is still a program for one device."""
 
     graph: Region
-    fingerprint: str
-    """A hash of the graph that ignores source lines. The compile cache and a resumed run know the program by it."""
+    fingerprint: Fingerprint
+    """A hash of the graph as traced, and of `settings`. The compile cache and a resumed run know the program by it."""
     inputs: list[AnnotatedLeaf]
     """One entry for each of the graph's parameters."""
     outputs: list[AnnotatedLeaf]
@@ -28,6 +30,8 @@ class TracedFunction:
     """A sentence for each request of the user's that Meshcut ignores, such as offloading to host memory."""
     batch_leaves: int = 0
     """How many trailing inputs are the batch. For a plain function, they are the leaves of its last argument."""
+    settings: Settings = ()
+    """The settings of JAX that the function is compiled under."""
 
     def boundary(self, mesh: Mesh) -> Boundary:
         """Returns the constraints on the inputs and outputs, as the planner takes them."""

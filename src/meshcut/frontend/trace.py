@@ -19,8 +19,9 @@ from meshcut.frontend.placement import ConstraintPolicy
 from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.signatures import leaf_types
 from meshcut.frontend.user_code import user_code
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.phases import infer_phases
-from meshcut.ir.printer import fingerprint
+from meshcut.ir.settings import function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.passes import Simplify, run_pass
 from meshcut.rules import decomposition_for
@@ -99,17 +100,20 @@ def _to_graph(
     fed back as inputs.
     """
     ignored: list[str] = []
-    graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
+    settings = function_settings(trace.jaxpr.jaxpr)
+    with own_settings(settings):
+        graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
+        for param, leaf in zip(graph.params, inputs, strict=True):
+            param.name = leaf.name
+        infer_phases(graph)
+        run_pass(graph, Simplify())
+        hashed = fingerprint(graph, settings)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
-    for param, leaf in zip(graph.params, inputs, strict=True):
-        param.name = leaf.name
-    infer_phases(graph)
-    run_pass(graph, Simplify())
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
     batch_leaves = len(jax.tree.leaves(batch))
-    return TracedFunction(graph, fingerprint(graph), inputs, outputs, trace.result, carried, messages, batch_leaves)
+    return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, batch_leaves, settings)
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:

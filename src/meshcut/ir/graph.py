@@ -25,6 +25,7 @@ from typing import Any, NamedTuple, Self
 import jax
 import numpy as np
 
+from meshcut.ir.settings import Settings
 from meshcut.sharding import Sharding
 
 _INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
@@ -181,6 +182,8 @@ class Op:
     """The JAX primitive. It is None for the subclasses in control_flow.py."""
     regions: tuple["Region", ...] = ()
     """The code nested inside a loop or a branch."""
+    context: Settings = ()
+    """The settings of JAX that the user changed around this operation alone. Its code is traced under them."""
 
     @property
     def phase(self) -> Phase:
@@ -188,14 +191,15 @@ class Op:
 
     @property
     def attributes(self) -> dict[str, Any]:
-        """Everything besides the name, operands and regions that decides what the operation computes."""
+        """Everything besides the name, operands, regions and context that decides what the operation computes."""
         return self.params
 
     def clone(self, renaming: Renaming) -> Self:
         """Returns a copy that reads the renamed operands and defines new values, which it adds to `renaming`."""
         operands, results = renamed(self.operands, renaming), _redefined(self.results, renaming)
         if type(self) is Op:  # Nearly all are, and `replace` would take twice as long.
-            return type(self)(self.name, operands, results, dict(self.params), self.source, self.primitive)
+            params = dict(self.params)
+            return type(self)(self.name, operands, results, params, self.source, self.primitive, (), self.context)
         regions = tuple(region.copy() for region in self.regions)
         return replace(self, operands=operands, results=results, regions=regions, params=dict(self.params))
 

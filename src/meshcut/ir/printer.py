@@ -1,8 +1,8 @@
-"""Prints a graph as text, and hashes it in a way that does not depend on file names or on the process."""
+"""Prints a graph as text, for people. The text leaves things out, so compare graphs with fingerprint.py."""
 
 import hashlib
 import re
-from collections.abc import Hashable, Iterator
+from collections.abc import Iterator
 from functools import cache
 from typing import Any
 
@@ -19,13 +19,6 @@ def print_region(region: Region, sources: bool = True) -> str:
     return "\n".join(_Printer(sources).lines(region, ""))
 
 
-def fingerprint(region: Region) -> str:
-    """Returns a hash of everything that decides what the graph computes."""
-    # This setting changes the bits that `random_bits` makes, and appears nowhere in a jaxpr.
-    legacy = "" if jax.config.values["jax_threefry_partitionable"] else "legacy threefry\n"
-    return hashlib.sha256((legacy + print_region(region, sources=False)).encode()).hexdigest()[:16]
-
-
 def describe_constant(value: Value) -> str:
     """Writes a scalar constant in full, and a larger one as its type and a hash."""
     array = np.asarray(jax.random.key_data(value.constant) if value.type.is_key else value.constant)
@@ -38,6 +31,7 @@ def describe_params(op: Op) -> str:
     """Writes an operation's attributes in brackets. Shardings that JAX inferred are left out."""
     shown = {key: value for key, value in sorted(op.attributes.items()) if value is not None and "sharding" not in key}
     text = ", ".join(f"{key}={_describe_param(value)}" for key, value in shown.items())
+    text = ", ".join(filter(None, [text, *(f"{name}={value}" for name, value in op.context)]))
     return f"[{text}]" if text else ""
 
 
@@ -72,14 +66,3 @@ class _Printer:
                 yield from self.lines(inner, indent + "    ")
         yield f"{indent}  return {', '.join(map(self.use, region.results))}"
         yield f"{indent}}}"
-
-
-def signature(op: Op) -> Hashable:
-    """Returns a key that is equal for operations which differ only in the values that they take."""
-    constants = [value.constant is not None and (value.rank or describe_constant(value)) for value in op.operands]
-    key = (op.name, *op.attributes.items(), *(value.type for value in (*op.operands, *op.results)), *constants)
-    try:
-        hash(key)
-    except TypeError:
-        return op
-    return key

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
-from meshcut.ir.printer import describe_constant, signature
+from meshcut.ir.fingerprint import constant_key, signature
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.rules import rule_for
@@ -121,7 +121,7 @@ class _ValueNumbering:
 
     def of(self, value: Value) -> int:
         if value not in self.known:
-            self.known[value] = self.number(value if value.constant is None else describe_constant(value))
+            self.known[value] = self.number(value if value.constant is None else constant_key(value))
         return self.known[value]
 
     def visit(self, region: Region, scan: Scan | None) -> Iterator[Recomputation]:

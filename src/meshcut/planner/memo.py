@@ -5,9 +5,9 @@ in the graph, but no node, edge or cost. So a result that is looked up by the so
 that a fresh search would find.
 """
 
-import hashlib
 from typing import Protocol
 
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.planner.problem import Node, Problem
 from meshcut.rules import Rule
 from meshcut.sharding import Mesh
@@ -29,7 +29,7 @@ def problem_digest(problem: Problem, target: Target) -> str:
     nodes = [(rules[node.rule], _describe_node(node)) for node in problem.nodes]
     structure = [(op.name, len(op.regions) and op.attributes) for op in problem.graph.walk()]
     described = (problem.mesh, target, problem.boundary.carried, nodes, problem.edges, structure)
-    return hashlib.sha256(repr(described).encode()).hexdigest()
+    return fingerprint(described).digest
 
 
 def _describe_rule(rule: Rule, mesh: Mesh) -> str:
@@ -38,7 +38,7 @@ def _describe_rule(rule: Rule, mesh: Mesh) -> str:
         for factor in rule.factors
     ]
     touched = (sorted(rule.touched.items()), rule.is_in_place)
-    return hashlib.sha256(repr((factors, rule.ports, rule.compound_dims, rule.work, touched)).encode()).hexdigest()[:16]
+    return fingerprint(factors, rule.ports, rule.compound_dims, rule.work, touched).digest
 
 
 def _describe_node(node: Node) -> object:

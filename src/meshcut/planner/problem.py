@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Value, While
-from meshcut.ir.printer import signature
+from meshcut.ir.fingerprint import signature
 from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.planner.strategies import random_strategy
 from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for

@@ -15,6 +15,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import Op
+from meshcut.ir.settings import applied
 from meshcut.rules.factors import Factor, Rule, Strategy
 from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, Window, block_index, num_shards
 
@@ -139,7 +140,8 @@ class ShardContext:
 
     def run(self, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Computes this device's block of each result from its blocks of the operands."""
-        results = self.rule.lower(self, *blocks) if self.rule.lower else self.apply(*self.mask_reduced(blocks))
+        with applied(self.op.context):
+            results = self.rule.lower(self, *blocks) if self.rule.lower else self.apply(*self.mask_reduced(blocks))
         return list(results) if isinstance(results, list | tuple) else [results]
 
 

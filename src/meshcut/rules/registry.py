@@ -12,6 +12,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op, Value
+from meshcut.ir.settings import applied
 from meshcut.rules.factors import Rule, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
 from meshcut.sharding import ReduceOp
@@ -96,7 +97,8 @@ def fallback_rule(op: Op) -> Rule:
 
 
 def _own_rule(op: Op) -> Rule | None:
-    return RULES[op.name](op) if op.name in RULES else None
+    with applied(op.context):
+        return RULES[op.name](op) if op.name in RULES else None
 
 
 def _has_narrow_range(value: Value) -> bool:

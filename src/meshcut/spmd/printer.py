@@ -3,7 +3,6 @@
 %12 : bf16[1024/data, 4096/model, 5120] = reduce_scatter(%11)      model.py:88  587 MB x 48
 """
 
-import hashlib
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -34,7 +33,7 @@ def print_program(program: Program, target: Target) -> str:
     for sending in sendings(program, target):
         sent[sending.instruction].append(sending)
     lines = []
-    for text, instruction in _Printer(with_params=False).lines(program.main, ""):
+    for text, instruction in _Printer().lines(program.main, ""):
         notes = [str(instruction.source)] if instruction else []
         if moves := sent.get(instruction):  # type: ignore[arg-type]
             notes.append(f"{describe_bytes(sum(move.bytes_each_time for move in moves))} x {moves[0].trips}")
@@ -42,15 +41,8 @@ def print_program(program: Program, target: Target) -> str:
     return "\n".join(lines)
 
 
-def program_hash(program: Program) -> str:
-    """Returns a hash of everything that decides what devices do. File names and line numbers are left out."""
-    lines = [str(program.mesh), *(text for text, _ in _Printer(with_params=True).lines(program.main, ""))]
-    return hashlib.sha256("\n".join(lines).encode()).hexdigest()[:16]
-
-
 class _Printer:
-    def __init__(self, with_params: bool):
-        self.with_params = with_params
+    def __init__(self) -> None:
         self.names: dict[Array, str] = {}
 
     def define(self, array: Array) -> str:
@@ -81,6 +73,5 @@ class _Printer:
             return f"start {kinds}" if isinstance(instruction, AsyncStart) else kinds
         if isinstance(instruction, AsyncDone | MakePartial | Constant):
             return "done" if isinstance(instruction, AsyncDone) else "make_partial"
-        shows_params = self.with_params or isinstance(instruction, Control)
         name = "pipelined_scan" if isinstance(instruction, PipelinedScan) else instruction.op.name
-        return name + (describe_params(instruction.op) if shows_params else "")
+        return name + (describe_params(instruction.op) if isinstance(instruction, Control) else "")

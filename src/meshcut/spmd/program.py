@@ -13,10 +13,12 @@ Since all devices run the same list, they all issue the same collectives in the 
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from functools import cache
 from typing import Any
 
 from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
 from meshcut.ir.control_flow import trips_of
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.rules import Rule, Strategy
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
 
@@ -245,3 +247,35 @@ def is_light(instruction: Instruction) -> bool:
     if isinstance(instruction, Compute):
         return not instruction.rule.is_heavy and not instruction.transfers
     return not isinstance(instruction, Control | AsyncStart | AsyncDone)
+
+
+def program_hash(program: Program) -> str:
+    """Returns a hash of everything that decides what devices do. File names and line numbers are left out."""
+    numbers: dict[Array, int] = {}
+    hash_of = cache(lambda item: fingerprint(item).digest)  # A large program has few distinct shardings.
+
+    def define(arrays: list[Array]) -> Any:
+        return [(numbers.setdefault(each, len(numbers)), each.type, hash_of(each.sharding)) for each in arrays]
+
+    def details(instruction: Instruction) -> Any:
+        match instruction:
+            case Constant():
+                return instruction.results[0].value.constant
+            case Compute():
+                return instruction.op, hash_of(instruction.strategy)
+            case Control():
+                return instruction.op.attributes, [describe_body(body) for body in instruction.bodies]
+            case Stream():
+                return instruction.slabs, instruction.is_outgoing
+        return None
+
+    def describe_body(body: Body) -> Any:
+        params = define(body.params)
+        instructions = [
+            (type(each).__name__, [numbers[array] for array in each.operands], define(each.results), details(each))
+            for each in body.instructions
+        ]
+        return params, instructions, [numbers[array] for array in body.results]
+
+    names = [param.value.name for param in program.main.params]
+    return fingerprint(program.mesh, names, describe_body(program.main)).digest[:16]

@@ -85,7 +85,7 @@ def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
 def _on_virtual_devices(compiled: Compiled) -> Iterator[MeshCall]:
     """Runs the mesh in this process, with padding set to NaN so that a rule which reads it fails the check."""
     meshes = {
-        name: VirtualMesh(planned.program, poison_padding, target=planned.target)
+        name: VirtualMesh(planned.program, poison_padding, target=planned.target, settings=planned.function.settings)
         for name, planned in compiled.functions.items()
     }
     yield lambda inputs, function: meshes[function](*inputs)

@@ -34,6 +34,7 @@ class JitFunction:
         self._definition = definition
         self._lock = threading.RLock()
         self.clear_cache()
+        jax_compat.clear_with_jax_caches(self)
 
     __call__ = _DISPATCH
 
@@ -65,7 +66,7 @@ class JitFunction:
         return jax.eval_shape(call.bind(self._definition.function), *call.arguments)
 
     def clear_cache(self) -> None:
-        """Forgets every plan and executable."""
+        """Forgets every plan and executable. `jax.clear_caches` calls this too."""
         parameters = self._definition.parameters
         self._specializations: dict[Hashable, list[Specialization]] = defaultdict(list)
         self._dispatch = jax_compat.dispatcher(

@@ -12,6 +12,8 @@ from meshcut.compiler import compile_function
 from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
+from meshcut.ir.settings import own_settings
+from meshcut.jax_compat import clear_with_jax_caches, trace_settings
 from meshcut.report.plan import Plan
 
 if TYPE_CHECKING:
@@ -35,13 +37,14 @@ class PartitionedFunction:
         self._function, self._mesh, self._options = function, mesh, compiler_options(options)
         self._shardings = (in_shardings, out_shardings)
         self._plans: dict[Hashable, Plan] = {}
+        clear_with_jax_caches(self)
         self._workers: LocalPool | None = None
         self._loaded: Plan | None = None
 
     def plan(self, *arguments: Any) -> Plan:
         """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
         leaves, structure = jax.tree.flatten(jax.tree.map(shape_of, arguments))
-        key = (structure, *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
+        key = (structure, trace_settings(), *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
         if key not in self._plans:
             compiled = compile_function(self._function, arguments, self._mesh, *self._shardings, self._options)
             self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
@@ -59,12 +62,18 @@ class PartitionedFunction:
             self._workers.load(plan.compiled.bundle)
             self._loaded = plan
         function, leaves = plan.compiled.main.function, plan.compiled.bundle.functions["call"].inputs
-        inputs = [
-            np.asarray(to_stored(given), leaf.dtype)
-            for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
-        ]
         shapes, structure = jax.tree.flatten(function.result_shapes)
-        return jax.tree.unflatten(structure, map(_result, self._workers.call(inputs), shapes))
+        with own_settings(function.settings):
+            inputs = [
+                np.asarray(to_stored(given), leaf.dtype)
+                for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
+            ]
+            results = list(map(_result, self._workers.call(inputs), shapes))
+        return jax.tree.unflatten(structure, results)
+
+    def clear_cache(self) -> None:
+        """Forgets every plan. `jax.clear_caches` calls this too."""
+        self._plans.clear()
 
     def close(self) -> None:
         """Stops the workers. Another call would start new ones."""

@@ -5,7 +5,6 @@ result to its argument (frontend/feedback.py), and run the compiler's search wit
 process (backends/xla/in_process.py).
 """
 
-import hashlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -27,6 +26,7 @@ from meshcut.frontend.feedback import with_state_first
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import shape_of
 from meshcut.frontend.trace import trace_function
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.report.plan import Plan
 from meshcut.sharding import Mesh
 
@@ -155,4 +155,4 @@ def _mesh_in_context(sizes: Mapping[str, int]) -> Iterator[None]:
 
 
 def _short(value: object) -> str:
-    return hashlib.sha256(repr(value).encode()).hexdigest()[:10]
+    return fingerprint(value).digest[:10]

@@ -26,6 +26,6 @@ def lower(function: DeviceFunction, platform: Platform) -> Lowered:
         return results
 
     inputs = [jax.ShapeDtypeStruct(leaf.block_shape, np.dtype(leaf.dtype)) for leaf in function.inputs]
-    with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
+    with lowering.settings_for(function):
         lowered = platform.lower(device_program, [*inputs, TOKEN, RANK], function.donated)
     return lowered._replace(buckets=tuple(buckets))

@@ -34,7 +34,7 @@ def lower(function: DeviceFunction, platform: Platform) -> Lowered:
     """Returns the module that workers on this platform run."""
     mesh, uses_gloo = function.mesh, platform.name == "cpu"
     collectives = collectives_for(mesh, function.target, platform.name, uses_gloo)
-    with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
+    with lowering.settings_for(function):
         on_stacks = _on_stacks(function, collectives)
         lowered = platform.lower(on_stacks, _stacked_inputs(function), function.donated, axes.stacked(mesh))
     scratch_bytes = _gloo_scratch_bytes(lowered.module, collectives) if uses_gloo else 0
@@ -45,7 +45,7 @@ def export(function: DeviceFunction, platform_name: str) -> ir.Module:
     """Returns a self-contained module for "cpu", "cuda" or "tpu". That platform need not be installed."""
     on_stacks = _on_stacks(function, collectives_for(function.mesh, function.target, platform_name))
     sharding, donated = axes.stacked(function.mesh), range(function.donated)
-    with lowering.keeping_dtypes([*function.inputs, *function.outputs]):
+    with lowering.settings_for(function):
         jitted = jax.jit(on_stacks, out_shardings=sharding, donate_argnums=donated, keep_unused=True)
         module = lowering.to_stablehlo(jitted.trace(*_stacked_inputs(function)), platform_name)
     lowering.keep_slices_apart(module)

@@ -85,7 +85,8 @@ class InProcessBackend:
             donate_argnums=tuple(convention.donated),
             keep_unused=True,
         )
-        lowered = jitted.lower(*convention.arguments)
+        with lowering.settings_for(function):
+            lowered = jitted.lower(*convention.arguments)
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         keep_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
         compiled = lowered.compile({**XLA_OPTIONS.get(platform_name, {}), **self.compiler_options})

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 import jax
@@ -16,6 +16,7 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
+from meshcut.ir.settings import Settings, own_settings
 from meshcut.jax_compat import KEEPS_NANS
 from meshcut.rules import ShardInfo
 from meshcut.spmd.program import Array, Program
@@ -52,8 +53,9 @@ class VirtualMesh:
         disturb: Disturb | None = None,
         compiler_options: dict[str, Any] | None = None,
         target: Target = Target(),
+        settings: Settings = (),
     ):
-        self.program = program
+        self.program, self.settings = program, settings
         self.sharding = axes.stacked(program.mesh, virtual_devices(program.mesh.size))
         collectives = collectives_for(program.mesh, target, "cpu")
         observe = functools.partial(disturb, collectives) if disturb else None
@@ -63,6 +65,10 @@ class VirtualMesh:
         self.function: Callable[..., list[jax.Array]] | None = None
 
     def __call__(self, *arguments: Any) -> list[np.ndarray]:
+        with own_settings(self.settings):
+            return self._call(arguments)
+
+    def _call(self, arguments: Sequence[Any]) -> list[np.ndarray]:
         main, mesh = self.program.main, self.program.mesh
         stacks = [
             blocks.split(np.asarray(whole), stored_sharding(param.sharding, param.type), mesh, poison=True)

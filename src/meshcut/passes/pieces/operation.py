@@ -15,7 +15,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import ArrayType, Op, Region, Value
-from meshcut.ir.printer import signature
+from meshcut.ir.fingerprint import signature
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.tracing import trace

@@ -10,7 +10,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
-from meshcut.ir.printer import signature
+from meshcut.ir.fingerprint import signature
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.operation import Piecewise, cut_operation
 from meshcut.rules import Rule, rule_for

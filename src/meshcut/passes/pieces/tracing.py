@@ -9,6 +9,7 @@ from jax.extend.core import ClosedJaxpr, Literal
 
 from meshcut.ir import ArrayType, Op, Region, Source, Value
 from meshcut.ir.graph import renamed
+from meshcut.ir.settings import Settings, applied, context_of
 from meshcut.jax_compat import to_plain_jaxpr
 from meshcut.rules import decomposition_for
 from meshcut.rules.registry import RULES
@@ -41,9 +42,13 @@ def constant(array: Any) -> Value:
     return Value(ArrayType(array.shape, array.dtype), constant=array)
 
 
-def _add_call(function: Callable[..., Any], operands: Sequence[Value], ops: list[Op]) -> list[Value]:
+def _add_call(
+    function: Callable[..., Any], operands: Sequence[Value], ops: list[Op], context: Settings = ()
+) -> list[Value]:
     arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in operands]
-    return _add_jaxpr(to_plain_jaxpr(jax.make_jaxpr(function)(*arguments)), operands, ops)
+    with applied(context):
+        jaxpr = to_plain_jaxpr(jax.make_jaxpr(function)(*arguments))
+    return _add_jaxpr(jaxpr, operands, ops)
 
 
 def _add_jaxpr(closed: ClosedJaxpr, operands: Sequence[Value], ops: list[Op]) -> list[Value]:
@@ -59,6 +64,7 @@ def _add_jaxpr(closed: ClosedJaxpr, operands: Sequence[Value], ops: list[Op]) ->
         op = Op(
             equation.primitive.name, list(map(read, equation.invars)), results, params, primitive=equation.primitive
         )
+        op.context = context_of(equation)
         if op.name == "jit":
             results = _add_jaxpr(equation.params["jaxpr"], op.operands, ops)
         elif op.name == "optimization_barrier":  # Only a rule's `lower` has these, and will add them again later.
@@ -66,7 +72,7 @@ def _add_jaxpr(closed: ClosedJaxpr, operands: Sequence[Value], ops: list[Op]) ->
         elif op.name not in RULES:
             raise NotImplementedError(op.name)
         elif simpler := decomposition_for(op):
-            results = _add_call(simpler, op.operands, ops)
+            results = _add_call(simpler, op.operands, ops, op.context)
         else:
             ops.append(op)
         values.update(zip(equation.outvars, results, strict=True))

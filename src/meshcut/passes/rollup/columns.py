@@ -10,7 +10,7 @@ from collections.abc import Hashable, Iterator, Mapping
 from typing import Generic, TypeVar
 
 from meshcut.ir import Region, Value
-from meshcut.passes.rollup.kinds import kind_of
+from meshcut.ir.fingerprint import operation_key
 from meshcut.passes.rollup.runs import Run
 
 T = TypeVar("T")
@@ -28,7 +28,7 @@ class IndexedRegion:
         self.users: dict[Value, dict[tuple[int, int], list[int]]] = defaultdict(dict)
         """The users of each value, by their label and by which operand it is."""
         for position, op in enumerate(self.ops):
-            key = (kind_of(op), op.source.is_backward, *map(annotations.get, (*op.operands, *op.results)))
+            key = (operation_key(op), op.source.is_backward, *map(annotations.get, (*op.operands, *op.results)))
             label = numbers.setdefault(key, len(numbers))
             self.labels.append(label)
             for port, operand in enumerate(op.operands):

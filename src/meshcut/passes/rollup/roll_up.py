@@ -19,10 +19,10 @@ from jax import lax
 
 from meshcut.ir import Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry, Const, Input, Output
+from meshcut.ir.fingerprint import operation_key
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.describe import describe_code
 from meshcut.passes.rollup.invariants import are_equal_constants, merge_invariant_columns
-from meshcut.passes.rollup.kinds import kind_of
 from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
 from meshcut.passes.rollup.unstacked import bypass_restacking, sum_whole_stacks
 from meshcut.passes.simplify import Simplify
@@ -84,7 +84,7 @@ class RollUp(Pass, frozen=True):
         positions = [position for column in columns for position in column]
         _require(all(loop.columns for loop in self.loops) and len(set(map(len, columns))) == 1 and len(columns[0]) > 1)
         _require(len(set(positions)) == len(positions) and min(positions) >= 0 and max(positions) < len(ops))
-        _require(all(len({kind_of(ops[position]) for position in column}) == 1 for column in columns))
+        _require(all(len({operation_key(ops[position]) for position in column}) == 1 for column in columns))
         return regions[self.region]
 
 

@@ -6,6 +6,8 @@ from typing import Any
 
 from jax.extend.core import Jaxpr, JaxprEqn, Literal, jaxprs_in_params
 
+from meshcut.ir.settings import applied, context_of
+
 GRID_QUERIES = ("program_id", "num_programs")
 
 
@@ -103,7 +105,8 @@ def needed_for(jaxpr: Jaxpr, atoms: Sequence[Any]) -> list[JaxprEqn]:
 
 def bind(equation: JaxprEqn, operands: Sequence[Any]) -> list[Any]:
     """Applies an equation's primitive to other operands."""
-    results = equation.primitive.bind(*operands, **equation.primitive.get_bind_params(equation.params))
+    with applied(context_of(equation)):
+        results = equation.primitive.bind(*operands, **equation.primitive.get_bind_params(equation.params))
     return list(results) if equation.primitive.multiple_results else [results]
 
 

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 
 from jax.extend.core import Literal
 
+from meshcut.ir.fingerprint import describe, equation_key
 from meshcut.rules.pallas.dataflow import Accumulation, accumulation_along, has_independent_steps
 from meshcut.rules.pallas.kernel import Kernel, nested_equations
 from meshcut.sharding import ceil_div
@@ -95,11 +96,11 @@ def _indices(kernel: Kernel, index_map: Any) -> list[_Index]:
     values.update((var, _Index(var, frozenset())) for var in index_map.constvars)
 
     def read(atom: Any) -> _Index:
-        return _Index(("literal", str(atom.val)), frozenset()) if isinstance(atom, Literal) else values[atom]
+        return _Index(("literal", describe(atom.val)), frozenset()) if isinstance(atom, Literal) else values[atom]
 
     for equation in index_map.eqns:
         operands = [read(atom) for atom in equation.invars]
-        call = (equation.primitive, str(equation.params), *(operand.expression for operand in operands))
+        call = (equation_key(equation), *(operand.expression for operand in operands))
         axes = frozenset[int]().union(*(operand.axes for operand in operands))
         values.update((var, _Index((call, position), axes)) for position, var in enumerate(equation.outvars))
     return [read(atom) for atom in index_map.outvars]
