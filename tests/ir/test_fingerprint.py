@@ -212,7 +212,7 @@ def test_each_constant_type_phase_and_edge_changes_the_fingerprint_of_a_graph():
 
     for op in list(graph.walk())[::3]:
         other_phase = Phase.FORWARD if op.source.is_backward else Phase.BACKWARD
-        assert_seen(op, "source", op.source._replace(phase=other_phase))
+        assert_seen(op, "source", op.source.in_phase(other_phase))
         assert_seen(op.results[0], "type", op.results[0].type.stacked(1))
         if len({id(each) for each in op.operands if each.constant is None}) == len(op.operands) > 1:
             assert_seen(op, "operands", op.operands[::-1])
