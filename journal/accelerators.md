@@ -70,3 +70,20 @@ On two slices of v6e, joining a bucket as on GPUs needed 26.0 GB and not 22.5, a
 
 On CPUs every dynamic slice gets a barrier, against XLA's wrong merging of nested slices. On accelerators a barrier forces a copy of each
 layer's weights, so only a slice whose result can reach another slice gets one. That left 6 of 88, most of them the job's own.
+
+## The peer was not tuned
+
+We reported that the H100 step takes 0.71 of JAX's time. That was wrong as a comparison. We had compiled both sides with our own options,
+which seemed fair, and left out the five with which every lab overlaps FSDP's collectives: pipelining of all-gathers, reduce-scatters and
+all-reduces, and combining gathers up to 1 GiB whatever their dimension. An independent review reproduced our figures and then tuned the peer:
+
+| decoder "full", 512 H100s | XLA's estimate, s | of which waiting | roofline, s |
+|---|--:|--:|--:|
+| Meshcut | 2.50 | 0.72 | 2.35 |
+| JAX FSDP, with our options | 3.52 | 1.73 | 2.40 |
+| with the five options | 2.16 | 0.36 | 2.45 |
+| and keeping q and k | 2.09 | 0.33 | 2.40 |
+| and cuDNN's attention, keeping v and the residual too | 1.81 | 0.35 | 1.69 |
+
+The whole of our lead was waiting that XLA removes when it is asked to. The roofline would have shown it, since the two programs have the
+same arithmetic. The true ratios are 1.20 and 1.38.
