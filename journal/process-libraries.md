@@ -28,3 +28,19 @@ the parent of, so it may have been reused. The workarounds would be about as lon
 
 It would replace one function of four lines, while the parser that this uses would stay for the threads. Importing it took 42 ms
 on a loaded machine, in each of a run's processes. It remains a dependency of the tests only.
+
+## Processes that the job starts
+
+A `batch` that uses a process pool left the pool running for ever, even after a clean exit, because the loader ends by `SIGKILL`.
+
+| Option | Why not, or why |
+|---|---|
+| Let the loader exit normally | It may be stuck or paused, which is when it is replaced. |
+| A process group for the loader | It misses children that call `setsid`, and takes the pool out of the terminal's Ctrl-Z and a scheduler's kill of the group. |
+| `PR_SET_PDEATHSIG` in every forked child | It fires when the forking *thread* ends, which would kill healthy pools. |
+| A PID namespace or a cgroup | They need privileges that researchers lack. |
+| **The fork server and the agent are subreapers** | Kept. Every orphan becomes their child, whatever it did. |
+
+Killing all orphans at once would leak shared memory, because Python's resource tracker is among them. It ignores SIGTERM, as helpers that
+clean up do, so such processes get two seconds. The command runs `build` and `batch(0)` too, and has no ancestor of ours. If they leave
+processes, a small one is started that holds their pidfds and waits for the command to end.

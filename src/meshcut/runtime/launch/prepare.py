@@ -22,14 +22,16 @@ from meshcut.runtime.launch.policy import Policy, choose_policy, starts_afresh
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.resume_check import ResumeCheck
 from meshcut.runtime.launch.run_record import PreparedRun, open_run_log
+from meshcut.runtime.os import orphans
 
 
 def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Callable[[str], None]) -> PreparedRun:
     """Builds and compiles the job, and refuses it if it does not continue the run. Nothing on disk changes."""
     log = open_run_log(training, cluster)
     policy, inherited_flags = choose_policy(training, cluster, log)
-    job = _build_job(training, source, policy)
-    data_sample = sample_first_batch(job)
+    with orphans.ended_with_this_process():
+        job = _build_job(training, source, policy)
+        data_sample = sample_first_batch(job)
     code = JobCode.capture(training.job_file) if training.job_file else None
 
     options = compiler.Options(engine=training.engine, **training.compiler_options)

@@ -19,7 +19,7 @@ import msgspec
 
 from meshcut.backends.registry import backend_for
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.os import processes
+from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.fork_client import PACKET_BYTES, Exited, Fork, Forked, KillAll, KillChild, Notice
 from meshcut.runtime.worker import train_loop  # noqa: F401  (imported once, for all workers)
 
@@ -41,6 +41,7 @@ class Server:
         self._socket = sock
         self._setup = setup
         self._pids: dict[int, int] = {}
+        self._loaders: set[int] = set()
         self._wakeups, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -65,11 +66,12 @@ class Server:
                     return self._let_orphans_report()
 
     def kill_all(self) -> None:
-        """Kills every child, and waits for each to end."""
+        """Kills every child and whatever they have started, and waits for each to end."""
         for pid in self._pids.values():
             os.kill(pid, signal.SIGKILL)
         for pid in self._pids.values():
             os.waitpid(pid, 0)
+        orphans.end_children()
 
     def _receive(self) -> tuple[Fork | KillChild | KillAll | None, list[int]]:
         try:
@@ -83,6 +85,8 @@ class Server:
             self._become(request.role, fd)
         os.close(fd)
         self._pids[request.child] = pid
+        if request.role == "loader":
+            self._loaders.add(request.child)
         self._tell(Forked(request.child, pid))
 
     def _become(self, role: str, fd: int) -> NoReturn:
@@ -103,10 +107,15 @@ class Server:
         os._exit(0)
 
     def _reap(self) -> None:
+        """Reports the children that have ended. What the batch loader started ends with it, and no sooner."""
         while self._pids and (found := os.waitpid(-1, os.WNOHANG))[0]:
-            child = next(child for child, pid in self._pids.items() if pid == found[0])
-            del self._pids[child]
-            self._tell(Exited(child, processes.describe_exit(os.waitstatus_to_exitcode(found[1]))))
+            child = next((child for child, pid in self._pids.items() if pid == found[0]), None)
+            if child is not None:
+                del self._pids[child]
+                self._tell(Exited(child, processes.describe_exit(os.waitstatus_to_exitcode(found[1]))))
+            if child in self._loaders:
+                self._loaders.remove(child)
+                orphans.end_children(keep=self._pids.values())
 
     def _tell(self, notice: Notice) -> None:
         with contextlib.suppress(ConnectionError):
@@ -128,6 +137,7 @@ def _has_hung_up(fd: int) -> bool:
 def main() -> None:
     """Receives the children's setup on the inherited socket, imports what they need, and serves."""
     processes.wake_when_orphaned()
+    orphans.adopt()
     sock = socket.socket(fileno=int(sys.argv[1]))
     if not (packet := sock.recv(PACKET_BYTES)):
         return
