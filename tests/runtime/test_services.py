@@ -1,13 +1,20 @@
 """The coordinator's and the agent's network handling, each against a scripted peer."""
 
 import asyncio
+import contextlib
 import functools
+import os
+import subprocess
 
 import pytest
 
 from meshcut import rpc
-from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram
+from meshcut.errors import MeshcutError
+from meshcut.rpc import frames
+from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram, PackedProgram
+from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
+from meshcut.runtime.os.supervisor import Supervised
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
 from meshcut.runtime.services.agent import AgentService
@@ -79,3 +86,38 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
             await service.close()
 
     asyncio.run(scenario())
+
+
+def test_a_program_that_is_larger_than_a_frame_is_sent_in_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(frames, "MAX_FRAME_BYTES", 5 << 20)
+    program = os.urandom(11 << 20)
+
+    async def scenario() -> list[PackedProgram]:
+        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
+        config = CoordinatorConfig("program", (0,), 10)
+        setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), 2, None, ())
+        running = asyncio.create_task(CoordinatorService(setup, listener).run(stop))
+        channel = await rpc.connect(rpc.Address(*listener.getsockname()), secret, PackedProgram)
+        channel.send(FetchProgram())
+        parts = [await channel.receive()]
+        while not parts[-1].is_last:
+            parts.append(await channel.receive())
+        stop.set()
+        await running
+        return parts
+
+    assert b"".join(part.data for part in asyncio.run(scenario())) == program
+
+
+@pytest.mark.parametrize(("script", "gives_up"), [("exit 1", True), ("kill -KILL $$", False)])
+def test_a_service_that_keeps_crashing_after_a_while_ends_the_command_but_kills_do_not(monkeypatch, script, gives_up):
+    def start(module: str, fds: list[int]) -> subprocess.Popen:
+        child = subprocess.Popen(["sh", "-c", script])
+        child.wait()
+        return child
+
+    monkeypatch.setattr(processes, "start_module", start)
+    expectation = pytest.raises(MeshcutError, match="keeps dying") if gives_up else contextlib.nullcontext()
+    with contextlib.closing(Supervised("coordinator")) as service, expectation:
+        for _ in range(30):
+            service.check(awake_s=30.0, silence_s=60.0)

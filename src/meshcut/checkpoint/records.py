@@ -28,6 +28,10 @@ class Save(NamedTuple):
     step: int
 
 
+NanCounts = tuple[tuple[str, int], ...]
+"""The names of leaves, each with a number of NaNs."""
+
+
 class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "epoch"}):
     """The log's record that every shard of a save is on disk, with the checksums that identify those shards."""
 
@@ -37,11 +41,13 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     """The checksum of each rank's shard, as eight bytes a rank."""
     digest: str = ""
     """A hash of the whole state that does not depend on the mesh (see shards/digest.py)."""
+    nans: NanCounts = ()
+    """The NaNs that training has added to this state, so that a resume does not report them as new."""
 
     @staticmethod
-    def of(save: Save, checksums: Sequence[int], digest: str = "") -> "Commit":
+    def of(save: Save, checksums: Sequence[int], digest: str = "", nans: NanCounts = ()) -> "Commit":
         """Returns the commit of a save whose shards have these checksums, in the order of their ranks."""
-        return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest)
+        return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest, nans)
 
     @property
     def save(self) -> Save:

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 MAX_FRAME_BYTES = 1 << 30
-"""The limit has room for a compiled program. Only a peer that has proved the secret can send a length at all."""
+"""The limit has room for a worker's arrays. Only a peer that has proved the secret can send a length at all."""
 
 LENGTH = struct.Struct("<I")
 

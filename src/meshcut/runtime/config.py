@@ -54,10 +54,14 @@ class FetchProgram(Message, frozen=True):
 
 
 class PackedProgram(Message, frozen=True):
-    """The answer to FetchProgram: an encoded Program, which is compressed if it crosses the network."""
+    """One part of the answer to FetchProgram, which is an encoded Program, compressed if it crosses the network.
+
+    A program holds the arrays that the job closes over, so it can be larger than a frame may be.
+    """
 
     data: bytes
     compressed: bool
+    is_last: bool = True
 
 
 class EventLines(Message, frozen=True):

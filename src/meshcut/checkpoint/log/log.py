@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, RunPart
-from meshcut.checkpoint.records import Checkpoint, Commit, Nan, Placement, Retained, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Nan, NanCounts, Placement, Retained, Run, Save
 from meshcut.errors import BadInput
 
 RUN_PART_BYTES = 1 << 19
@@ -171,7 +171,9 @@ class CommitLog:
 
         self._append(entry)
 
-    def commit(self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "") -> Commit:
+    def commit(
+        self, step: int, checksums: Sequence[int], keep: int | None = 2, digest: str = "", nans: NanCounts = ()
+    ) -> Commit:
         """Commits a step. The caller must first make sure that every shard is durable.
 
         The same entry retires all but the last `keep` commits, or none if `keep` is None.
@@ -179,7 +181,7 @@ class CommitLog:
         run = self.run
         if run is None or len(checksums) != run.schema.mesh.size:
             raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
-        commit = Commit.of(Save(self.generation, step), checksums, digest)
+        commit = Commit.of(Save(self.generation, step), checksums, digest, nans)
 
         def entry() -> tuple[Head, Body]:
             if self._head.latest and step < self._head.latest.step:

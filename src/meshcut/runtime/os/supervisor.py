@@ -35,9 +35,12 @@ POLL_S = 0.05
 EXIT_PATIENCE_S = 15.0
 BUSY_PATIENCE_S = 60.0
 """A child that is silent but runnable, such as one that is starved of a core, is replaced only after this long."""
-MAX_QUICK_DEATHS = 10
-"""The command gives up after this many children in a row have died within QUICK_DEATH_S of starting."""
-QUICK_DEATH_S = 2.0
+MAX_EARLY_DEATHS = 10
+"""The command gives up after this many children in a row have died early."""
+EARLY_CRASH_S = 600.0
+"""A child that crashes by itself has died early if it was younger than this."""
+EARLY_KILL_S = 2.0
+"""The same for one that is killed. That is a fault like any other, and a run must survive any number of them."""
 
 
 class Begin(Message, frozen=True):
@@ -73,7 +76,7 @@ class Supervised:
         self._listener = listener
         self._setup = processes.MemoryFile(f"{name}-setup")
         self._told: list[Message] = []
-        self._quick_deaths = 0
+        self._early_deaths = 0
         self._age_s = self._silent_s = 0.0
         self._start()
 
@@ -139,11 +142,13 @@ class Supervised:
 
     def _replace(self) -> None:
         self._process.kill()
-        how = processes.describe_exit(self._process.wait())
+        code = self._process.wait()
+        how = processes.describe_exit(code)
         self._channel.close()
-        self._quick_deaths = self._quick_deaths + 1 if self._age_s < QUICK_DEATH_S else 0
-        if self._quick_deaths >= MAX_QUICK_DEATHS:
-            raise MeshcutError(f"The {self.name} keeps dying as it starts. The last one {how}; see its output above.")
+        is_early = self._age_s < (EARLY_KILL_S if code == -signal.SIGKILL else EARLY_CRASH_S)
+        self._early_deaths = self._early_deaths + 1 if is_early else 0
+        if self._early_deaths >= MAX_EARLY_DEATHS:
+            raise MeshcutError(f"The {self.name} keeps dying. The last one {how}; see its output above.")
         logger.info("The %s %s. Starting another.", self.name, how)
         self._start()
         told, self._told = self._told, []
@@ -234,8 +239,7 @@ async def _serve_parent(setup_type: type, serve: Callable[[Any, asyncio.Event], 
     tasks = [asyncio.create_task(_send_heartbeats(parent))]
 
     async def serve_and_exit() -> None:
-        setup_fd = int(sys.argv[2])
-        setup: Any = msgspec.msgpack.decode(os.pread(setup_fd, os.fstat(setup_fd).st_size, 0), type=setup_type)
+        setup: Any = msgspec.msgpack.decode(processes.map_file(f"/proc/self/fd/{sys.argv[2]}"), type=setup_type)
         try:
             parent.send(await serve(setup, stop))
         except MeshcutError as error:

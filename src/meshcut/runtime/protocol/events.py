@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from meshcut.checkpoint import Checkpoint, Nan, Placement, Retained, Save
+from meshcut.checkpoint.records import NanCounts
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Finish, FromChild, FromCoordinator, Message, Outcome
 
@@ -145,6 +146,7 @@ class WriteCommit(Effect, frozen=True):
     step: int
     checksums: tuple[int, ...]
     digest: str
+    nans: NanCounts = ()
 
 
 class RecordNan(Effect, frozen=True):

@@ -20,7 +20,7 @@ from meshcut.checkpoint import Checkpoint, CopyService, Disk, Etcd, SaveFailed, 
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
 from meshcut.runtime.input.ring import batches_ahead
-from meshcut.runtime.os import processes
+from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import listen_somewhere, network_towards
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
@@ -136,6 +136,7 @@ class AgentService(EventLoop):
             case Exited(child, how):
                 self.feed(s.ChildExited(child, how))
             case None:
+                orphans.end_children()
                 os._exit(1)  # The workers went with their parent. The supervisor starts this machine afresh.
 
     async def _listen_to(self, child: int, pid: int) -> None:
@@ -200,10 +201,12 @@ class AgentService(EventLoop):
         try:
             with contextlib.closing(await rpc.connect(address, self._setup.secret, PackedProgram)) as channel:
                 channel.send(FetchProgram())
-                packed = await asyncio.wait_for(channel.receive(), FETCH_TIMEOUT_S)
+                parts: list[PackedProgram] = []
+                while not (parts and parts[-1].is_last):
+                    parts.append(await asyncio.wait_for(channel.receive(), FETCH_TIMEOUT_S))
         except (rpc.ChannelClosed, TimeoutError):
             return
-        program = await asyncio.to_thread(self._unpack, packed)
+        program = await asyncio.to_thread(self._unpack, parts)
         if program.etcd:  # Once only, and to the end, whatever becomes of this fetch.
             self._serving = self._serving or self.spawn(self._serve_copies(program.etcd))
             await asyncio.shield(self._serving)
@@ -211,8 +214,9 @@ class AgentService(EventLoop):
         ahead = batches_ahead(program.bundle, self._setup.slots)
         self.feed(s.ProgramFetched(program.id, ahead, program.last_step, address_of_copies, program.step_deadline_s))
 
-    def _unpack(self, packed: PackedProgram) -> Program:
-        data = zlib.decompress(packed.data) if packed.compressed else packed.data
+    def _unpack(self, parts: list[PackedProgram]) -> Program:
+        data = b"".join(part.data for part in parts)
+        data = zlib.decompress(data) if parts[0].compressed else data
         program = msgspec.msgpack.decode(data, type=Program)
         if program.bundle.engine != self._setup.engine:
             raise BadInput(f"This run uses the {program.bundle.engine} engine. Start the agent with that --engine.")
@@ -282,6 +286,7 @@ class AgentService(EventLoop):
 
 async def serve(setup: AgentSetup, stop: asyncio.Event) -> Done:
     """Runs an agent until the run is over, or until `stop` is set and the work so far is committed."""
+    orphans.adopt()
     service = AgentService(setup)
     try:
         return await service.run(stop)

@@ -32,6 +32,7 @@ LINGER_S = 2.0
 """How long a coordinator whose run is over waits for the agents to hear of that."""
 RECORD_PATIENCE_S = 1.0
 READ_LOG_EVERY_S = 10.0
+PROGRAM_PART_BYTES = 1 << 22
 
 
 def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
@@ -56,8 +57,8 @@ def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None)
             if placement:
                 log.record_placement(placement)
             return s.Placed(log.checkpoint())
-        case s.WriteCommit(step, checksums, digest):
-            log.commit(step, checksums, keep, digest)
+        case s.WriteCommit(step, checksums, digest, nans):
+            log.commit(step, checksums, keep, digest, nans)
             return s.Committed(_state_of(log))
         case s.RecordNan(nan):
             log.record_nan(nan)
@@ -142,7 +143,7 @@ class CoordinatorService(EventLoop):
                     case Traced() if agent and (path := self._setup.timeline_path):
                         append_record(path, TracedAt(message, machine, agent, offset_s))  # The file is in memory.
                     case FetchProgram():
-                        channel.send(await self._program_for(channel))
+                        await self._send_program(channel)
                     case EventLines(lines) if not self._events.closed:
                         self._events.merge(lines)
                         if agent is None:
@@ -160,13 +161,18 @@ class CoordinatorService(EventLoop):
             news = f"meshcut: {fields['host']} is holding up the run: {fields['reason']}"
             await asyncio.to_thread(print, news, file=sys.stderr, flush=True)
 
-    async def _program_for(self, channel: rpc.Channel) -> PackedProgram:
-        """Returns the program, compressed unless the agent is on this machine."""
-        if channel.peer_host == channel.local_host:
-            return PackedProgram(self._setup.program, compressed=False)
-        if self._packed is None:
-            self._packed = asyncio.ensure_future(asyncio.to_thread(zlib.compress, self._setup.program, 3))
-        return PackedProgram(await asyncio.shield(self._packed), compressed=True)
+    async def _send_program(self, channel: rpc.Channel) -> None:
+        """Sends the program, compressed unless the agent is on this machine."""
+        data, compressed = self._setup.program, channel.peer_host != channel.local_host
+        if compressed:
+            self._packed = self._packed or asyncio.ensure_future(asyncio.to_thread(zlib.compress, data, 3))
+            data = await asyncio.shield(self._packed)
+        with contextlib.suppress(rpc.ChannelClosed):
+            for start in range(0, len(data), PROGRAM_PART_BYTES):
+                stop = start + PROGRAM_PART_BYTES
+                channel.send(PackedProgram(data[start:stop], compressed, is_last=stop >= len(data)))
+                await channel.drain()
+                await asyncio.sleep(0)  # Draining need not yield, and leases must not wait for the whole program.
 
     async def _mirror_to(self, address: rpc.Address) -> None:
         """Keeps another coordinator's events.jsonl up to date with this one's, when they share no disk."""
