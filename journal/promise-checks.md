@@ -463,9 +463,15 @@ for 91 s under the cap; none did after. No run had a wrong bit, a lost commit, a
 **Not checked:** a soak; the simulator; faults between real machines; more than one round of each kind; loops over pieces and rolled-up layers under
 faults; faults of disks and links on rewritten plans; anything on an accelerator. Three faults in the campaigns met no running step, so their aborts were not timed.
 
-### One failure that we cannot explain
+### One failure that we could not explain at first
 
 In the whole suite at 16909f7, at a load of about 80, `test_losing_the_batch_loader_aborts_nothing` failed once with SIGSTOP. The paused
 process was never replaced, and yet the run went on at full speed to its last step, with no abort. At the moment of the signal, no run on
 that machine recorded any event for 2.4 s. So we suspect that the whole machine was paused and then continued, which would have woken the
 loader. We have no proof. Eight further runs, made to reproduce it, all passed. Neither the test nor the system was changed.
+
+**The explanation.** Stop signals do not nest. If something pauses all of a run's processes and continues them, its `SIGCONT` also ends the
+test's own pause of the loader. The loader has then been paused for 2.4 s, which is a brief pause, and the promise is that such a pause
+only delays. So Meshcut was right to keep it, and the test waited for a replacement that was not due. An independent review did this
+on purpose and got the symptom 6 times of 6, and `test_a_paused_batch_loader_that_is_woken_along_with_the_whole_run_is_kept` now holds
+that behaviour. No test signals another's run, so the pause of every run came from outside the suite. The first test is unchanged.

@@ -176,3 +176,17 @@ def test_the_decoder_ends_the_same_after_faults_at_random_moments(tmp_path):
     assert result["failures"] >= 8
     with train(tmp_path / "calm", "--set", "size=tiny", steps=result["committed_step"], **decoder) as run:
         assert run.result()["state_digest"] == result["state_digest"]
+
+
+def test_a_paused_batch_loader_that_is_woken_along_with_the_whole_run_is_kept(run):
+    """Signals do not nest: one SIGCONT ends the loader's own pause too, which was then only a brief one."""
+    server = psutil.Process(run.pid("worker_started", rank=0)).parent()
+    loader = min(server.children(), key=lambda child: (child.create_time(), child.pid))
+    strike(loader.pid, signal.SIGSTOP)
+    for process in (family := run.family()):
+        process.suspend()
+    time.sleep(2.4)
+    for process in family:
+        process.resume()
+    run.await_event("commit", time.time() + 6)
+    assert not is_gone(loader) and not run.events("abort")
