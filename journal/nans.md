@@ -52,3 +52,10 @@ commit is protected already. The simulator kills the leader at eight moments aft
 
 A stop does not replay to commit the step just before the NaN. That state is usually diverging already, and `--commit-every`
 would no longer say which steps exist.
+
+## Resuming a state that has NaNs
+
+The coordinator began each generation with no memory of earlier NaNs. Under `--on-nan continue`, NaNs that went on spreading were therefore
+"new" after every recovery, and each time one more commit, itself full of NaNs, was kept for ever. The workers cannot supply the answer
+after a restore, because they cannot tell a placeholder from a NaN that training made. The log's `nan` entries cannot either, since they do not
+say when a leaf recovered. So each commit records, for each leaf, how many NaNs training has added. It is empty in a healthy run.

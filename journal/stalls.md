@@ -42,3 +42,24 @@ The hand-over goes back to the last commit, because the stuck machine cannot sav
 The count of hung seconds leaves out pauses of the whole process, so that a pause alone is not taken for a hang. At first leases were
 limited by that same count. In 2 of 5,000 schedules a pause followed the hang and the abort came late, once after more than 10 s. As for
 the compute thread, there are now two figures: a lower bound for declaring the hang, and an upper bound for the leases (87b54f9).
+
+## The end of a shared stall, and a disk that fails at once
+
+An independent review found two holes in the rules above.
+
+**The last machine out.** "Nothing moves if all machines are stuck" was judged afresh at every tick, against each machine's whole time. So
+when a shared outage of more than the limit ended, the machine that recovered last had been "stuck alone for over the limit" for a moment,
+and was replaced. All work since the last commit was lost just as the outage ended. Time in a shared stall now counts for nobody. We
+also widened "shared" from *all* machines to *more than the spares can replace*: at 64 machines one of them is usually between disk
+calls, and replacing two of 63 loses the work and mends nothing. The simulator had tested only the middle of a shared stall, never its end.
+
+**Errors.** A disk that hangs got a spare, and one that returns EIO never did, because a failed save is skipped. The run then trained for
+ever without a commit.
+
+| Option | Why not, or why |
+|---|---|
+| Abort after N failed saves | A full shared disk would abort the run and lose work that could be saved once room is made. |
+| Count from the first failure until a save succeeds | With a commit every ten minutes, one passing error would replace a sound machine. |
+| **Count from the first failure to the latest, as a stall** | Kept. It needs no new mechanism: the `slow` event, the limit, and the rules for shared causes and against swapping back all apply. |
+
+A failed restore and a failed last save now name their rank as the suspect, so the rule that moves a machine which is blamed twice covers them.

@@ -3,9 +3,10 @@
 import os
 import signal
 
+import psutil
 import pytest
 
-from tests.runtime.commands import JOB, Command, eventually, files_of, train
+from tests.runtime.commands import JOB, Command, eventually, files_of, is_gone, train
 
 pytestmark = pytest.mark.processes
 
@@ -40,6 +41,30 @@ def test_a_batch_that_holds_the_interpreter_lock_only_delays_its_step(tmp_path):
     with train_on(tmp_path, "holds_the_interpreter_lock") as run:
         assert run.result()["committed_step"] == 10
         assert not run.events("abort")
+
+
+def test_a_new_loader_tries_again_if_it_cannot_build_the_job(tmp_path, monkeypatch):
+    monkeypatch.setenv("MARKS", str(tmp_path))
+    with train_on(tmp_path / "run", "dies_once") as run:
+        assert run.result()["committed_step"] == 10
+        assert (tmp_path / "died").exists() and not run.events("abort")
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_processes_that_the_job_starts_end_with_their_loader_and_with_the_command(tmp_path, number):
+    def sleepers() -> set[psutil.Process]:
+        return {process for process in run.family() if not is_gone(process) and process.name() == "sleep"}
+
+    with train_on(tmp_path, "stalls", "--set", "starts_processes=yes") as run:
+        eventually(lambda: len(run.events("step")) == 5)
+        of_the_command, of_the_loader = sorted(sleepers(), key=lambda process: len(process.parents()))
+        of_the_loader.parent().parent().kill()
+        eventually(lambda: is_gone(of_the_loader), patience_s=30)
+        eventually(lambda: len(sleepers()) == 2)
+        assert not is_gone(of_the_command)
+        family = run.family()
+        run.process.send_signal(number)
+        eventually(lambda: all(map(is_gone, family)), patience_s=30)
 
 
 def test_a_resume_that_would_train_on_other_data_is_refused_unless_asked_for(tmp_path):

@@ -1,9 +1,13 @@
 """A job whose state is the sum of its batches, and whose data loader misbehaves on request at batch 5."""
 
+import contextlib
 import ctypes
+import errno
 import os
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import jax.numpy as jnp
 import numpy as np
@@ -11,7 +15,16 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 
+
+def die_once_and_fail_the_next_build() -> None:
+    with contextlib.suppress(FileExistsError):
+        Path(os.environ["MARKS"], "died").touch(exist_ok=False)
+        Path(os.environ["MARKS"], "stale").touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
 TROUBLES = {
+    "dies_once": die_once_and_fail_the_next_build,
     "none": lambda: None,
     "stalls": lambda: time.sleep(3600),
     "crashes": lambda: os.kill(os.getpid(), signal.SIGSEGV),
@@ -19,7 +32,12 @@ TROUBLES = {
 }
 
 
-def build(mesh, trouble="none", first="0"):
+def build(mesh, trouble="none", first="0", starts_processes=""):
+    if trouble == "dies_once" and (stale := Path(os.environ["MARKS"], "stale")).exists():
+        stale.unlink()
+        raise OSError(errno.ESTALE, "Stale file handle")
+    if starts_processes:  # A child in a session of its own, with a child of its own.
+        subprocess.Popen(["sh", "-c", "sleep 3600 & wait"], start_new_session=True)
     reused_buffer = np.empty(6, np.int32)
 
     def load(value):

@@ -79,6 +79,7 @@ class LoaderProcess(ChildProcess):
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent, number)
         self._feed: m.MakeBatches | None = None
+        self._has_job = True
 
     @property
     def stuck_on(self) -> int | None:
@@ -93,7 +94,10 @@ class LoaderProcess(ChildProcess):
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def receive(self, message: m.ToLoader) -> None:
-        if isinstance(message, m.MakeBatches):
+        if isinstance(message, m.Load) and self.machine.cannot_load:
+            self._has_job = False
+            self.tell(m.CannotLoad("it cannot build the job", exit_code=2))
+        if isinstance(message, m.MakeBatches) and self._has_job:
             is_continued = self._feed and self._feed.generation == message.generation
             self._feed = replace(message, first=self._feed.first) if is_continued else message
             self._make_batches()
@@ -192,6 +196,9 @@ class WorkerProcess(ChildProcess):
     def _serve(self) -> None:
         self._wait(lambda: self._requests and self._requests.pop(0))
         self._compute(self.world.setup.load_s)
+        if self.machine.cannot_load:
+            self.tell(m.CannotLoad("it cannot load the program", exit_code=2))
+            self._wait(lambda: None)
         while True:
             self.tell(m.Ready(str(self.pid).encode()))
             join = self._wait(lambda: self._requests and self._requests.pop(0))
@@ -201,7 +208,8 @@ class WorkerProcess(ChildProcess):
             except GenerationOver:
                 pass
             except Unreachable as error:
-                self.apply(m.Failed(generation, m.Fault(m.Cause.MACHINE, str(error))))
+                suspect = None if join.start.placement else join.rank
+                self.apply(m.Failed(generation, m.Fault(m.Cause.MACHINE, str(error), suspect)))
             except Damaged as error:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
             if not self.world.setup.survives_abort:

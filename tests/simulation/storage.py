@@ -56,7 +56,7 @@ class SimulatedDisk(FragileDisk):
     def _change(self) -> None:
         if process := current_process():
             _wait_while_stuck(process)
-        if current_process() and before_write(self._world):
+        if process and (process.machine.disk_errors or before_write(self._world)):
             raise OSError(errno.EIO, "Input/output error")
 
     def append(self, file, data) -> None:

@@ -1,5 +1,7 @@
 """Batches that block or crash, in the simulator. No step that was reported may be lost to them."""
 
+import pytest
+
 from meshcut.runtime.protocol import events as s
 from tests.simulation.agent import BATCHES_AHEAD
 from tests.simulation.children import LoaderProcess
@@ -137,3 +139,16 @@ def test_a_spare_takes_over_from_a_stuck_batch_and_the_stuck_loader_is_replaced(
     world.run(3)
     assert world.outcome(0).committed_step == 25
     assert not loader.alive
+
+
+@pytest.mark.parametrize("is_loader", [True, False], ids=["the loader", "the standby worker"])
+def test_an_agent_whose_new_child_cannot_load_commits_every_step_before_it_gives_up(is_loader):
+    world = Scripted(commit_every=900)
+    world.run(3)
+    machine = world.machines["host1"]
+    machine.cannot_load = True
+    idle = [child for child in machine.agent.children.values() if child not in world.running_workers()]
+    next(child for child in idle if isinstance(child, LoaderProcess) == is_loader).kill()
+    world.run(5)
+    assert world.commits == reported_steps(world)[-1:]
+    assert [(event["host"], event["exit_code"]) for event in world.events("agent_quit")] == [("host1", 1)]

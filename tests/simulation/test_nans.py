@@ -61,3 +61,19 @@ def test_the_commit_before_a_nan_survives_the_death_of_the_leader_at_any_moment(
     world.run(40)
     assert world.outcome(1).committed_step == 60
     assert kept_steps(world) == [10, 60]
+
+
+@pytest.mark.parametrize("recovers_at", [None, 38])
+def test_nans_that_go_on_spreading_after_a_recovery_are_not_reported_again(recovers_at):
+    world = Scripted(last_step=80, keep=1, stops_on_nan=False)
+    world.nan_changes = {(step, 1): {"w": 1} for step in range(15, 81)}
+    if recovers_at:
+        world.nan_changes[recovers_at, 1] = {"w": 15 - recovers_at}
+    for commit in (20, 50):
+        while commit not in world.commits:
+            world.run(0.01)
+        world.worker(0).kill()
+    world.run(20)
+    assert len(world.events("resume")) == 2
+    assert reported(world) == ([(15, "w"), (39, "w")] if recovers_at else [(15, "w")])
+    assert kept_steps(world) == ([10, 30, 80] if recovers_at else [10, 80])

@@ -108,3 +108,55 @@ def test_stalls_among_other_faults_break_no_promise(first_seed):
 @pytest.mark.parametrize("seed", [2718, 4112])
 def test_a_pause_of_the_process_does_not_add_to_the_timeout_of_a_hung_saving_thread(seed):
     play_stall_seed(seed)
+
+
+@pytest.mark.parametrize("stuck", [["host0", "host1", "host2"], ["host0", "host1"]], ids=["all", "too many to replace"])
+def test_the_last_machine_to_leave_a_shared_stall_gets_the_whole_limit(stuck):
+    world = running(ranks=6, hosts=4, stall_limit_s=LIMIT_S)
+    for name in stuck:
+        world.machines[name].disk_stalls = 1
+    world.run(2 * LIMIT_S)
+    for name in stuck[:-1]:
+        world.machines[name].disk_stalls = 0
+    world.run(LIMIT_S - 2)
+    assert not world.events("abort")
+    world.run(4)
+    assert stuck[-1] not in hosts_at_work(world)
+    assert_goes_on(world)
+
+
+@STORAGE
+def test_a_spare_takes_over_from_a_machine_whose_saves_keep_failing(copies):
+    world = running(hosts=3, copies=copies, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_errors = 1
+    world.run(LIMIT_S - 1)
+    assert slow_hosts(world) == ["host1"] and not world.events("abort")
+    world.run(3)
+    assert hosts_at_work(world) == {"host0", "host2"}
+    assert_goes_on(world)
+
+
+def test_one_failed_save_before_a_long_interval_replaces_nobody():
+    world = Scripted(hosts=3, step_s=1.0, commit_every=50, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_errors = 1
+    world.run(55)
+    world.machines["host1"].disk_errors = 0
+    world.run(55)
+    assert len(world.events("save_failed")) == 1 and world.commits == [100]
+    assert not world.events("abort") and not world.events("slow")
+
+
+def test_no_spare_takes_over_when_the_shared_disk_is_full():
+    world = running(hosts=4, stall_limit_s=LIMIT_S, last_step=10_000)
+    world.shared_disk.full = 1
+    world.run(3 * LIMIT_S)
+    world.shared_disk.full = 0
+    assert_goes_on(world)
+    assert not world.events("abort")
+
+
+def test_a_spare_saves_the_last_step_if_one_machine_cannot():
+    world = Scripted(hosts=3, last_step=10)
+    world.machines["host1"].disk_errors = 1
+    world.run(20)
+    assert world.outcome(0).committed_step == 10 and not world.outcome(0).error

@@ -66,6 +66,10 @@ class Machine:
         self.pauses = 0
         self.disk_stalls = 0
         """While set, this machine's writes do not return. Other machines that share the disk are not affected."""
+        self.disk_errors = 0
+        """While set, this machine's writes fail. Other machines that share the disk are not affected."""
+        self.cannot_load = False
+        """While set, a child that starts on this machine cannot load the program."""
         self.stuck_batch: int | None = None
         """The step whose batch does not return on this machine, for as long as this is set."""
         self.crashing_batch: int | None = None
@@ -227,8 +231,8 @@ class World:
         coordinator.machine.start_soon(RERUN_AFTER_S)
 
     def agent_quit(self, agent: AgentProcess, quit: s.Quit) -> None:
-        if quit.error:
+        if quit.error and not agent.machine.cannot_load:
             raise Violation("progress", f"an agent gave up: {quit.error}")
-        self.record("agent_quit", {"host": agent.machine.name})
+        self.record("agent_quit", {"host": agent.machine.name, "exit_code": quit.exit_code})
         if self.setup.attended:
             agent.machine.start_soon(RERUN_AFTER_S)

@@ -15,6 +15,7 @@ from meshcut.runtime.telemetry.status import RunStatus, run_status
 from meshcut.sharding import Mesh
 
 STEPS_SHOWN = 12
+NANS_SHOWN = 3
 STATES = {True: "running", False: "not running", None: "unknown, since you may only read this directory"}
 
 
@@ -58,6 +59,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         yield "slowest", f"worker {slowest.rank}{f' on {slowest.host}' if slowest.host else ''}, {busy}"
     if missing := run.steps_missing_from_history:
         yield "history", f"events.jsonl lacks {missing:,} of the committed steps, so it may lack failures too"
+    for nan in run.nans[-NANS_SHOWN:]:
+        yield "NaN", f'the leaf "{nan.leaf}" gained one at step {nan.step}'
     yield "failures", str(run.failures)
     for failure in run.recent_failures:
         first_line = failure.reason.partition("\n")[0]

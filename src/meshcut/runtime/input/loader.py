@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.executable import Leaf
+from meshcut.checkpoint.retries import with_retries
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend import JobSpec, load_job, named_leaves, user_code
@@ -87,7 +88,8 @@ class BatchLoader:
         assert isinstance(request, Load)
         program = msgspec.msgpack.decode(processes.map_file(self._setup.program_path), type=Program)
         if early_source is None:
-            self._job = self._build(program.job, program.code)
+            # The job's data may be on a network file system, whose errors often pass.
+            self._job = with_retries(lambda: self._build(program.job, program.code), may_pass=lambda _: True)
         elif self._job is None or early_source != program.job or not _is_same_code(early_code, program.code):
             logger.info("The job that was built early is not the program's, so the batch loader starts again.")
             os._exit(0)  # Imports cannot be undone, so a new process has to build the job.

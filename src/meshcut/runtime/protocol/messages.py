@@ -345,7 +345,7 @@ class NeedsRestart(Message, frozen=True):
 
 
 class CannotLoad(Message, frozen=True):
-    """Reports that the program cannot be loaded on this machine. The agent then exits with `exit_code`."""
+    """Reports that the program cannot be loaded on this machine. The agent saves what it can, and exits."""
 
     reason: str
     exit_code: int = 1

@@ -14,6 +14,7 @@ The NaNs that `init` made are not reported, and neither are those that spread th
 from collections import Counter
 from collections.abc import Iterable
 
+from meshcut.checkpoint.records import NanCounts
 from meshcut.runtime.protocol.messages import NanChanges
 
 
@@ -26,18 +27,33 @@ def add_changes(changes: Iterable[NanChanges]) -> NanChanges:
 
 
 class NanTracker:
-    """Follows the whole state's NaNs through one generation."""
+    """Follows the whole state's NaNs through one generation, which begins at `step` with this `excess`.
 
-    def __init__(self) -> None:
-        self._excess: dict[str, int] = {}
-        """For each leaf, how many more NaNs it has now than the fewest that it has had."""
+    A leaf's excess is how many more NaNs it has than the fewest that it has had. Each commit records it.
+    """
 
-    def gaining_leaves(self, changes: NanChanges) -> list[str]:
+    def __init__(self, step: int, excess: NanCounts) -> None:
+        self._history = {step: excess}
+        """The excess after each step that changed it, oldest first."""
+
+    def gaining_leaves(self, step: int, changes: NanChanges) -> list[str]:
         """Takes the next step's changes, and returns the sorted names of the leaves that gained a NaN in it."""
-        gaining = sorted(leaf for leaf, change in changes.items() if change > 0 and not self._excess.get(leaf))
-        for leaf, change in changes.items():
-            self._excess[leaf] = max(self._excess.get(leaf, 0) + change, 0)
-        return gaining
+        if not changes:
+            return []
+        before = dict(self.excess_after(step))
+        self._history[step] = tuple(
+            sorted((leaf, count) for leaf, count in add_changes([before, changes]).items() if count > 0)
+        )
+        return sorted(leaf for leaf, change in changes.items() if change > 0 and leaf not in before)
+
+    def excess_after(self, step: int) -> NanCounts:
+        """Returns the excess in the state of a step, which must not have been forgotten."""
+        return next(excess for changed_at, excess in reversed(self._history.items()) if changed_at <= step)
+
+    def forget_before(self, step: int) -> None:
+        """Drops what is known of earlier steps."""
+        later = {changed_at: excess for changed_at, excess in self._history.items() if changed_at > step}
+        self._history = {step: self.excess_after(step), **later}
 
 
 def explain_stop(step: int, leaf: str, committed: int | None) -> str:

@@ -59,6 +59,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The fraction of that time which those steps would have taken at the median speed."""
     steps_missing_from_history: int
     """The number of committed steps that have no event. If there are any, failures may be missing too."""
+    nans: list[checkpoint.Nan]
+    """The steps at which the state gained a NaN, oldest first, leaving out steps that were later run again."""
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
@@ -105,6 +107,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
         steps_missing_from_history=(committed or 0) - len(recorded),
+        nans=_nans(events),
         failures=len(failures),
         recent_failures=failures[-RECENT_FAILURES:],
         slowest=_slowest(events),
@@ -176,6 +179,16 @@ def _failures(events: Sequence[Event]) -> list[Failure]:
                 failure = msgspec.structs.replace(failure, time=found.pop().time)
             found.append(failure)
             awaits_verdict = False
+    return found
+
+
+def _nans(events: Sequence[Event]) -> list[checkpoint.Nan]:
+    found: list[checkpoint.Nan] = []
+    for event in events:
+        if event["event"] == "nan" and (nan := _as(event, checkpoint.Nan)):
+            found.append(nan)
+        elif found and event["event"] == "step" and (step := _as(event, _Step)):
+            found = [nan for nan in found if nan.step < step.step]  # If it recurs, its event follows.
     return found
 
 

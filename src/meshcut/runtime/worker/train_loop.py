@@ -82,7 +82,7 @@ class Worker:
                 self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
                 self._agent_link.wait(lambda: None)  # This never returns.
             except Exception as error:
-                self._agent_link.apply(m.Failed(generation, self._diagnose(generation, join.rank, error)))
+                self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
             if not self._device.survives_abort:
                 self._agent_link.tell(m.NeedsRestart())
@@ -205,10 +205,12 @@ class Worker:
         self._agent_link.tell(saved)
         self._agent_link.wake()
 
-    def _diagnose(self, generation: int, rank: int, error: Exception) -> Fault:
+    def _diagnose(self, join: m.Join, error: Exception) -> Fault:
         """Classifies an exception. If the device has seen a fault, the exception is only its consequence."""
+        generation, rank = join.lease.generation, join.rank
         if isinstance(error, checkpoint.Unreachable):
-            return Fault(Cause.MACHINE, str(error))
+            # On a shared file system it is this machine that cannot read. With local disks it is some other one.
+            return Fault(Cause.MACHINE, str(error), None if join.start.placement else rank)
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"

@@ -47,7 +47,12 @@ class Agent:
         self._progress: MachineProgress | None = None
         self._sent_lease: m.Lease | None = None
         self._leaving = False
+        self._quit = s.Quit()
+        """How the agent ends once it may leave. It has an error if the machine cannot go on."""
+        self._has_trained = False
         self._disk_call_s = 0.0
+        self._failed_saves: tuple[float, float] | None = None
+        """When the first and the last of the saves failed that have failed in a row on this machine's disk."""
         self._deaths = {role: 0 for role in s.Role}
         self._now = 0.0
         self._ticked_at: float | None = None
@@ -136,6 +141,8 @@ class Agent:
             self._heartbeat_at = float("-inf")  # The standbys must hear at once, or the next in line takes over.
         self._assignment, self._assigned_at, self._leader = assignment, self._now, coordinator
         self._lease_until = max(self._lease_until, assignment.lease_until)
+        if not assignment.ranks:
+            self._failed_saves = None  # A spare does not save, so it could never show that its disk was repaired.
         progress = self._running
         if progress and assignment.generation == progress.generation and assignment.grant:
             progress.set_grant(self._now, assignment.grant)
@@ -201,6 +208,7 @@ class Agent:
                 child.heartbeat(self._now, message)
             case m.StepDone(generation, step) if progress and generation == progress.generation:
                 child.finish(self._now, step)
+                self._has_trained = True
                 return progress.step_done(self._now, message)
             case m.Saved(generation, own) if progress and generation == progress.generation:
                 return self._saved(progress, progress.written(own))
@@ -220,7 +228,21 @@ class Agent:
             case m.NeedsRestart():
                 self._processes.dismiss(self._now, child, at_once=True)
             case m.CannotLoad(reason, exit_code):
-                self._effects.append(s.Quit(error=reason, exit_code=exit_code))
+                return self._give_up(child, reason, exit_code)
+        return False
+
+    def _give_up(self, child: Child, error: str, exit_code: int) -> bool:
+        """Ends the agent because of a child that cannot work, and returns whether it first waits for a commit.
+
+        It does if its workers can still save, as when the child is a new batch loader or the standby worker.
+        """
+        if self._has_trained:
+            exit_code = 1  # The other codes mean a refusal, and promise that nothing has changed.
+        self._quit = s.Quit(error=error, exit_code=exit_code)
+        if self._has_trained and self._running and child.state is not State.RUNNING:
+            self._leaving = True
+            return True
+        self._effects.append(self._quit)
         return False
 
     def _saved(self, progress: MachineProgress, report: m.SaveReport | None) -> bool:
@@ -230,6 +252,8 @@ class Agent:
         """
         if report is None:
             return False
+        first_failed_at = self._failed_saves[0] if self._failed_saves else self._now
+        self._failed_saves = (first_failed_at, self._now) if report.error else None
         if report.error or progress.start.placement is None:
             progress.saves[report.step] = report
             return True
@@ -265,7 +289,7 @@ class Agent:
         per_round = self._status.slots if child.role is s.Role.WORKER else 1
         if self._deaths[child.role] >= MAX_STARTUP_DEATHS * per_round:
             error = f"Processes keep dying as they start. The last: {reason}. See its output above."
-            self._effects.append(s.Quit(error=error, exit_code=1))
+            self._give_up(child, error, exit_code=1)
 
     def _lost(self, child: Child, fault: Fault) -> None:
         """Aborts the generation if it needed this child."""
@@ -309,6 +333,10 @@ class Agent:
         found = [m.Slowdown("the agent has waited for its disk", self._disk_call_s, is_stuck=True)]
         for child in self._processes.children.values():
             found.append(m.Slowdown(f"{child} has waited for its disk", child.disk_call_s, is_stuck=True))
+        if self._failed_saves:
+            # It counts only up to the last failure, so that one failure before a long commit interval replaces nobody.
+            first_at, last_at = self._failed_saves
+            found.append(m.Slowdown("every save has failed", last_at - first_at, is_stuck=True))
         if progress := self._running:
             idle_s = self._now - progress.moved_at
             reason = f"the loader has been making the batch of step {progress.batches_until + 1}"
@@ -327,13 +355,14 @@ class Agent:
         """Starts missing children, and brings the children and the coordinators up to date."""
         assignment, progress = self._assignment, self._running
         if self._leaving and (self._leader is None or (assignment and assignment.may_leave)):
-            self._abort(Fault(Cause.MACHINE, f"the agent on {self._status.machine} was told to stop"))
-            self._effects.append(s.Quit())
+            why = f"cannot go on: {self._quit.error}" if self._quit.error else "was told to stop"
+            self._abort(Fault(Cause.MACHINE, f"the agent on {self._status.machine} {why}"))
+            self._effects.append(self._quit)
             return
-        # The standby's start-up must not delay a first step or a recovery, and a very short job can do without.
-        self._processes.spawn_missing(
-            self._now, with_standby=progress is not None and progress.has_settled_in(self._now)
-        )
+        if not self._quit.error:
+            # The standby's start-up must not delay a first step or a recovery, and a very short job can do without.
+            with_standby = progress is not None and progress.has_settled_in(self._now)
+            self._processes.spawn_missing(self._now, with_standby)
         # Without a lease, this machine's ranks may have gone to another.
         if assignment and not progress and self._now < self._lease_until:
             self._processes.assign(assignment.ranks, assignment.generation)

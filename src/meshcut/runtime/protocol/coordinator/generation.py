@@ -3,6 +3,7 @@
 from collections import deque
 
 from meshcut.checkpoint import Nan
+from meshcut.checkpoint.records import NanCounts
 from meshcut.runtime.protocol.agent.progress import merge_reports
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
 from meshcut.runtime.protocol.messages import Fault, NanChanges, SaveReport, Stall, Start, Status, StepMetrics
@@ -12,14 +13,14 @@ from meshcut.runtime.protocol.nans import NanTracker, add_changes
 class GenerationState:
     """Combines the working machines' statuses into the progress of the whole mesh."""
 
-    def __init__(self, generation: int, start: Start, window: StepWindow, agents: list[str]) -> None:
+    def __init__(self, generation: int, start: Start, window: StepWindow, agents: list[str], nans: NanCounts) -> None:
         self.generation = generation
         self.start = start
         self.window = window
         self.fault: Fault | None = None
         self.unlogged_nans: deque[Nan] = deque()
         """The NaNs that have been found and are not in the commit log yet, oldest first."""
-        self._nan_tracker = NanTracker()
+        self.nan_tracker = NanTracker(start.step, nans)
         self._nan_changes: dict[int, dict[str, NanChanges]] = {}
         self._finished = dict.fromkeys(agents, start.step)
         self._batches_until = dict.fromkeys(agents, start.step)
@@ -52,7 +53,8 @@ class GenerationState:
 
     def find_nan(self, step: int) -> Nan | None:
         """Returns the NaN that the state gained in a step, if any. Call it for each finished step, in order."""
-        leaves = self._nan_tracker.gaining_leaves(add_changes(self._nan_changes.pop(step, {}).values()))
+        self.nan_tracker.forget_before(min([step - 1, *self.window.saves]))
+        leaves = self.nan_tracker.gaining_leaves(step, add_changes(self._nan_changes.pop(step, {}).values()))
         if not leaves:
             return None
         self.unlogged_nans.append(Nan(step, leaves[0]))

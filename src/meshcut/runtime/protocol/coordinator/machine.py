@@ -367,9 +367,10 @@ class Coordinator:
             window.save_at(self._save_before)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
-        self._state = GenerationState(
-            self.generation, start, window, [member.status.agent for member in self._membership.working]
-        )
+        # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
+        nans = checkpoint.commit.nans if checkpoint and not self._config.stops_on_nan else ()
+        agents = [member.status.agent for member in self._membership.working]
+        self._state = GenerationState(self.generation, start, window, agents, nans)
         self.phase = Phase.RUNNING
         if not self._is_first_generation:
             self._record("resume", step=start.step, generation=self.generation)
@@ -397,7 +398,8 @@ class Coordinator:
         if not report.error:
             self._last_save, self._interval.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._config.rank_order)))
-            self._log_queue.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.partial_digest)))
+            nans = state.nan_tracker.excess_after(report.step)
+            self._log_queue.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.partial_digest), nans))
             return
         self._record("save_failed", step=report.step, reason=report.error)
         self._abandoned = Save(state.generation, report.step)
@@ -408,7 +410,8 @@ class Coordinator:
         elif self._stopping:
             self._finish(f"Could not save step {report.step} before stopping: {report.error}")
         else:
-            self._fail(Fault(Cause.STORAGE, report.error))
+            unsaved = (rank for rank in self._config.rank_order if rank not in report.checksums)
+            self._fail(Fault(Cause.STORAGE, report.error, next(unsaved, None)))
 
     def _fail(self, fault: Fault) -> None:
         """Ends the running generation, and asks the log for the next. A later call may supply a better explanation."""
@@ -469,7 +472,7 @@ class Coordinator:
 
     def _watch_stragglers(self) -> None:
         """Reports slow machines and a slow commit log, and acts on those that have reached the stall limit."""
-        self._stragglers.report()
+        self._stragglers.watch(self._now, self._committed or 0)
         if self.phase is Phase.RUNNING and (member := self._stragglers.machine_to_replace(self._committed or 0)):
             self._hand_over(member, str(member.status.slowdown))
         waited_s = self._log_queue.unanswered_s(self._now)
@@ -477,7 +480,7 @@ class Coordinator:
         was_slow, self._log_is_slow = self._log_is_slow, waited_s >= self._timing.slow_s
         if self._log_is_slow and not was_slow:
             self._record("slow", host=self._config.machine, reason=reason)
-        if self._log_is_slow and waited_s >= self._config.stall_limit_s and self._config.num_coordinators > 1:
+        if self._log_is_slow and self._stragglers.is_past_limit(waited_s) and self._config.num_coordinators > 1:
             self._step_down(reason)
 
     def _record(self, event: str, **fields: object) -> None:

@@ -8,7 +8,7 @@ from meshcut.rpc import Address
 from meshcut.runtime.protocol.messages import Endpoint, Status
 
 
-@dataclass
+@dataclass(eq=False)
 class Member:
     """What a coordinator knows of one agent. A member with ranks is working, and one without is a spare."""
 
@@ -38,7 +38,7 @@ class Member:
 
     @property
     def is_stuck(self) -> bool:
-        """Whether its agent reports a disk call or a batch that makes no progress."""
+        """Whether its agent reports a disk call or a batch that makes no progress, or saves that keep failing."""
         return self.status.slowdown is not None and self.status.slowdown.is_stuck
 
     @property
@@ -115,23 +115,24 @@ class Membership:
         member.deprioritized, member.ranks = True, ()
         return True
 
-    def can_hand_over(self, member: Member, committed: int) -> bool:
-        """Returns whether healthy machines have enough free slots for all the member's ranks."""
-        return sum(spare.free_slots for spare in self._spares_for(member, committed)) >= len(member.ranks)
+    def can_hand_over(self, members: list[Member], committed: int) -> bool:
+        """Returns whether healthy machines have enough free slots for all these members' ranks."""
+        free_slots = sum(spare.free_slots for spare in self._spares_for(members, committed))
+        return free_slots >= sum(len(member.ranks) for member in members)
 
     def hand_over(self, member: Member, committed: int) -> None:
         """Takes away the member's ranks, so that the next `assign` gives them to spares. The member becomes a spare."""
-        for spare in self._spares_for(member, committed):
+        for spare in self._spares_for([member], committed):
             spare.deprioritized = False
         member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
 
-    def _spares_for(self, member: Member, committed: int) -> list[Member]:
-        """Returns the members that may take over from this one.
+    def _spares_for(self, members: list[Member], committed: int) -> list[Member]:
+        """Returns the members that may take over from these.
 
         A machine that was replaced qualifies again only after a later commit, so that swapping cannot go on without
         progress.
         """
-        others = (other for other in self.members.values() if other is not member and other.free_slots)
+        others = (other for other in self.members.values() if other.free_slots and other not in members)
         return [other for other in others if not other.is_stuck and other.replaced_at_commit < committed]
 
     def assign(self) -> list[Member]:

@@ -7,6 +7,10 @@ Each agent puts its machine's worst Slowdown in its Status. For a disk call that
     60 s   the leader ends the generation, and gives the machine's ranks to spares, which restore the latest commit
 
 If no spare is free, the leader says so and waits, until the disk comes back or a spare joins.
+
+A hand-over loses the work since the latest commit, so it must be likely to help. It is not when all machines are stuck,
+or more of them than the spares can replace: the cause is then something that they share. That time does not count
+towards anyone's limit, because the machines leave a shared stall one by one, and the last is no worse than the first.
 """
 
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
@@ -24,24 +28,35 @@ class Stragglers:
         self._effects = effects
         self._reported: dict[str, set[str]] = {}
         """For each agent that is slow now, the reasons that have been recorded since it became slow."""
+        self._now = 0.0
+        self._shared_until = float("-inf")
+        """The latest time at which the machines were in a stall that they share."""
 
-    def report(self) -> None:
-        """Records a `slow` event for each slowdown that has none yet."""
-        slow = [member for member in self._membership.working if member.status.slowdown]
+    def watch(self, now: float, committed: int) -> None:
+        """Records a `slow` event for each slowdown that has none yet, and notes whether a stall is shared."""
+        self._now, working = now, self._membership.working
+        slow = [member for member in working if member.status.slowdown]
         self._reported = {one.status.agent: self._reported.get(one.status.agent, set()) for one in slow}
         for member in slow:
             self._record_once(member)
+        stuck = [member for member in slow if member.is_stuck]
+        if len(stuck) > 1 and (len(stuck) == len(working) or not self._membership.can_hand_over(stuck, committed)):
+            self._shared_until = now
+
+    def is_past_limit(self, stuck_s: float) -> bool:
+        """Returns whether something that has been stuck for this long has been so for the stall limit, by itself."""
+        return min(stuck_s, self._now - self._shared_until) >= self._stall_limit_s
 
     def machine_to_replace(self, committed: int) -> Member | None:
         """Returns a machine that has been stuck for the stall limit, if spares can take its ranks and would help."""
         working = self._membership.working
         stuck = [member for member in working if member.is_stuck]
-        if len(stuck) == len(working) > 1:
-            return None  # The cause is something that all machines share, so a spare would be stuck too.
         for member in stuck:
-            if member.status.slowdown and member.status.slowdown.lasted_s >= self._stall_limit_s:
-                if self._membership.can_hand_over(member, committed):
+            lasted_s = member.status.slowdown.lasted_s if member.status.slowdown else 0.0
+            if self._membership.can_hand_over(stuck, committed):
+                if self.is_past_limit(lasted_s):
                     return member
+            elif lasted_s >= self._stall_limit_s and not len(stuck) == len(working) > 1:
                 self._record_once(member, advice=NO_SPARE)
         return None
 
