@@ -13,7 +13,17 @@ HEAVY = Workload(commit_every=10, settings={**LIGHT.settings, "ballast": "300000
 """Always busy, and large enough that its arrays, not the idle process, decide a worker's memory."""
 LAYERED = Workload(is_large=True, file="layered_job.py")
 SHUFFLING = Workload(mesh="data=12", workers_per_machine=4, commit_every=2, is_large=True, file="shuffling_job.py")
-WORKLOADS = {"light": LIGHT, "heavy": HEAVY, "layered": LAYERED, "shuffling": SHUFFLING}
+REWRITTEN = replace(LAYERED, flags=("--microbatches=2", "--memory=20MB"))
+"""Under this cap its layers are recomputed too."""
+STAGED = replace(LAYERED, flags=("--stages=3",))
+WORKLOADS = {
+    "light": LIGHT,
+    "heavy": HEAVY,
+    "layered": LAYERED,
+    "shuffling": SHUFFLING,
+    "rewritten": REWRITTEN,
+    "staged": STAGED,
+}
 
 LAYOUTS = {
     "single": Layout(),
@@ -29,6 +39,8 @@ LAYOUTS = {
     "stall-shared": Layout(machines=3, spares=1, stall_limit_s=15),
     "stall-local": Layout(machines=3, spares=1, local_disks=True, stall_limit_s=15),
     "shuffling-local": Layout(machines=3, local_disks=True, disk_bytes=2**30, job="shuffling", mtu=60_000),
+    "rewritten-local": Layout(machines=3, spares=1, local_disks=True, disk_bytes=2**30, job="rewritten"),
+    "staged-spare": Layout(machines=3, spares=1, job="staged"),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -55,6 +67,8 @@ NOT_ON_ENGINE = {
 """The faults that aim at ports, threads or messages which an engine does not have."""
 LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-in-trips kill-worker pause-worker
     cut-data-link slow-link longest-brief-pause full-disk failing-disk power-loss-everywhere"""
+REWRITE_FAULTS = ["kill-worker", "pause-worker", "cut-data-link", "flip-bit", "kill-machine", "power-loss-everywhere"]
+"""These strike each rewritten plan."""
 
 Move = list[str]
 """One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
@@ -101,6 +115,9 @@ def draw_scenarios(
     scenarios += _in_runs(
         str(seed), _draw_singles(LOADED_LINK_FAULTS, rounds, only, [*(layouts or LAYOUTS)], draws), draws
     )
+    for name in [name for name in layouts or LAYOUTS if LAYOUTS[name].job in ("rewritten", "staged")]:
+        its_draws = random.Random(f"{seed}-{name}")
+        scenarios += _in_runs(str(seed), _draw_singles(REWRITE_FAULTS, rounds, only, [name], its_draws), its_draws)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

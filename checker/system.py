@@ -32,6 +32,8 @@ class Workload:
     is_large: bool = False
     """Its state is too large to keep a copy for every step."""
     file: str = "job.py"
+    flags: tuple[str, ...] = ()
+    """The flags that shape its plan."""
 
     @property
     def path(self) -> Path:
@@ -39,7 +41,8 @@ class Workload:
 
     def arguments(self, **overrides: str) -> list[str]:
         settings = [f"--set={name}={value}" for name, value in {**self.settings, **overrides}.items()]
-        return [str(self.path), f"--mesh={self.mesh}", f"--workers-per-machine={self.workers_per_machine}", *settings]
+        mesh = [f"--mesh={self.mesh}", f"--workers-per-machine={self.workers_per_machine}"]
+        return [str(self.path), *mesh, *self.flags, *settings]
 
 
 def version() -> str:

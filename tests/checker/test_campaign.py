@@ -1,11 +1,14 @@
 """The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/promises.md."""
 
+import json
+import subprocess
+
 import pytest
 
 from checker import report
 from checker.campaign import default_lanes, run_campaign
 from checker.kinds import KINDS
-from checker.schedule import FLIPS, NOT_ON_ENGINE, draw_scenarios
+from checker.schedule import FLIPS, NOT_ON_ENGINE, REWRITTEN, STAGED, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
@@ -23,6 +26,13 @@ def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
     assert not verdict.violations, report.violations(verdict)
     assert verdict.faults.keys() == KINDS.keys() - NOT_ON_ENGINE["native"]
     assert verdict.checked.keys() >= set(PROMISES.split())
+
+
+@pytest.mark.parametrize(("workload", "words"), [(REWRITTEN, ["microbatches", "recompute"]), (STAGED, ["pipeline"])])
+def test_the_campaign_has_the_rewrites_that_it_claims(workload, words):
+    printed = subprocess.check_output([*System().command, "plan", *workload.arguments(), "--json"], text=True)
+    rewrites = " ".join(json.loads(printed.splitlines()[-1])["rewrites"])
+    assert all(word in rewrites for word in words), rewrites
 
 
 @pytest.mark.processes
