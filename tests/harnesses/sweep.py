@@ -1,53 +1,33 @@
 """Runs all of JAX's primitive harnesses with each operand split on each dimension, and lists those that fail."""
 
 import argparse
-import faulthandler
-import multiprocessing
+import functools
 import re
 import time
 import traceback
 import warnings
-from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
-from concurrent.futures.process import BrokenProcessPool
+from collections.abc import Iterator
+from pathlib import Path
 
 import jax
 
 import tests.conftest  # noqa: F401  (makes the virtual devices)
 from tests.harnesses.splitting import all_harnesses, check
+from tests.support.campaigns import Log, run_in_processes
 
-BATCH = 100
-"""Harnesses for one process. A fresh process drops what JAX has cached."""
-
+HARNESSES_PER_PROCESS = 300
 HANG_S = 600
-"""A harness that takes this long ends its process, and so fails."""
-
-Outcomes = dict[str, int | str]
-"""For each harness, the number of splits that passed, or the report of a failure."""
+"""A harness that takes this long fails."""
 
 
-def run_batch(names: Sequence[str], flags: argparse.Namespace) -> Outcomes:
-    """Runs harnesses in a process of their own. If XLA crashes it, the batch is halved until the cause is alone."""
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=faulthandler.enable) as process:
-        try:
-            return process.submit(_check_each, names, flags).result()
-        except BrokenProcessPool:
-            if len(names) == 1:
-                return {names[0]: "Its process crashed.\n"}
-    return run_batch(names[::2], flags) | run_batch(names[1::2], flags)
-
-
-def _check_each(names: Sequence[str], flags: argparse.Namespace) -> Outcomes:
+def _check(flags: argparse.Namespace, name: str) -> Iterator[int | str]:
+    """Yields the number of splits that passed, or the report of a failure."""
     jax.config.update("jax_enable_x64", flags.x64)
     warnings.simplefilter("ignore")
-    outcomes: Outcomes = {}
-    for name in names:
-        faulthandler.dump_traceback_later(HANG_S, exit=True)
-        try:
-            outcomes[name] = check(name, flags.engine, flags.special)
-        except Exception:
-            outcomes[name] = traceback.format_exc(limit=-3)
-    return outcomes
+    try:
+        yield check(name, flags.engine, flags.special)
+    except Exception:
+        yield traceback.format_exc(limit=-3)
 
 
 def main() -> int:
@@ -57,20 +37,20 @@ def main() -> int:
     parser.add_argument("--engine", choices=["virtual", "native"], default="virtual", help="native uses real workers")
     parser.add_argument("--x64", action="store_true", help="enable 64-bit types, which adds their harnesses")
     parser.add_argument("--special", action="store_true", help="put zeros, infinities and NaNs among the inputs")
+    parser.add_argument("--log", type=Path, help="record each harness in this file, and skip those that it has already")
     flags = parser.parse_args()
 
     jax.config.update("jax_enable_x64", flags.x64)
     names = [name for name in all_harnesses() if re.search(flags.only, name)]
-    batches = max(-(-len(names) // BATCH), min(flags.jobs, len(names)))
-    passed, splits, failed, started = 0, 0, 0, time.monotonic()
-    with ThreadPoolExecutor(flags.jobs) as pool:
-        for future in as_completed(pool.submit(run_batch, names[first::batches], flags) for first in range(batches)):
-            for name, outcome in future.result().items():
-                if isinstance(outcome, str):
-                    failed += 1
-                    print(f"{outcome}FAILED: {name}")
-                else:
-                    passed, splits = passed + 1, splits + outcome
-            elapsed = time.monotonic() - started
-            print(f"{elapsed:5.0f} s: of {len(names)}, {passed} passed in {splits} splits, {failed} failed", flush=True)
-    return int(failed > 0)
+    log, started = Log(flags.log), time.monotonic()
+    left = [name for name in names if name not in log.records]
+    results = run_in_processes(functools.partial(_check, flags), left, flags.jobs, HANG_S, HARNESSES_PER_PROCESS)
+    for done, result in enumerate(results, 1):
+        log.add(result.item, outcome := result.failure or result.messages[0])
+        if isinstance(outcome, str):
+            print(f"{outcome}\nFAILED: {result.item}", flush=True)
+        if done % 500 == 0:
+            print(f"{time.monotonic() - started:5.0f} s: {done} of {len(left)}", flush=True)
+    splits = [log.records[name] for name in names if isinstance(log.records[name], int)]
+    print(f"Of {len(names)} harnesses, {len(splits)} passed in {sum(splits)} splits, and the rest failed.")
+    return int(len(splits) < len(names))

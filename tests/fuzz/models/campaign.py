@@ -1,0 +1,127 @@
+"""Runs many fuzzed models side by side: python -m tests.fuzz.models --seeds 0 4000 --jobs 32 --log models.jsonl
+
+It prints each failure, and ends with a line of totals in JSON. `--replay SEED` runs one seed in this process.
+"""
+
+import argparse
+import json
+import math
+import os
+import time
+import typing
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import asdict, replace
+from pathlib import Path
+from typing import Any
+
+import tests.conftest  # noqa: F401  (makes the virtual devices)
+from meshcut.passes import Rewrite
+from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, run_cases
+from tests.fuzz.models.model import Model
+from tests.support.campaigns import Log, Result, run_in_processes
+
+FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR}
+PLANNER_FAILURES = {Kind.FALSELY_REFUSED, Kind.RUNAWAY}
+"""These give no wrong answer, and are only counted unless `--strict` is given."""
+SEEDS_PER_PROCESS = 25
+
+Record = dict[str, Any]
+"""What the log keeps of a seed."""
+
+
+def run_seed(seed: int) -> Iterator[Outcome]:
+    return run_cases(*draw(seed), seed)
+
+
+def record_of(result: Result) -> Record:
+    """If the process died, the case that it announced last gets the blame."""
+    _, setup, cases = draw(result.item)
+    outcomes = [each for each in result.messages if each.kind not in (Kind.COMPILING, Kind.RUNNING)]
+    if result.failure:
+        last = result.messages[-1] if result.messages else Outcome(Kind.ERROR, cases[0])
+        is_runaway = result.timed_out and last.kind == Kind.COMPILING
+        outcomes.append(replace(last, kind=Kind.RUNAWAY if is_runaway else Kind.ERROR, detail=result.failure))
+    devices = math.prod(setup.mesh.values())
+    return {"devices": devices, "engine": setup.engine, "outcomes": [asdict(each) for each in outcomes]}
+
+
+def totals(records: Mapping[int, Record], failing: set[Kind]) -> dict[str, Any]:
+    """Counts what a campaign covered. Only a case that ran and agreed with the reference is clean."""
+    outcomes = [(seed, record, each) for seed, record in sorted(records.items()) for each in record["outcomes"]]
+    clean = [(seed, record, each) for seed, record, each in outcomes if each["kind"] == Kind.CLEAN]
+    on_a_mesh = [each for _, record, each in clean if record["devices"] > 1]
+
+    def by_pass(cases: Iterable[Record]) -> dict[str, int]:
+        counts = Counter(name for each in cases for name in each["passes"])
+        return {each.__name__: counts[each.__name__] for each in typing.get_args(Rewrite)}
+
+    def seeds_of(kinds: set[Kind]) -> list[int]:
+        return sorted({seed for seed, _, each in outcomes if each["kind"] in kinds})
+
+    return {
+        "models": len(records),
+        "cases": dict(Counter(each["kind"] for *_, each in outcomes).most_common()),
+        "clean_on_a_mesh": len(on_a_mesh),
+        "clean_on_workers": sum(bool(record["engine"]) for _, record, _ in clean),
+        "clean_rewritten": sum(bool(each["passes"]) for *_, each in clean),
+        "clean_disturbed": sum(bool(each["case"]["disturbance"] and each["passes"]) for *_, each in clean),
+        "distinct_clean_plans": len({(seed, each["plan_hash"]) for seed, _, each in clean}),
+        "by_pass": by_pass(each for *_, each in clean),
+        "by_pass_on_a_mesh": by_pass(on_a_mesh),
+        "never_on_a_mesh": [name for name, count in by_pass(on_a_mesh).items() if not count],
+        "falsely_refused_seeds": seeds_of({Kind.FALSELY_REFUSED}),
+        "runaway_seeds": seeds_of({Kind.RUNAWAY}),
+        "failed_seeds": seeds_of(failing),
+    }
+
+
+def replay(seed: int, failing: set[Kind], shrinks: bool) -> int:
+    """Prints every outcome of a seed, and optionally the simplest model and setup in which a failure remains."""
+    model, setup, cases = draw(seed)
+    print(model, setup, sep="\n")
+    failures = []
+    for outcome in run_cases(model, setup, cases, seed):
+        print(outcome.kind, outcome.case, *outcome.passes, outcome.detail, flush=True)
+        failures += [outcome] if outcome.kind in failing else []
+    if shrinks and failures:
+        _shrink(model, setup, cases, seed, failures[0])
+    return int(bool(failures))
+
+
+def _shrink(model: Model, setup: Setup, cases: list[Case], seed: int, failure: Outcome) -> None:
+    if failure.kind != Kind.FALSELY_REFUSED:  # That needs another case as its witness.
+        cases = [cases[0], failure.case] if failure.case.cap_share else [failure.case]
+    simpler = [(each, setup) for each in model.smaller()] + [(model, each) for each in setup.smaller()]
+    for other in simpler:
+        if found := next((each for each in run_cases(*other, cases, seed) if each.kind == failure.kind), None):
+            print("Still fails:", *other, found.case, found.detail, sep="\n", flush=True)
+            return _shrink(*other, cases, seed, found)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, nargs=2, default=(0, 100), metavar=("FIRST", "END"))
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--log", type=Path, help="record each seed in this file, and skip those that it has already")
+    parser.add_argument("--limit", type=float, default=300, help="the seconds after which a compile is a runaway")
+    parser.add_argument("--strict", action="store_true", help="fail for false refusals and runaway compiles too")
+    parser.add_argument("--replay", type=int, metavar="SEED")
+    parser.add_argument("--shrink", action="store_true", help="with --replay, simplify the first failure")
+    flags = parser.parse_args()
+    failing = FAILURES | PLANNER_FAILURES if flags.strict else FAILURES
+    if flags.replay is not None:
+        return replay(flags.replay, failing, flags.shrink)
+
+    log, seeds, started = Log(flags.log), range(*flags.seeds), time.monotonic()
+    left = [seed for seed in seeds if seed not in log.records]
+    for done, result in enumerate(run_in_processes(run_seed, left, flags.jobs, flags.limit, SEEDS_PER_PROCESS), 1):
+        log.add(result.item, record := record_of(result))
+        for each in (each for each in record["outcomes"] if each["kind"] in FAILURES | PLANNER_FAILURES):
+            print(f"Seed {result.item}, {each['kind']}: {each['case']}\n{each['detail']}\n", flush=True)
+        if done % 50 == 0:
+            print(f"{time.monotonic() - started:5.0f} s: {done} of {len(left)} models", flush=True)
+    summary = totals({seed: log.records[seed] for seed in seeds}, failing)
+    spent = {"wall_s": round(time.monotonic() - started), "core_s": round(sum(os.times()[:4]))}
+    print(json.dumps(summary | spent))
+    return int(bool(summary["failed_seeds"] or summary["never_on_a_mesh"]))

@@ -1,0 +1,201 @@
+"""Describes a model and its training step by a few choices, which a seed draws and which can be made smaller."""
+
+import functools
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from random import Random
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+from jax import lax
+
+from tests.fuzz.models.blocks import BLOCKS, EXPERTS, VARIANTS
+
+STACKS = ("scanned", "reversed", "nested", "scanned_pairs", "shared", "unrolled", "sliced")
+"""The ways to apply the layers. "unrolled" has leaves of its own for each, and "sliced" indexes stacked ones."""
+CHECKPOINTS = {
+    "none": lambda function: function,
+    "layer": jax.checkpoint,
+    "matmuls_kept": functools.partial(jax.checkpoint, policy=jax.checkpoint_policies.dots_saveable),
+}
+OPTIMIZERS = {
+    "none": None,
+    "momentum": optax.sgd(0.5, momentum=0.5),
+    "clipped_adamw": optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(0.1)),
+    "adamax": optax.adamax(0.1, eps=0.01),
+}
+SMOOTH_LOSSES = ("cross_entropy", "squared_error", "contrastive")
+LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "hinge")
+DEEP = 48
+"""A depth at which unrolled layers are so many operations that the compiler rerolls them unasked."""
+
+
+@dataclass(frozen=True)
+class Model:
+    """A residual network over sequences, with its loss and optimizer."""
+
+    blocks: tuple[tuple[str, int], ...]
+    """The name and the variant of each block in a layer."""
+    depth: int
+    stack: str
+    checkpoint: str
+    loss: str
+    optimizer: str
+    accumulates: bool
+    """Whether the step has its own loop over two halves of the batch."""
+    dtype: str
+    """The type of the activations. With bfloat16, the weights and the loss are float32."""
+    examples: int
+    length: int
+    width: int
+    hidden: int
+    classes: int
+    residual_scale: float = 0.5
+
+    @property
+    def weight_dtype(self) -> np.dtype:
+        return np.dtype("float64" if self.dtype == "float64" else "float32")
+
+    def draw_inputs(self, rng: np.random.Generator) -> tuple[Any, Any]:
+        """Returns a state from the middle of training, and a batch. Adam's first step would amplify any rounding."""
+        sizes = {"d": self.width, "f": self.hidden, "e": EXPERTS, "k": 3}
+
+        def normal(*shape: int, fan_in: int = 1) -> np.ndarray:
+            return (rng.standard_normal(shape) / math.sqrt(fan_in)).astype(self.weight_dtype)
+
+        def weight(letters: str, *stacked: int) -> np.ndarray:
+            shape = [sizes[letter] for letter in letters]
+            return normal(*stacked, *shape, fan_in=math.prod(shape[-2:-1]))
+
+        def layer(*stacked: int) -> list[dict[str, np.ndarray]]:
+            shapes = [BLOCKS[name].weights for name, _ in self.blocks]
+            return [{name: weight(letters, *stacked) for name, letters in each.items()} for each in shapes]
+
+        def moment(leaf: Any) -> np.ndarray:
+            return (rng.uniform(1e-3, 2e-3, leaf.shape) if leaf.ndim else np.array(3)).astype(leaf.dtype)
+
+        if self.stack == "unrolled":
+            layers: Any = [layer() for _ in range(self.depth)]
+        else:
+            layers = layer() if self.stack == "shared" else layer(self.depth)
+        params = {"embedding": normal(self.classes, self.width, fan_in=2), "layers": layers}
+        state = {"params": params, "key": rng.integers(1 << 32, size=2, dtype=np.uint32)}
+        if optimizer := OPTIMIZERS[self.optimizer]:
+            state["moments"] = jax.tree.map(moment, jax.eval_shape(optimizer.init, params))
+        tokens, labels = rng.integers(self.classes, size=(2, self.examples, self.length), dtype=np.int32)
+        features = normal(self.examples, self.length, self.width, fan_in=2)
+        return state, {"tokens": tokens, "labels": labels, "features": features}
+
+    def step(self, state: Any, batch: Any) -> tuple[Any, Any]:
+        """Takes one step of training. Without an optimizer it subtracts the gradients, and also returns them."""
+        params, (key, next_key) = state["params"], jax.random.split(state["key"])
+        gradient = functools.partial(jax.grad(self._loss, has_aux=True), params, key)
+        if self.accumulates:
+
+            def add(total: Any, half: Any) -> tuple[Any, Any]:
+                gradients, metrics = gradient(half)
+                return jax.tree.map(jnp.add, total, gradients), metrics
+
+            halves = jax.tree.map(lambda leaf: leaf.reshape(2, -1, *leaf.shape[1:]), batch)
+            gradients, metrics = lax.scan(add, jax.tree.map(jnp.zeros_like, params), halves)
+        else:
+            gradients, metrics = gradient(batch)
+        if optimizer := OPTIMIZERS[self.optimizer]:
+            updates, moments = optimizer.update(gradients, state["moments"], params)
+            return {"params": optax.apply_updates(params, updates), "key": next_key, "moments": moments}, metrics
+        params = jax.tree.map(jnp.subtract, params, gradients)
+        return {"params": params, "key": next_key}, metrics | {"gradients": gradients}
+
+    def _loss(self, params: Any, key: jax.Array, batch: Any) -> tuple[jax.Array, Any]:
+        table, features, labels = params["embedding"], batch["features"], batch["labels"]
+        start = (table[batch["tokens"]] + features).astype(self.dtype), key, jnp.zeros((), table.dtype)
+        x, _, penalty = self._layers(start, jax.tree.map(lambda leaf: leaf.astype(self.dtype), params["layers"]))
+        x = x.astype(table.dtype)
+        errors, logits = ((jnp.tanh(x) - features) ** 2).mean((1, 2)), x @ table.T / math.sqrt(self.width)
+        match self.loss:
+            case "cross_entropy":
+                loss = optax.softmax_cross_entropy_with_integer_labels(logits, labels).mean(where=labels > 0)
+            case "squared_error":
+                loss = errors.mean()
+            case "contrastive":
+                loss = -jnp.trace(jax.nn.log_softmax(x.mean(1) @ features[:, 0].T)) / len(x)
+            case "worst_example":
+                loss = errors.max()
+            case "hardest_examples":
+                loss = errors.mean(where=errors >= lax.top_k(errors, 2)[0][-1])
+            case "hinge":
+                is_label = labels[..., None] == jnp.arange(self.classes)
+                loss = jax.nn.relu(1 + jnp.where(is_label, -1e4, logits).max(-1) - (logits * is_label).sum(-1)).mean()
+        return loss + penalty, {"loss": loss, "penalty": penalty}
+
+    def _layer(self, carry: Any, weights: Any) -> Any:
+        x, key, penalty = carry
+        for (name, variant), own in zip(self.blocks, weights, strict=True):
+            result = BLOCKS[name].apply(x, variant, key, **own)
+            update, term = result if isinstance(result, tuple) else (result, 0)
+            x, penalty = 0.8 * x + self.residual_scale * update, penalty + term
+        return x, jax.random.fold_in(key, 1), penalty
+
+    def _layers(self, carry: Any, layers: Any) -> Any:
+        layer = CHECKPOINTS[self.checkpoint](self._layer)
+
+        def scan(body: Any, carry: Any, stacked: Any, **options: Any) -> Any:
+            return lax.scan(lambda carry, row: (body(carry, row), None), carry, stacked, **options)[0]
+
+        def sliced(carry: Any, stacked: Any) -> Any:
+            rows = range(len(jax.tree.leaves(stacked)[0]))
+            return functools.reduce(layer, [jax.tree.map(lambda leaf, n=n: leaf[n], stacked) for n in rows], carry)
+
+        def in_pairs() -> Any:
+            return jax.tree.map(lambda leaf: leaf.reshape(-1, 2, *leaf.shape[1:]), layers)
+
+        match self.stack:
+            case "nested":
+                return scan(CHECKPOINTS[self.checkpoint](functools.partial(scan, layer)), carry, in_pairs())
+            case "scanned_pairs":
+                return scan(sliced, carry, in_pairs())
+            case "shared":
+                return scan(lambda carry, _: layer(carry, layers), carry, None, length=self.depth)
+            case "unrolled":
+                return functools.reduce(layer, layers, carry)
+            case "sliced":
+                return sliced(carry, layers)
+        return scan(layer, carry, layers, reverse=self.stack == "reversed")
+
+    def smaller(self) -> Iterator["Model"]:
+        """Yields models that are simpler than this one in one respect."""
+        for index in range(len(self.blocks) if len(self.blocks) > 1 else 0):
+            yield replace(self, blocks=self.blocks[:index] + self.blocks[index + 1 :])
+        simplest: dict[str, Any] = {"accumulates": False, "optimizer": "none", "checkpoint": "none", "depth": 2}
+        simplest |= {"stack": "scanned", "loss": "squared_error", "examples": 4, "length": 8, "width": 8}
+        yield from (replace(self, **{name: value}) for name, value in simplest.items() if getattr(self, name) != value)
+
+
+def draw_model(rng: Random) -> Model:
+    dtype = rng.choices(["float32", "float64", "bfloat16"], [5, 4, 1])[0]
+    names = [name for name, block in BLOCKS.items() if block.is_smooth or dtype != "bfloat16"]
+    stack = rng.choices(STACKS, [6, 1, 2, 1, 1, 3, 2])[0]
+    if stack in ("unrolled", "sliced"):
+        depth, count = (DEEP, 3) if rng.random() < 0.015 and dtype == "float64" else (rng.randint(2, 4), 1)
+    else:
+        depth, count = rng.choice([4, 6] if stack in ("nested", "scanned_pairs") else [2, 3, 4, 5, 8]), 1
+    count += rng.choices([0, 1, 2], [9, 6, 1])[0]
+    return Model(
+        blocks=tuple((rng.choice(names), rng.randrange(VARIANTS)) for _ in range(count)),
+        depth=depth,
+        stack=stack,
+        checkpoint=rng.choices(list(CHECKPOINTS), [7, 2, 1])[0],
+        loss=rng.choice(SMOOTH_LOSSES if dtype == "bfloat16" else ("cross_entropy", *LOSSES)),
+        optimizer=rng.choices(list(OPTIMIZERS), [5, 3, 2, 1])[0],
+        accumulates=rng.random() < 0.06,
+        dtype=dtype,
+        examples=rng.choice([4, 6, 8, 8, 12, 16]),
+        length=rng.choice([8, 15, 16, 24, 32]),
+        width=rng.choice([8, 12, 16]),
+        hidden=rng.choice([16, 30, 96]),
+        classes=rng.choice([7, 32, 150]),
+    )

@@ -1,0 +1,116 @@
+"""Runs the items of a long campaign in several processes, so that a crash or a hang costs one item and is recorded."""
+
+import contextlib
+import faulthandler
+import json
+import multiprocessing
+import os
+import queue
+import signal
+import threading
+import traceback
+from collections.abc import Callable, Iterable, Iterator
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Task = Callable[[Any], Iterable[Any]]
+"""Takes an item, and yields messages. It must be picklable."""
+
+
+class Result(NamedTuple):
+    """The messages that a task yielded for an item, and why it stopped early if it did."""
+
+    item: Any
+    messages: list[Any]
+    failure: str = ""
+    timed_out: bool = False
+
+
+def run_in_processes(task: Task, items: Iterable[Any], jobs: int, limit_s: float, reuses: int) -> Iterator[Result]:
+    """Yields each item's result as it is finished.
+
+    A process that yields nothing for `limit_s` is killed. Any is replaced after `reuses` items, which drops what JAX
+    has cached.
+    """
+    waiting, finished = queue.SimpleQueue[Any](), queue.SimpleQueue[Result]()
+    for item in (items := list(items)):
+        waiting.put(item)
+
+    def serve() -> None:
+        while not waiting.empty():
+            with contextlib.suppress(queue.Empty), _process(task) as connection:
+                for _ in range(reuses):
+                    finished.put(result := _run_item(connection, waiting.get_nowait(), limit_s))
+                    if result.failure:
+                        break
+
+    threads = [threading.Thread(target=serve, daemon=True) for _ in range(min(jobs, len(items)))]
+    for thread in threads:
+        thread.start()
+    yield from (finished.get() for _ in items)
+    for thread in threads:
+        thread.join()
+
+
+def _run_item(connection: Connection, item: Any, limit_s: float) -> Result:
+    messages = []
+    try:
+        connection.send(item)
+        while connection.poll(limit_s):
+            is_last, message = connection.recv()
+            if is_last:
+                return Result(item, messages, message)
+            messages.append(message)
+    except (EOFError, OSError):
+        return Result(item, messages, "Its process crashed.")
+    return Result(item, messages, f"Its process was silent for {limit_s:g} s.", timed_out=True)
+
+
+@contextlib.contextmanager
+def _process(task: Task) -> Iterator[Connection]:
+    context = multiprocessing.get_context("spawn")
+    ours, theirs = context.Pipe()
+    process = context.Process(target=_serve, args=(task, theirs))
+    process.start()
+    theirs.close()
+    try:
+        yield ours
+    finally:
+        ours.close()
+        process.join(5)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)  # With its compilers and workers.
+        process.kill()
+        process.join()
+
+
+def _serve(task: Task, connection: Connection) -> None:
+    os.setpgid(0, 0)
+    faulthandler.enable()
+    with contextlib.suppress(EOFError, BrokenPipeError):
+        while True:
+            item, failure = connection.recv(), ""
+            try:
+                for message in task(item):
+                    connection.send((False, message))
+            except Exception:
+                failure = traceback.format_exc(limit=-6)
+            connection.send((True, failure))
+
+
+class Log:
+    """The record of each finished item, as lines of JSON in a file. A campaign that is started again skips those."""
+
+    def __init__(self, path: Path | None) -> None:
+        self.path, self.records = path, {}
+        for line in path.read_text().splitlines() if path and path.exists() else ():
+            with contextlib.suppress(json.JSONDecodeError):  # The campaign was killed while it wrote this line.
+                item, record = json.loads(line)
+                self.records[item] = record
+
+    def add(self, item: int | str, record: Any) -> None:
+        self.records[item] = json.loads(json.dumps(record))
+        if self.path:
+            with self.path.open("a") as file:
+                file.write(f"\n{json.dumps([item, record])}")
