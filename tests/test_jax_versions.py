@@ -10,6 +10,7 @@ import pytest
 
 from meshcut import jax_compat
 from tests.support import newest_python, one_device
+from tests.support.examples import EXAMPLES, SIZED
 from tests.support.jax_versions import why_no_nnx
 
 ROOT = Path(__file__).parent.parent
@@ -49,6 +50,9 @@ def test_only_jax_compat_imports_private_modules_or_asks_for_the_release():
 
 
 def test_no_example_is_left_out():
+    sized = {path.stem for path in EXAMPLES.glob("*.py") if "\nMESHES" in path.read_text()}
+    uses_nnx = {name for name in sized if "nnx" in (EXAMPLES / f"{name}.py").read_text()}
+    assert sized - set(SIZED) == (uses_nnx if why_no_nnx() else set())
     if reason := why_no_nnx():
         pytest.skip(f"The examples that use it are left out, because {reason}")
 

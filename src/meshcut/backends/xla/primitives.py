@@ -131,8 +131,8 @@ def _from_words(words: jax.Array, dtype: np.dtype) -> jax.Array:
     if dtype == np.bool_:
         return flat != 0
     if jnp.issubdtype(dtype, jnp.complexfloating):
-        sub_axes = _from_words(flat, jnp.finfo(dtype).dtype).reshape(-1, 2)
-        return lax.complex(sub_axes[:, 0], sub_axes[:, 1])
+        parts = _from_words(flat, jnp.finfo(dtype).dtype).reshape(-1, 2)
+        return lax.complex(parts[:, 0], parts[:, 1])
     bits = jax.dtypes.itemsize_bits(dtype)
     if bits < 8:
         flat = flat.astype(f"uint{bits}")
