@@ -23,7 +23,8 @@ import numpy as np
 from jax import lax
 
 from meshcut.errors import BadInput
-from meshcut.rules.rounding import MATERIALIZE, Arithmetic, arithmetic_of, name_of, outcomes_of
+from meshcut.rules.ops.elementwise import MATERIALIZE
+from meshcut.rules.rounding import Arithmetic, arithmetic_of, name_of, outcomes_of
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Compute, Instruction, MakePartial, Program, Reshard
 

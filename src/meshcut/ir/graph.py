@@ -17,7 +17,7 @@ import enum
 import math
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cache
 from typing import Any, NamedTuple, Self
@@ -184,6 +184,8 @@ class Op:
     """The code nested inside a loop or a branch."""
     context: Settings = ()
     """The settings of JAX that the user changed around this operation alone. Its code is traced under them."""
+    origin: Hashable = None
+    """What this has in common with its copies, while a pass runs. See passes/decisions.py."""
 
     @property
     def phase(self) -> Phase:
@@ -198,8 +200,8 @@ class Op:
         """Returns a copy that reads the renamed operands and defines new values, which it adds to `renaming`."""
         operands, results = renamed(self.operands, renaming), _redefined(self.results, renaming)
         if type(self) is Op:  # Nearly all are, and `replace` would take twice as long.
-            params = dict(self.params)
-            return type(self)(self.name, operands, results, params, self.source, self.primitive, (), self.context)
+            unchanged = (self.source, self.primitive, (), self.context, self.origin)
+            return type(self)(self.name, operands, results, dict(self.params), *unchanged)
         regions = tuple(region.copy() for region in self.regions)
         return replace(self, operands=operands, results=results, regions=regions, params=dict(self.params))
 

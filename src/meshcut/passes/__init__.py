@@ -1,15 +1,16 @@
 """Passes rewrite a single-device graph into one that computes the same, before the planner chooses shardings.
 
-    traced graph --Simplify--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
+    traced graph --Simplify, DecideOnce--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
 
-`Simplify` and `AddReshardPoints` always run. A *rewrite* is a pass that trades one cost for another, such as memory
-for arithmetic. The compiler chooses among them (compiler/rewrite_search.py), and stores its choices with the plan.
+The named passes always run. A *rewrite* is a pass that trades one cost for another, such as memory for
+arithmetic. The compiler chooses among them (compiler/rewrite_search.py), and stores its choices with the plan.
 
 Not every module here defines a `Pass`. Some, such as broadcasts.py and casts.py, are functions that the passes call.
 CONTRIBUTING.md shows how to add a pass.
 """
 
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
+from meshcut.passes.decide_once import DecideOnce
 from meshcut.passes.keep_activations import KeepActivations
 from meshcut.passes.loop_over_pieces import LoopOverPieces
 from meshcut.passes.microbatches import Microbatch
@@ -34,6 +35,7 @@ Rewrite = (
 
 __all__ = [
     "AddReshardPoints",
+    "DecideOnce",
     "KeepActivations",
     "LoopOverPieces",
     "MergeRowSlices",

@@ -10,6 +10,7 @@ import msgspec
 from meshcut.errors import BadInput
 from meshcut.ir import Region
 from meshcut.ir.verify import verify_graph
+from meshcut.passes.decisions import mark_originals, verify_decisions
 
 logger = logging.getLogger(__name__)
 
@@ -52,8 +53,10 @@ def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:
 def run_pass(graph: Region, each: Pass) -> None:
     """Applies a pass in place, and checks the graph that it leaves."""
     started_s = time.perf_counter()
+    mark_originals(graph)
     each.apply(graph)
     verify_graph(graph, f"the pass {each.name}")
+    verify_decisions(graph, f"the pass {each.name}")
     logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
 
 

@@ -15,7 +15,9 @@ from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
 from meshcut.ir.fingerprint import constant_key, signature
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.decide_once import decide_once
 from meshcut.rules import rule_for
 from meshcut.target import Work
 
@@ -29,8 +31,10 @@ class KeepActivations(Pass, frozen=True):
     """Positions in the list that `find_recomputations` returns."""
 
     def apply(self, graph: Region) -> None:
+        mark_equal_operations(graph)
         for each in self._chosen_in(graph):
             _keep(each.original, each.repeat)
+        decide_once(graph)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:

@@ -17,6 +17,7 @@ import msgspec
 from meshcut.ir import Region, Value
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
 from meshcut.passes.pieces import Site, Sites, Split, write_loops
 from meshcut.passes.pieces.expansions import copy_expansions
@@ -55,6 +56,7 @@ class LoopOverPieces(Pass, frozen=True):
             split = Split(sites, each.trips, [(value, each.dim)], {site for site in sites.all if site.op in ops})
             write_loops(split)
             remove_dead_code(graph)
+            decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

@@ -7,6 +7,7 @@ is completed by an earlier loop before anything uses it (see pieces/split.py), s
 
 from meshcut.ir import Region
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.decide_once import decide_once
 from meshcut.passes.pieces import Sites, Split, write_loops
 from meshcut.passes.simplify import Simplify
 
@@ -22,6 +23,7 @@ class Microbatch(Pass, frozen=True):
 
     def apply(self, graph: Region) -> None:
         write_loops(self._split(graph))
+        decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

@@ -19,6 +19,8 @@ from meshcut.ir import Barrier, Region, Scan, Value
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.decide_once import decide_once, is_settled
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
 from meshcut.passes.recompute import recomputed, slice_for
 from meshcut.passes.simplify import Simplify
@@ -38,6 +40,7 @@ class RematerializeScans(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         for pair in self._chosen_in(graph):
             _rematerialize(pair)
+        decide_once(graph)
         Simplify().apply(graph)  # This drops the old stacks, and lets both scans share one narrow copy of the weights.
 
     def describe(self, graph: Region) -> str:
@@ -76,6 +79,7 @@ class ScanPair:
 
 def find_scan_pairs(graph: Region) -> Iterator[ScanPair]:
     """Yields the pairs of scans that have something to recompute, in every region and outermost first."""
+    decisions = Decisions(graph)
     for region in graph.walk_regions():
         scans = [op for op in region.ops if isinstance(op, Scan)]
         stacked_by = {stack: (scan, row) for scan in scans for row, stack in scan.outputs}
@@ -87,19 +91,38 @@ def find_scan_pairs(graph: Region) -> Iterator[ScanPair]:
                     saved.setdefault(forward, {})[row] = value
             # Gradients that flow on into an optimizer's loop are not activations.
             sources = [each for each in saved if backward.source.is_backward or not each.source.is_backward]
-            pairs = (_pair(forward, backward, saved[forward]) for forward in sources)
+            pairs = (_pair(forward, backward, saved[forward], decisions) for forward in sources)
             yield from (pair for pair in pairs if pair.dropped)
 
 
-def _pair(forward: Scan, backward: Scan, rows: Renaming) -> ScanPair:
+def _pair(forward: Scan, backward: Scan, rows: Renaming, decisions: Decisions) -> ScanPair:
     small_bytes = SMALL_FRACTION * _bytes([carry.param for carry in forward.carries])
     computed, activations = forward.body.producers(), {carry.param for carry in forward.carries}
     for op in forward.body.ops:
         activations.update(() if activations.isdisjoint(op.operands) else op.results)
     small = {value for value in activations if value.type.bytes <= small_bytes}
-    dropped = {row: value for row, value in rows.items() if value in computed and value not in small}
+    saved = _still_saved(forward, set(rows.values()), small, decisions)
+    dropped = {row: value for row, value in rows.items() if value in computed and value not in saved}
     kept = {value: row for row, value in rows.items() if row not in dropped and value.constant is None}
     return ScanPair(forward, backward, dropped, kept)
+
+
+def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: Decisions) -> set[Value]:
+    """Returns the small values and the outcomes that are not to be recomputed.
+
+    A small value is dropped if keeping it would oblige `decide_once` to keep a large one. That holds for a maximum that
+    a recomputed array is compared with, and for anything behind a decision that only the backward pass needs.
+    """
+    returned = [*(carry.update for carry in forward.carries), *(row for row, _ in forward.outputs if row not in rows)]
+    needed, behind_needed, behind_others = set(slice_for(forward.body.ops, returned)), set[Value](), set[Value]()
+    for op in forward.body.ops:
+        decides = any(each in decisions.examined for each in Region([], [op], []).walk())
+        if (decides and op not in needed) or not behind_others.isdisjoint(op.operands):
+            behind_others.update(op.results)
+        elif decides or not behind_needed.isdisjoint(op.operands):
+            behind_needed.update(op.results)
+    settled = {value for value in rows & behind_needed if value in decisions.producers and is_settled(value, decisions)}
+    return settled | (small - behind_others - decisions.in_cones)
 
 
 def _rematerialize(pair: ScanPair) -> None:

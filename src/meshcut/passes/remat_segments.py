@@ -14,6 +14,7 @@ from itertools import pairwise
 from meshcut.ir import Barrier, Op, Region, Value
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
 from meshcut.passes.recompute import recomputed, slice_for
 from meshcut.passes.simplify import Simplify
@@ -40,6 +41,7 @@ class RematerializeSegments(Pass, frozen=True):
                 first_use = min(position[user] for user in later)
                 due[first_use].append((region.ops[start:stop], dropped))
         _insert_recomputations(region, due)
+        decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from meshcut.ir import Op, Region, ReshardPoint, Value
 from meshcut.passes.base import Pass
+from meshcut.passes.materialize import materialize_decided_values
 
 NEARBY_OPS = 48
 """Uses that are at most this many operations apart belong to one cluster."""
@@ -24,6 +25,7 @@ class AddReshardPoints(Pass, frozen=True):
     """Adds reshard points to every region. It is always the last pass."""
 
     def apply(self, graph: Region) -> None:
+        materialize_decided_values(graph)
         _add_reshard_points(graph)
 
 

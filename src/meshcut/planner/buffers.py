@@ -10,6 +10,7 @@ from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
+from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.target import Target
 
 
@@ -29,7 +30,7 @@ class GraphDialect:
         return op if isinstance(op, Loop) else None
 
     def storage(self, op: Op) -> Storage:
-        if op in self._fusible:
+        if op in self._fusible and op.name != MATERIALIZE:
             return Storage.FUSIBLE
         return Storage.OPERAND if isinstance(op, Identity) else Storage.OWN
 

@@ -5,7 +5,7 @@ way, and each may be sharded differently. That is harmless until a *decision* re
 with a result that jumps, such as a comparison, a sort, or a conversion to an integer. Such a result is an *outcome*.
 
 Dtypes settle most of it, also for a user's own primitives: a float result is taken to be rounded, and any other result
-of float operands is an outcome. The tables below list the exceptions. passes/decisions/ builds on this.
+of float operands is an outcome. The tables below list the exceptions. passes/decisions.py builds on this.
 """
 
 import enum
@@ -17,9 +17,8 @@ import numpy as np
 from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import Op, Value
-
-MATERIALIZE = "materialize"
-"""The name of the operation that stores a complete array, so that all its users read the same bits."""
+from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE
+from meshcut.rules.registry import RULES
 
 
 class Arithmetic(enum.Enum):
@@ -71,6 +70,11 @@ def arithmetic_of(op: Op) -> Arithmetic:
         is_exact = not (is_float(op.operands[0]) and is_float(op.results[0]) and _drops_bits(op))
         return Arithmetic.EXACT if is_exact else Arithmetic.POLYNOMIAL
     return _ARITHMETIC.get(name, Arithmetic.ROUNDED)
+
+
+def is_elementwise(op: Op) -> bool:
+    """Returns whether each element of an operation's result depends only on the operands' elements in its place."""
+    return RULES.get(name_of(op)) in ELEMENTWISE_RULES
 
 
 def gives_whole_numbers(op: Op) -> bool:

@@ -75,4 +75,14 @@ def threefry2x32(key0: jax.Array, key1: jax.Array, firsts: jax.Array, seconds: j
     return call(key0.reshape(()), key1.reshape(()), firsts, seconds)
 
 
-KERNELS: dict[str, Callable[..., Any]] = {"ragged_dot_general": ragged_dot_general, "threefry2x32": threefry2x32}
+def materialize(block: jax.Array) -> jax.Array:
+    """Makes XLA store a block, by passing it through a call that does nothing. It would drop a barrier too early."""
+    result = jax.ShapeDtypeStruct(block.shape, block.dtype)
+    return jax.ffi.ffi_call("meshcut_store", result, input_output_aliases={0: 0})(block)
+
+
+KERNELS: dict[str, Callable[..., Any]] = {
+    "materialize": materialize,
+    "ragged_dot_general": ragged_dot_general,
+    "threefry2x32": threefry2x32,
+}

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -43,6 +43,7 @@ class ShardMapCollectives:
         """The flag `checksums` adds a checksum to every message between devices."""
         self._primitives: type[Primitives] = CheckedPrimitives if checksums else Primitives
         self._ordering = ordering_for(platform_name)
+        self._is_cpu = platform_name == "cpu"
         self.mesh = mesh
         self._sites = itertools.count(1)
 
@@ -52,8 +53,17 @@ class ShardMapCollectives:
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
 
-    def kernel(self, primitive: str) -> None:
-        """Returns None, because XLA's own kernels serve every primitive."""
+    def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
+        """XLA's own kernels serve every primitive. But on CPUs, it drops an optimization barrier before it fuses."""
+        return self._materialize if primitive == "materialize" and self._is_cpu else None
+
+    def _materialize(self, block: jax.Array) -> jax.Array:
+        """Makes XLA store a block, as the carry of a loop that makes no trips for a reason that XLA does not see."""
+        never = (self.rank().astype(jnp.uint8) | 1) == 0
+        _, stored = lax.while_loop(
+            lambda state: state[0], lambda state: (~state[0], jnp.zeros_like(block)), (never, block)
+        )
+        return stored
 
     def transfer(
         self,

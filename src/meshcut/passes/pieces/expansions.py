@@ -12,6 +12,7 @@ when it differentiates it, so the copy may have to be brought in through scans a
 from meshcut.ir import Barrier, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Const
 from meshcut.ir.graph import Renaming, renamed
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.recompute import slice_for
 from meshcut.rules import rule_for
 
@@ -23,9 +24,13 @@ def copy_expansions(graph: Region, region: Region, members: set[Op]) -> set[Op]:
     """
     parents = {inner: (outer, op) for outer in graph.walk_regions() for op in outer.ops for inner in op.regions}
 
+    decisions = Decisions(graph)
+    # A copy of one of these might round differently, and no loop around the original has the copy's trips.
+    unique = {decisions.producers[value] for value in decisions.in_cones if decisions.may_vary_itself(value)}
+
     def copies_in(inner: Region, skipped: set[Op]) -> _Copies:
         outer, op = parents.get(inner, (graph, None))
-        return _Copies(inner, _bring_in(op, copies_in(outer, set())) if isinstance(op, Scan) else {}, skipped)
+        return _Copies(inner, _bring_in(op, copies_in(outer, set())) if isinstance(op, Scan) else {}, skipped | unique)
 
     copies = copies_in(region, members)
     for op in members:

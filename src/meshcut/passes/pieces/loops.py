@@ -146,7 +146,7 @@ class Writer:
             elif isinstance(op, Identity):
                 self._add_identity(op)
             elif (piecewise := self.split.piecewise.get(site)) and piecewise.code:
-                results = inline(piecewise.code, [self.trip, *self._operands(site)], op.source, self.ops)
+                results = inline(piecewise.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin)
                 self.pieces.update(zip(op.results, results, strict=True))
             else:
                 self.ops.append(op.clone(dict(zip(op.operands, self._operands(site), strict=True))))

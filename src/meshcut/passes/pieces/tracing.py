@@ -1,6 +1,6 @@
 """Turns a few lines of JAX into operations, for a pass that must add arithmetic of its own to a graph."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import jax
@@ -22,12 +22,17 @@ def trace(function: Callable[..., Any], types: Sequence[ArrayType]) -> Region:
     return region
 
 
-def inline(code: Region, operands: Sequence[Value], source: Source, ops: list[Op]) -> list[Value]:
-    """Appends to `ops` a copy of `code` that reads `operands` and is attributed to `source`. Returns its results."""
+def inline(
+    code: Region, operands: Sequence[Value], source: Source, ops: list[Op], origin: Hashable = None
+) -> list[Value]:
+    """Appends to `ops` a copy of `code` that reads `operands` and is attributed to `source`. Returns its results.
+
+    If the code stands in for an operation, `origin` is that operation's.
+    """
     renaming = dict(zip(code.params, operands, strict=True))
-    for op in code.ops:
+    for position, op in enumerate(code.ops):
         ops.append(op.clone(renaming))
-        ops[-1].source = source
+        ops[-1].source, ops[-1].origin = source, None if origin is None else (origin, position)
     return renamed(code.results, renaming)
 
 

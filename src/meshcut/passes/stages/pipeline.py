@@ -8,7 +8,10 @@ from collections import defaultdict
 
 from meshcut.ir import Op, Region
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
+from meshcut.passes.decide_once import decide_once
+from meshcut.passes.decisions import mark_originals
 from meshcut.passes.keep_activations import keep_forward_values
 from meshcut.passes.microbatches import split_batch
 from meshcut.passes.pieces import Split
@@ -45,6 +48,7 @@ class PipelineStages(Pass, frozen=True):
         for region, each in shared.items():
             region.substitute(each.wholes)
         bypass_unchanged_stacks(graph)
+        decide_once(graph)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:
@@ -82,6 +86,9 @@ class PipelineStages(Pass, frozen=True):
         before that is complete. It would take a pipeline of its own.
         """
         batch, found = self.find(graph)
+        mark_equal_operations(graph)
         for region in dict.fromkeys(layers.region for layers in found):
             keep_forward_values(region, {value for value in batch.closing if batch.made[value] is None})
         remove_dead_code(graph)
+        decide_once(graph)
+        mark_originals(graph)

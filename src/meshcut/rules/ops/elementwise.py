@@ -28,6 +28,8 @@ _AFTER_JAX_0_10 = (
 )
 ROUND_TERMS = "round_terms"
 """The name of a narrowing cast that a pass has added after a sum, and that may be applied to each device's term."""
+MATERIALIZE = "materialize"
+"""The name of the operation that stores a complete array, so that all its users read the same bits."""
 _LARGEST_SCALE = 2
 """The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
 
@@ -107,6 +109,15 @@ def round_terms(op: Op) -> Rule:
     """
     keeps_range = jnp.finfo(op.results[0].dtype).maxexp == jnp.finfo(op.operands[0].dtype).maxexp
     return elementwise(op, [[0]] if keeps_range else [])
+
+
+@rule(MATERIALIZE)
+def materialize(op: Op) -> Rule:
+    """Splits an identity that lets no partial sum through. It is an optimization barrier, or the backend's kernel."""
+    return elementwise(op)
+
+
+ELEMENTWISE_RULES = (elementwise, additive, multiply, divide, select, convert, round_terms, materialize)
 
 
 @rule("bitcast_convert_type")

@@ -1,0 +1,216 @@
+"""Makes a graph obey the rules in decisions.py, by reading a value from its first copy in place of a later one.
+
+It serves every pass that repeats work. Here a forward scan saves its router's choice for a scan that recomputes it:
+
+    scan { e = argmax(h); ... }                        es = scan { e = argmax(h); ...; yield e }
+    scan { e_again = argmax(h_again); ... }     ->     scan(es) { e_again = es[trip]; ... }
+
+Outcomes are mostly indices, which are small, or masks, which are stored with eight elements to a byte.
+"""
+
+from functools import partial
+
+import jax
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Barrier, Cond, Op, Region, Scan, Source, Value, While
+from meshcut.ir.control_flow import Const, Input, Output
+from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.copies import mark_equal_operations
+from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.decisions import Conflict, Decisions, Nest, has_copies
+from meshcut.passes.pieces.tracing import call
+from meshcut.passes.simplify import Simplify
+from meshcut.rules.rounding import is_float, name_of, outcomes_of
+
+LEAST_PACKED_DIM = 64
+"""A shorter dimension is not packed, because too little of it would be left to split over devices."""
+
+
+class DecideOnce(Pass, frozen=True):
+    """Applies the rules to what the user's own code computes twice, above all inside `jax.checkpoint`.
+
+    The two copies may be sharded differently, so they are less likely to agree here than on one device. Quantised
+    activations stay recomputed, as the user asked: they are as large as what the checkpoint is meant to drop, and a
+    flip moves one of them to the neighbouring step.
+    """
+
+    def apply(self, graph: Region) -> None:
+        decisions = Decisions(graph).examined
+        if not any(op.source.is_backward or any(value.rank for value in decisions[op]) for op in decisions):
+            return  # This spares the numbering for a step that only compares the norm of its gradients with a limit.
+        mark_equal_operations(graph)
+        for op in filter(_quantises, decisions):
+            op.origin = object()
+        if decide_once(graph):
+            Simplify().apply(graph)
+
+
+def _quantises(op: Op) -> bool:
+    is_coarse = all(is_float(each) or (each.dtype.itemsize == 1 and each.dtype != np.bool_) for each in op.results)
+    return is_coarse and name_of(op) in ("ceil", "convert_element_type", "floor", "reduce_precision", "round", "sign")
+
+
+def decide_once(graph: Region) -> bool:
+    """Resolves every conflict between copies, and returns whether there was any. It removes dead code if so.
+
+    The caller vouches that copies in different loops are equal in the trips that handle the same row. If one copy has
+    more loops around it than the other, it must be the same in all trips of the outer ones.
+    """
+    if not has_copies(graph.walk()) or not Decisions(graph).examined:
+        return False
+    has_changed = False
+    while True:
+        remove_dead_code(graph)
+        decisions = Decisions(graph)
+        conflicts = {conflict.second: conflict for conflict in decisions.conflicts()}
+        if not conflicts:
+            return has_changed
+        router = _Router(decisions)
+        for conflict in conflicts.values():
+            if conflict.first not in conflicts:  # Otherwise it is about to move, and the next round finds it again.
+                router.resolve(conflict)
+        has_changed = True
+
+
+def is_settled(value: Value, decisions: Decisions) -> bool:
+    """Returns whether a value is stored as compactly as `decide_once` would store it, so that dropping it is futile."""
+    op = decisions.producers[value]
+    if op in decisions.examined:
+        is_needed = value in outcomes_of(op) and decisions.may_vary(decisions.examined[op])
+        return is_needed and _packed_dim(value) is None
+    return op.name == "reduce_or" and value.dtype == np.uint8
+
+
+class _Router:
+    """Carries values out of the loops and branches around one copy, and into those around another."""
+
+    def __init__(self, decisions: Decisions):
+        self.decisions = decisions
+        self._stored: dict[tuple[Value, int], Value] = {}
+        """What holds each first copy outside of this many of its loops."""
+        self._replaced_loops: set[Op] = set()
+
+    def resolve(self, conflict: Conflict) -> None:
+        first, second = (self.decisions.producers[value] for value in (conflict.first, conflict.second))
+        outer, inner = self.decisions.nests[first], self.decisions.nests[second]
+        common = self.decisions.graph
+        while outer and inner and outer[0][1] is inner[0][1]:
+            common, outer, inner = outer[0][1], outer[1:], inner[1:]
+        # The trips of a `while` cannot be stacked, so the second loop gives way to the results of the first.
+        if (depth := next((n for n, (op, _) in enumerate(outer) if isinstance(op, While)), None)) is not None:
+            other = depth + len(inner) - len(outer)
+            _require(other >= 0 and _are_alike(outer[depth], inner[other]), conflict)
+            (first, _), (second, _), outer, inner = outer[depth], inner[other], outer[:depth], inner[:other]
+            pairs = [] if second in self._replaced_loops else list(zip(first.results, second.results, strict=True))
+            self._replaced_loops.add(second)
+        else:
+            pairs = [(conflict.first, conflict.second)]
+        aligned = min(len(outer), len(inner))
+        _require(all(map(_are_alike, outer[::-1], inner[::-1])), conflict)
+        _require(all(isinstance(op, Scan) for op, _ in outer[: len(outer) - aligned]), conflict)
+        _require(not any(isinstance(op, While) for op, _ in inner), conflict)
+        for value, again in pairs:
+            _require(value.type == again.type, conflict)
+            self._route(value, again, (first, second), common, outer, inner)
+
+    def _route(self, value: Value, again: Value, ops: tuple[Op, Op], common: Region, outer: Nest, inner: Nest) -> None:
+        (first, second), home = ops, inner[-1][1] if inner else common
+        start, end = outer[0][0] if outer else first, inner[0][0] if inner else second
+        between = common.ops[common.ops.index(start) : common.ops.index(end)]
+        barrier = next((op for op in reversed(between) if isinstance(op, Barrier)), None)
+        if not (outer or inner or barrier):
+            common.substitute({again: value})
+            return
+        if (value, len(outer)) not in self._stored:
+            self._stored[value, len(outer)] = _carry_out(value, first, outer[-1][1] if outer else common, outer)
+        stored = self._stored[value, len(outer)]
+        if barrier:  # Otherwise XLA would merge the cheap work that follows with the forward pass.
+            barrier.operands.append(stored)
+            barrier.results.append(stored := Value(stored.type))
+        for _ in range(len(outer) - len(inner)):
+            stored = _insert(partial(lax.index_in_dim, index=0, keepdims=False), stored, common, end, second.source)
+        for depth, (op, region) in enumerate(inner):
+            stored = _carry_in(stored, op, region, is_stacked=depth >= len(inner) - len(outer))
+        if (dim := _packed_dim(value)) is not None:
+            stored = _insert(partial(_unpack, dim), stored, home, second, second.source)
+        home.substitute({again: stored})
+
+
+def _are_alike(one: tuple[Op, Region], other: tuple[Op, Region]) -> bool:
+    (first, region), (second, other_region) = one, other
+    if isinstance(first, Scan) and isinstance(second, Scan):
+        return first.length == second.length
+    is_same_part = first.regions.index(region) == second.regions.index(other_region)
+    has_same_results = isinstance(first, Cond) or len(first.results) == len(second.results)
+    return type(first) is type(second) and is_same_part and has_same_results
+
+
+def _require(holds: bool, conflict: Conflict) -> None:
+    if not holds:
+        raise PassDoesNotApply(
+            f'the "{name_of(conflict.decision)}" at {conflict.decision.source} would depend on two copies of one '
+            f"{conflict.first.type}, whose last bits may differ"
+        )
+
+
+def _carry_out(value: Value, producer: Op, region: Region, nest: Nest) -> Value:
+    """Returns a value outside of `nest` that holds this one, with a leading dimension for each scan."""
+    if (dim := _packed_dim(value)) is not None:
+        ops: list[Op] = []
+        value = call(partial(_pack, dim), [value], producer.source, ops)
+        after = region.ops.index(producer) + 1
+        region.ops[after:after] = ops
+    for op, region in reversed(nest):
+        if isinstance(op, Scan):
+            op.rewire(outputs=[*op.outputs, Output(value, Value(value.type.stacked(op.length)))])
+        else:
+            zeros = partial(lax.full, value.shape, 0, value.dtype)
+            for branch in op.regions:
+                branch.results.append(value if branch is region else call(zeros, [], op.source, branch.ops))
+            op.results.append(Value(value.type))
+        value = op.results[-1]
+    return value
+
+
+def _carry_in(value: Value, op: Op, region: Region, is_stacked: bool) -> Value:
+    """Hands a value to a scan or a conditional, and returns its name inside `region`."""
+    if not isinstance(op, Scan):
+        op.operands.append(value)
+        for branch in op.regions:
+            branch.params.append(Value(value.type))
+        return region.params[-1]
+    param = Value(value.type._replace(shape=value.shape[1:]) if is_stacked else value.type)
+    if is_stacked:
+        op.rewire(inputs=[*op.inputs, Input(value, param)])
+    else:
+        op.rewire(consts=[*op.consts, Const(value, param)])
+    return param
+
+
+def _insert(function: partial[jax.Array], operand: Value, region: Region, before: Op, source: Source) -> Value:
+    ops: list[Op] = []
+    result, position = call(function, [operand], source, ops), region.ops.index(before)
+    region.ops[position:position] = ops
+    return result
+
+
+def _packed_dim(value: Value) -> int | None:
+    """Returns the dimension along which a mask is packed into bytes, if it has a suitable one."""
+    dims = [dim for dim, size in enumerate(value.shape) if size >= LEAST_PACKED_DIM and size % 8 == 0]
+    return dims[-1] if dims and value.dtype == np.bool_ else None
+
+
+def _pack(dim: int, mask: jax.Array) -> jax.Array:
+    octets = lax.reshape(mask, (*mask.shape[:dim], mask.shape[dim] // 8, 8, *mask.shape[dim + 1 :]))
+    places = lax.broadcasted_iota(np.uint8, octets.shape, dim + 1)
+    return lax.reduce_or(lax.shift_left(lax.convert_element_type(octets, np.uint8), places), [dim + 1])
+
+
+def _unpack(dim: int, packed: jax.Array) -> jax.Array:
+    before, after = packed.shape[:dim], packed.shape[dim + 1 :]
+    shape = (*before, packed.shape[dim], 8, *after)
+    repeated = lax.broadcast_in_dim(packed, shape, [each for each in range(len(shape)) if each != dim + 1])
+    bits = lax.shift_right_logical(repeated, lax.broadcasted_iota(np.uint8, shape, dim + 1)) & np.uint8(1)
+    return lax.reshape(bits != np.uint8(0), (*before, 8 * packed.shape[dim], *after))

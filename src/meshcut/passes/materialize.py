@@ -1,0 +1,71 @@
+"""Stores the values that XLA or the partitioner could otherwise compute twice on the way to one decision.
+
+A graph may have a single copy of `h` in `h == max(h)`, and the executable still have two. XLA may repeat a cheap
+operation inside each of its users, and round it differently in each. And if `h` is a partial sum, each user may add up
+its terms in another order. A "materialize" operation completes the sum and stores it, which rules out both.
+"""
+
+from collections.abc import Iterator
+
+from jax import lax
+
+from meshcut.ir import Barrier, Identity, Op, Region, Value
+from meshcut.passes.decisions import Decisions
+from meshcut.rules.ops.elementwise import MATERIALIZE
+from meshcut.rules.rounding import is_elementwise, outcomes_of
+
+Users = dict[Value, list[Op | None]]
+_RESHAPING = ("broadcast_in_dim", "reshape", "squeeze", "transpose")
+
+
+def materialize_decided_values(graph: Region) -> None:
+    """Adds the operations. Only `AddReshardPoints` calls this, so that no other pass has to see through them."""
+    decisions = Decisions(graph)
+    if not decisions.examined:
+        return
+    users = {value: each for region in graph.walk_regions() for value, each in region.users().items()}
+    chosen = {value for decision in decisions.examined for value in _needed_by(decision, decisions, users)}
+    for region in graph.walk_regions():
+        ops: list[Op] = []
+        stored = {value: Value(value.type, value.name) for value in region.users() if value in chosen}
+        region.substitute(stored)
+        for op in (None, *region.ops) if stored else ():
+            ops += [op] if op else []
+            for value in filter(stored.__contains__, op.results if op else region.params):
+                source = (op or users[value][0] or region.ops[0]).source
+                ops.append(Op(MATERIALIZE, [value], [stored[value]], {}, source, lax.optimization_barrier_p))
+        region.ops = ops or region.ops
+
+
+def _needed_by(decision: Op, decisions: Decisions, users: Users) -> Iterator[Value]:
+    """Yields the values to store for the sake of one decision."""
+    examined = decisions.examined[decision]
+    forks = [value for value, on_the_way in decisions.cone(decision).items() if len(on_the_way) > 1]
+    # Other code reads these from memory, and may repeat the decision.
+    saved = [
+        value
+        for value in decisions.sources_of(examined)
+        if value in decisions.producers and any(isinstance(user, Barrier) for user in users[value])
+    ]
+    yield from (value for value in (*forks, *saved) if _is_storable(value) and decisions.is_computed(value))
+    # XLA does not repeat a reduction or a matmul, and what is stored already cannot vary.
+    varying = filter(decisions.may_vary_itself, decisions.sources_of(examined, known=forks))
+    if is_elementwise(decision) and any(is_elementwise(decisions.producers[value]) for value in varying):
+        outcomes = (value for value in outcomes_of(decision) if value.rank and _is_storable(value))
+        yield from (value for value in outcomes if _fans_out(value, users))
+
+
+def _is_storable(value: Value) -> bool:
+    return value.type.size > 0 and not value.type.is_packed
+
+
+def _fans_out(value: Value, users: Users) -> bool:
+    """Returns whether a value has several users, directly or after operations that XLA would repeat along with it."""
+    while len(readers := set(users.get(value, ()))) == 1:
+        (user,) = readers
+        if user is None or user.regions or isinstance(user, Barrier):
+            return False
+        if not isinstance(user, Identity) and not is_elementwise(user) and user.name not in _RESHAPING:
+            return False
+        value = user.results[0]
+    return len(readers) > 1

@@ -1,0 +1,208 @@
+"""Checks that no rewrite lets a last bit change an answer, in the mode that gives each copy of a float other bits."""
+
+from functools import partial
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+
+from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.ir.verify import InvalidGraph
+from meshcut.passes import (
+    KeepActivations,
+    LoopOverPieces,
+    Microbatch,
+    PipelineStages,
+    RematerializeScans,
+    RematerializeSegments,
+    run_passes,
+)
+from meshcut.passes.keep_activations import find_recomputations
+from meshcut.passes.loop_over_pieces import Temporary
+from meshcut.passes.remat_scans import find_scan_pairs
+from meshcut.passes.segment_cuts import choose_segments
+from tests.passes.support import as_written, assert_unchanged, draw
+
+LAYERS, EXAMPLES, TOKENS, WIDTH = 4, 4, 64, 8
+WEIGHTS, BATCH = draw(LAYERS, WIDTH, WIDTH), draw(EXAMPLES, TOKENS, WIDTH)
+EXAMPLES_ARE_LAST = ((1, 0),)
+
+
+@pytest.fixture(autouse=True)
+def disturbed(monkeypatch):
+    monkeypatch.setenv("MESHCUT_DISTURB", "1")
+
+
+def scanned(layer, x, weights):
+    return lax.scan(lambda x, w: (layer(x, w), None), x, weights)[0]
+
+
+def unrolled(layer, x, weights):
+    for position in range(LAYERS):
+        x = layer(x, weights[position])
+    return x
+
+
+def checkpointed(layer, x, weights):
+    return scanned(jax.checkpoint(layer), x, weights)
+
+
+def recomputing_scans(variant):
+    return variant.then(RematerializeScans(tuple(range(len(list(find_scan_pairs(variant.graph)))))))
+
+
+def recomputing_segments(variant):
+    return variant.then(RematerializeSegments(0, choose_segments(variant.graph).segments))
+
+
+def keeping_the_last(variant):
+    return variant.then(KeepActivations((len(find_recomputations(variant.graph)) - 1,)))
+
+
+def in_microbatches(variant):
+    return variant.then(Microbatch(2, EXAMPLES_ARE_LAST))
+
+
+def in_stages(variant):
+    return variant.then(PipelineStages(2, 1, 2, EXAMPLES_ARE_LAST))
+
+
+REWRITES = {
+    "as written": (scanned, []),
+    "checkpoint": (checkpointed, []),
+    "scans": (scanned, [recomputing_scans]),
+    "segments": (unrolled, [recomputing_segments]),
+    "kept": (checkpointed, [keeping_the_last]),
+    "microbatches": (scanned, [in_microbatches]),
+    "scans in microbatches": (scanned, [recomputing_scans, in_microbatches]),
+    "scans in stages": (scanned, [recomputing_scans, in_stages]),
+}
+
+
+def rewritten(function, rewrites):
+    variant = as_written(function, WEIGHTS, BATCH)
+    for rewrite in rewrites:
+        variant = rewrite(variant)
+    return variant
+
+
+def top_three(h):
+    flat = h.reshape(EXAMPLES, -1)
+    return jnp.where(h >= lax.top_k(flat, 3)[0][:, -1, None, None], h, 0)
+
+
+TIES = {
+    "maximum": lambda h: h / abs(h).max((1, 2), keepdims=True),
+    "threshold": top_three,
+    "relu and cummax": lambda h: jnp.maximum(h, 0) + lax.cummax(h[:, :4], 1).sum(1, keepdims=True),
+}
+
+
+def tied_gradient(tie, stack):
+    """The loss is that of the worst example, so microbatches need several passes."""
+
+    def layer(x, w):
+        return x + tie(jnp.tanh(x @ w) * 1.3 + x) @ w
+
+    return jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean((1, 2)).max())
+
+
+@pytest.mark.parametrize(
+    ("tie", "rewrite"),
+    [("maximum", each) for each in REWRITES] + [("threshold", "scans"), ("relu and cummax", "scans in microbatches")],
+)
+def test_a_value_is_compared_with_its_own_maximum(tie, rewrite):
+    stack, rewrites = REWRITES[rewrite]
+    function = tied_gradient(TIES[tie], stack)
+    assert_unchanged(rewritten(function, rewrites), function, (WEIGHTS, BATCH))
+
+
+def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):
+    monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
+    function = tied_gradient(TIES["maximum"], scanned)
+    with pytest.raises(AssertionError):
+        assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))
+
+
+def test_a_pass_that_repeats_a_decision_is_caught(monkeypatch):
+    monkeypatch.setattr("meshcut.passes.microbatches.decide_once", lambda graph: None)
+    with pytest.raises(InvalidGraph, match='After the pass Microbatch, rounding could flip the "eq"'):
+        rewritten(tied_gradient(TIES["maximum"], scanned), [in_microbatches])
+
+
+@pytest.mark.parametrize("dim", [0, 1])
+def test_pieces_are_compared_with_the_maximum_of_the_same_pieces(dim):
+    function = jax.value_and_grad(lambda w, x: (jnp.tanh(x @ x.T @ w) * 1.7).max(0).sum())
+    arguments = draw(32, 48), draw(32, 4)
+    variant = as_written(function, *arguments)
+    position = next(n for n, op in enumerate(variant.graph.ops) if op.name == "tanh")
+    assert_unchanged(variant.then(LoopOverPieces((Temporary(0, position, dim, 4),))), function, arguments)
+
+
+def until_past(limit, h):
+    return lax.while_loop(lambda state: state[0] < limit, lambda state: (state[0] + 1, state[1] + 1), (h, 0))[1]
+
+
+CLOSE_CALLS = {
+    "mask": lambda a, b: a > b,
+    "router": lambda a, b: jnp.argmax(jnp.stack([a, b]), 0),
+    "top_k": lambda a, b: lax.top_k(jnp.stack([a, b], -1), 1)[1][..., 0],
+    "sorted payload": lambda a, b: lax.sort((jnp.stack([a, b]), jnp.stack([a, a + 1])), 0, num_keys=1)[1][0],
+    "sign": lambda a, b: jnp.sign(a - b),
+    "floor": lambda a, b: jnp.floor(a - b),
+    "integer": lambda a, b: (a / b).astype(int),
+    "float8": lambda a, b: (a / b * 1.0625).astype(jnp.float8_e4m3fn),
+    "branch": lambda a, b: sum(lax.cond(a[0, n, 0] > b[0, n, 0], jnp.sin, jnp.cos, a) for n in range(4)),
+    "in a branch": lambda a, b: lax.cond(a.sum() < 1e9, lambda: jnp.exp(a) > jnp.exp(b), lambda: a < b),
+    "while": lambda a, b: sum(until_past(a[0, n, 0], b[0, n, 0]) for n in range(4)) + a,
+}
+
+
+def chosen_by_last_bits(decide, stack, probes, x):
+    """The loss is linear in `probes`, with coefficients that the last bits of two equal numbers decide."""
+
+    def layer(carry, probe):
+        x, total = carry
+        a = jnp.tanh(x @ WEIGHTS[0]) / 3 + 0.7
+        outcome = lax.stop_gradient(decide(*lax.stop_gradient((a, jnp.exp(jnp.log(a))))).astype(jnp.float32))
+        return x + a / 5, total + (outcome @ WEIGHTS[1]) @ probe
+
+    total = stack(layer, (x, jnp.zeros_like(x)), probes)[1]
+    return jnp.sum(total * BATCH)
+
+
+@pytest.mark.parametrize(
+    ("decide", "rewrite"),
+    [(each, "scans") for each in CLOSE_CALLS]
+    + [("router", each) for each in ("checkpoint", "segments", "kept", "scans in microbatches", "scans in stages")]
+    + [("mask", "segments"), ("in a branch", "checkpoint"), ("while", "checkpoint"), ("floor", "kept")],
+)
+def test_the_backward_pass_follows_the_decisions_of_the_forward_pass(decide, rewrite):
+    stack, rewrites = REWRITES[rewrite]
+    function = jax.value_and_grad(partial(chosen_by_last_bits, CLOSE_CALLS[decide], stack))
+    loss, gradient = VirtualMesh(rewritten(function, rewrites).candidate(None).lower().program)(WEIGHTS, BATCH)
+    np.testing.assert_allclose(np.sum(gradient * WEIGHTS), loss, atol=2e-5 * np.abs(gradient * WEIGHTS).sum())
+
+
+def stacked_types(layer):
+    function = jax.grad(lambda weights, x: scanned(layer, x, weights).sum())
+    graph = as_written(function, WEIGHTS, BATCH).graph
+    forward = next(op for op in run_passes(graph, [RematerializeScans((0,))]).ops if op.name == "scan")
+    return sorted(str(row.type) for row, _ in forward.outputs if row.type.size > EXAMPLES)
+
+
+def dropout(h):
+    return jnp.where(jax.random.bernoulli(jax.random.key((h[0, 0, 0] > 9).astype(int)), 0.9, h.shape), h, 0)
+
+
+@pytest.mark.parametrize(
+    "activation", [jax.nn.relu, partial(jnp.maximum, 0), TIES["maximum"], jax.nn.softplus, dropout]
+)
+def test_only_the_carry_is_saved_for_decisions_that_cannot_disagree(activation):
+    assert stacked_types(lambda x, w: x + activation(jnp.tanh(x @ w))) == ["f32[4, 64, 8]"]
+
+
+def test_a_mask_that_both_passes_need_is_saved_as_bits():
+    assert stacked_types(lambda x, w: x + jax.nn.leaky_relu(x @ w)) == ["f32[4, 64, 8]", "u8[4, 8, 8]"]
