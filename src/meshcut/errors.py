@@ -4,6 +4,9 @@ A message names the user's line, gives the numbers and ends with what to do. The
 so these errors are for what the user can fix. A bug in Meshcut raises an ordinary exception.
 """
 
+import contextlib
+from collections.abc import Iterator
+
 
 class MeshcutError(Exception):
     """The base of Meshcut's errors. Raised as it is, it means that a run failed or that saved data is damaged."""
@@ -21,6 +24,18 @@ class DoesNotFit(MeshcutError):
     """No plan was found that stays under the memory cap. No worker was started."""
 
     exit_code = 3
+
+
+@contextlib.contextmanager
+def no_refusals() -> Iterator[None]:
+    """Marks the part of a command that follows its first write. A refusal raised in it becomes a plain failure.
+
+    So the exit codes 2 and 3 always mean that nothing was changed.
+    """
+    try:
+        yield
+    except (BadInput, DoesNotFit) as refusal:
+        raise MeshcutError(str(refusal)) from None
 
 
 class IgnoredAnnotation(UserWarning):

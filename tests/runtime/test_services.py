@@ -8,10 +8,10 @@ import subprocess
 
 import pytest
 
-from meshcut import rpc
+from meshcut import checkpoint, rpc
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
-from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram, PackedProgram
+from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram, Hello, PackedProgram, Welcome
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Supervised
@@ -19,6 +19,7 @@ from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService
+from tests.checkpoint.support import small_schema, start_run
 
 
 async def next_of(channel: rpc.Channel, kind: type):
@@ -34,7 +35,15 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
     async def scenario() -> None:
         secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
         setup = CoordinatorSetup(
-            CoordinatorConfig("program", (0,), 10), b"", secret, "here", str(tmp_path), 2, None, ()
+            CoordinatorConfig("program", (0,), 10),
+            b"",
+            secret,
+            "here",
+            str(tmp_path),
+            2,
+            None,
+            (),
+            Welcome(start_run(tmp_path, small_schema()).identity),
         )
         service = CoordinatorService(setup, listener)
         running = asyncio.create_task(service.run(stop))
@@ -63,7 +72,9 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
         async def lead(index: int, channel: rpc.Channel) -> None:
             """Neither ever sends the program. The second takes over once the first has been asked for it."""
             async for message in channel:
-                if isinstance(message, FetchProgram):
+                if isinstance(message, Hello):
+                    channel.send(Welcome(checkpoint.Identity("ab", 0, "", "name"), numerics={}))
+                elif isinstance(message, FetchProgram):
                     asked[index].set()
                 elif index == asked[0].is_set():
                     lease = {"lease_until": message.sent_at + 5, "sent_at": 0.0}
@@ -72,7 +83,7 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
                     )
 
         servers = [
-            await rpc.listen(rpc.Address(), secret, Status | FetchProgram, functools.partial(lead, index))
+            await rpc.listen(rpc.Address(), secret, Hello | Status | FetchProgram, functools.partial(lead, index))
             for index in (0, 1)
         ]
         service = AgentService(

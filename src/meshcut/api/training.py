@@ -11,6 +11,7 @@ from meshcut.frontend import Job
 from meshcut.report.monitor import Monitor
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
+from meshcut.runtime.input.job_code import recording_imports
 from meshcut.runtime.telemetry.events import Observer
 
 
@@ -47,7 +48,8 @@ def train(
             `commit_every`.
     """
     for_plan = cast(PlanOptions, {name: options.pop(name) for name in PlanOptions.__annotations__ if name in options})
-    sizes = resolve_mesh(job, mesh, devices, settings, compiler_options(for_plan))
+    with recording_imports():  # With `devices`, this builds the job.
+        sizes = resolve_mesh(job, mesh, devices, settings, compiler_options(for_plan))
     with Monitor(RunMetrics(steps), observers is None, tensorboard, metrics_port) as monitor:
         training = runtime.Training(
             job if is_file(job) else Job.like(job, sizes),

@@ -1,6 +1,8 @@
 """Finds the backend for a value of `--engine`. This is the only module that knows both backends."""
 
 import importlib.util
+from collections.abc import Iterable, Mapping
+from importlib import metadata
 
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Backend, Platform
@@ -44,6 +46,23 @@ def check_devices(bundle: Bundle, workers: int) -> None:
         from meshcut.backends.accelerator.drivers import driver_for
 
         driver_for(bundle).check(workers)
+
+
+def numerics_differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> list[str]:
+    """Returns the reasons why this machine would compute other bits than a run, as far as they show without JAX."""
+    if "isa" in numerics and _has_cpu_backend():
+        from meshcut.backends.cpu import determinism
+
+        return determinism.differences(numerics, extensions)
+    here = metadata.version("jaxlib")
+    return (
+        [] if numerics.get("jaxlib", here) == here else [f"jaxlib is {here} here, and the run has {numerics['jaxlib']}"]
+    )
+
+
+def can_compile_for(numerics: Mapping[str, str]) -> bool:
+    """Returns whether this machine's compiler can be held to these numerics, in place of those that it would choose."""
+    return "isa" in numerics and _has_cpu_backend() and not numerics_differences(numerics)
 
 
 def worker_environment() -> dict[str, str]:

@@ -6,6 +6,7 @@ against the commit's checksums. docs/storage.md describes the files and the fail
 
     log/          the commit log, which also fences a coordinator that has been replaced
     shards/       which rank saves which elements, the file format, and reading
+    ownership     whether a directory is the run's own, which is checked before every write to it
     replication/  copies of shards on other machines, where there is no shared file system
     etcd/         the commit log in etcd, for the same case (an optional extra)
     formats/      safetensors and Orbax, for exports and for initial weights
@@ -19,11 +20,22 @@ from meshcut.checkpoint.etcd_settings import (
     remember_etcd,
     remembered_etcd,
 )
-from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable
+from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable, WrongDirectory
 from meshcut.checkpoint.formats.weights import check_weights, open_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Commit, Invocation, Machine, Nan, Placement, Retained, Run, Save
+from meshcut.checkpoint.records import (
+    Checkpoint,
+    Commit,
+    Identity,
+    Invocation,
+    Machine,
+    Nan,
+    Placement,
+    Retained,
+    Run,
+    Save,
+)
 from meshcut.checkpoint.replication.copies import CopyService
 from meshcut.checkpoint.run_dir import open_log, read_saved
 from meshcut.checkpoint.shards import digest
@@ -42,6 +54,7 @@ __all__ = [
     "Disk",
     "Etcd",
     "Fenced",
+    "Identity",
     "Invocation",
     "LogUnavailable",
     "Machine",
@@ -57,6 +70,7 @@ __all__ = [
     "Shards",
     "UncachedDisk",
     "Unreachable",
+    "WrongDirectory",
     "check_weights",
     "default_etcd_name",
     "digest",

@@ -15,6 +15,10 @@ class SaveFailed(MeshcutError):
     """A shard could not be written or copied, so its step must not be committed. Earlier commits are unharmed."""
 
 
+class WrongDirectory(MeshcutError):
+    """A directory is not the one that the run is using: it is another run's, a copy, or an empty mount point."""
+
+
 class Fenced(MeshcutError):
     """Another coordinator has begun a later generation, so this one may not write to the log again."""
 

@@ -32,6 +32,19 @@ NanCounts = tuple[tuple[str, int], ...]
 """The names of leaves, each with a number of NaNs."""
 
 
+class Identity(msgspec.Struct, frozen=True):
+    """What tells a run's directory from other runs' and from copies of itself (see ownership.py)."""
+
+    run: str
+    """The random identifier that the run was given when it was first recorded."""
+    entry: int
+    """The index of a recent entry of the commit log."""
+    writer: str
+    """The random identifier of that entry's writer."""
+    etcd_name: str | None = None
+    """The name of the log in etcd, or None if the log is in the directory."""
+
+
 class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "epoch"}):
     """The log's record that every shard of a save is on disk, with the checksums that identify those shards."""
 
@@ -109,6 +122,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The placement now, which differs if machines have been replaced."""
     spares: tuple[Machine, ...] = ()
     """The machines that have no ranks. One that has come back from a failure may have the only copy."""
+    run: str = ""
+    """The run's identifier. A run that only earlier versions of Meshcut have written has none."""
 
 
 class Retained(msgspec.Struct, frozen=True):
@@ -124,6 +139,8 @@ class Retained(msgspec.Struct, frozen=True):
     """The number of entries in the log. Collectors note it on disk, so that a truncated log is noticed."""
     protected: tuple[Save, ...] = ()
     """Commits that are kept however old they are, because each was the last before a NaN."""
+    identity: Identity | None = None
+    """The log that this summary is of, as of its last entry."""
 
     def is_garbage(self, save: Save) -> bool:
         """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""
@@ -159,17 +176,21 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     schema: Schema
     invocation: Invocation | None = None
     """Runs from the first version of Meshcut have none."""
+    plan_flags: dict[str, int | bool] | None = None
+    """The flags that forced or forbade rewrites when the plan was made, or None if they were not recorded."""
+    versions: dict[str, str] = {}
+    """The versions of the packages that traced the program. They only explain a program that has changed."""
 
     def differences(self, new: "Run") -> dict[str, str]:
         """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""
+        links = _changes(msgspec.to_builtins(self.target), msgspec.to_builtins(new.target))
         found = {
             "program": _change(self.program_hash, new.program_hash),
             "seed": _change(self.seed, new.seed),
             "numerics": _changes(self.numerics, new.numerics),
             "engine": _change(self.engine, new.engine),
             "mesh": _change(self.schema.mesh, new.schema.mesh),
-            "plan": _change(self.plan_hash, new.plan_hash),
-            "links": _changes(msgspec.to_builtins(self.target), msgspec.to_builtins(new.target)),
+            "plan": _change(self.plan_hash, new.plan_hash) or links,
             "state": _changes(self.schema.types, new.schema.types),
         }
         return {what: change for what, change in found.items() if change}

@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from meshcut.checkpoint import ownership
 from meshcut.checkpoint.disk import Disk
 from meshcut.checkpoint.etcd_settings import Etcd, remembered_etcd
 from meshcut.checkpoint.failures import Damaged, LogUnavailable, Unreachable
@@ -27,7 +28,7 @@ def open_log(
     """Opens a run's commit log, without changing anything on disk.
 
     The log is in etcd if the caller gives `etcd` or the directory remembers one, and otherwise in `DIR/log`. It raises
-    Damaged if the shards on this disk show that the log was once longer.
+    Damaged if the shards on this disk show that the log was once longer, or that it is another run's.
     """
     run_dir, disk = Path(run_dir), disk or Disk()
     etcd = etcd or remembered_etcd(run_dir)
@@ -36,15 +37,29 @@ def open_log(
         if etcd and disk.names(run_dir / "log"):
             raise BadInput(f"The log of {run_dir} is in that directory, not in etcd. Leave out --etcd.")
         saves, known_length = shards.saves(), shards.log_length()  # The log, read next, is at least as new.
+        labels = ownership.labels(disk, run_dir)
     except OSError as error:
         raise LogUnavailable(f"Cannot read {run_dir}: {error.strerror}. Check the disk and the permissions.") from None
-    log = CommitLog(_etcd_log(etcd) if etcd else FileLog(run_dir / "log", disk), skip_damaged=skip_damaged)
+    if etcd:
+        log = CommitLog(_etcd_log(etcd), skip_damaged=skip_damaged, etcd_name=etcd.name)
+        if log.run_id and labels - {log.run_id}:
+            raise BadInput(
+                f"{run_dir} belongs to another run than the one that etcd knows as {etcd.name}. "
+                "Give this run its own directory, or the other's --etcd-name."
+            )
+    else:
+        log = CommitLog(FileLog(run_dir / "log", disk), skip_damaged=skip_damaged, run_id=min(labels, default=""))
     if saves and saves[-1].generation > log.generation:
         raise Damaged(
             f"{run_dir} has shards from generation {saves[-1].generation}, but the commit log ends at generation "
             f"{log.generation}: it has lost entries, or is another run's. Restore the log, or use a new run directory."
         )
     log.refresh(known_length)
+    if labels and (not log.generation or labels != {log.run_id}) and not skip_damaged:
+        raise Damaged(
+            f"The shards in {run_dir} are those of run {min(labels)}, whose commit log is not there. "
+            "Restore the log, or use a new run directory."
+        )
     return log
 
 
@@ -87,7 +102,7 @@ def read_saved(
         elif placement and not all(shards.path(commit.save, rank).exists() for rank in commit.shards):
             raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
         if servers:
-            checkpoint = Checkpoint(commit, checkpoint.schema, current=placement)
+            checkpoint = Checkpoint(commit, checkpoint.schema, current=placement, run=checkpoint.run)
         sources = functools.partial(shards.sources, checkpoint, peers)
         try:
             yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import signal
 import socket
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -28,6 +30,9 @@ def export(
     etcd_tls: EtcdTls = None,
 ) -> None:
     """Write a committed step as whole arrays, by leaf name."""
+    for number in (signal.SIGTERM, signal.SIGHUP):  # An exception lets the export delete what it has written.
+        if signal.getsignal(number) is signal.SIG_DFL:
+            signal.signal(number, lambda received, _: sys.exit(128 + received))
     exported_step = exporting.export(
         run_dir,
         out,

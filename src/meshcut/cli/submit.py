@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,7 +13,7 @@ from meshcut import rpc
 from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
-from meshcut.errors import BadInput, DoesNotFit
+from meshcut.errors import BadInput, DoesNotFit, no_refusals
 from meshcut.hardware import find_target
 from meshcut.runtime.launch import slurm
 from meshcut.sharding import Mesh
@@ -81,7 +82,16 @@ def submit(
     if dry_run:
         print(slurm.batch_script(request), end="")
         return
-    job = slurm.submit(_write_files(request))
+    if not shutil.which("sbatch"):
+        raise BadInput("There is no sbatch here. Submit from a login node, or use `meshcut train`.")
+    if request.secret_file.exists():
+        rpc.Secret.read(request.secret_file)
+    try:
+        os.makedirs(run_dir, exist_ok=True)
+    except OSError as error:
+        raise BadInput(f"Cannot create {run_dir}: {error.strerror}. Choose another --run-dir.") from None
+    with no_refusals():
+        job = slurm.submit(_write_files(request))
     text = f"Submitted Slurm job {job}. Follow it with: meshcut status {run_dir}"
     print(json.dumps(plan | {"job": job}) if as_json else text)
 
@@ -101,7 +111,6 @@ def _write_files(request: slurm.Request) -> Path:
     """Writes the secret and the batch script, and returns the script's path."""
     script = request.run_dir / "job.sbatch"
     try:
-        os.makedirs(request.run_dir, exist_ok=True)
         rpc.Secret.read_or_create(request.secret_file)
         script.write_text(slurm.batch_script(request))
     except OSError as error:

@@ -28,17 +28,18 @@ class JobSpec:
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way."""
     path = Path(spec.path).resolve()
-    if spec.source is None and not path.is_file():
-        raise BadInput(f"There is no job file at {spec.path}. Give the path of a Python file that defines build(mesh).")
-    build = _build_function(path, _read(path) if spec.source is None else spec.source)
+    build = _build_function(path, read_job_file(spec.path) if spec.source is None else spec.source)
     _check_settings(build, spec)
     with user_code(f"running build() of {path.name}"):
         return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
 
 
-def _read(path: Path) -> bytes:
+def read_job_file(path: str) -> bytes:
+    """Returns the text of a job file, or raises BadInput."""
+    if not Path(path).is_file():
+        raise BadInput(f"There is no job file at {path}. Give the path of a Python file that defines build(mesh).")
     try:
-        return path.read_bytes()
+        return Path(path).read_bytes()
     except OSError as error:
         raise BadInput(f"Cannot read the job file {path}: {error.strerror}. Check its permissions.") from None
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import Etcd
+from meshcut.checkpoint import Etcd, Identity
 from meshcut.rpc import LOOPBACK, Address, Secret
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -47,6 +47,20 @@ class Program(Message, frozen=True):
     def evaluates_after(self, step: int) -> bool:
         """Returns whether the job's `evaluate` runs after this step."""
         return self.eval_every is not None and (step % self.eval_every == 0 or step == self.last_step)
+
+
+class Hello(Message, frozen=True):
+    """Asks a coordinator which run it serves. The answer is `Welcome`."""
+
+
+class Welcome(Message, frozen=True):
+    """What a machine must match before it may work for a coordinator (see services/admission.py)."""
+
+    identity: Identity
+    engine: str = "native"
+    numerics: dict[str, str] = msgspec.field(default_factory=dict)
+    extensions: tuple[str, ...] = ()
+    """The processor extensions that the program needs."""
 
 
 class FetchProgram(Message, frozen=True):
@@ -119,6 +133,10 @@ class AgentSetup(msgspec.Struct, frozen=True):
     patience_s: float | None = None
     """The agent gives up when no coordinator has answered for this long."""
     likely_job: JobSource | None = None
+    admitted_path: str | None = None
+    """An in-memory file that is empty until the command has passed its checks. It outlives an agent that dies."""
+    awaits_command: bool = False
+    """Whether the command makes those checks itself, as `meshcut train` does. The agent then waits for the file."""
 
 
 class CoordinatorSetup(msgspec.Struct, frozen=True):
@@ -134,4 +152,5 @@ class CoordinatorSetup(msgspec.Struct, frozen=True):
     etcd: Etcd | None
     others: tuple[Address, ...]
     """The addresses of the other coordinators."""
+    welcome: Welcome
     timeline_path: str | None = None

@@ -1,6 +1,11 @@
 """Exports a commit as a safetensors file of whole arrays. It streams, so the state never has to fit in memory."""
 
+import contextlib
+import fcntl
 import os
+import re
+import secrets
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -40,6 +45,30 @@ def _is_run_directory(directory: Path) -> bool:
     return has_log and os.path.isdir(directory / "shards")
 
 
+@contextlib.contextmanager
+def draft_of(path: Path) -> Iterator[Path]:
+    """Yields a hidden path beside `path`, from which the finished export is renamed. What is left there is deleted.
+
+    A process that is killed cannot do that, so it holds a lock on its draft, and the next export to the same path
+    deletes the drafts that nobody holds.
+    """
+    for name in Disk().names(path.parent):
+        if re.fullmatch(rf"\.{re.escape(path.name)}\.draft-[0-9a-f]{{12}}", name):
+            with contextlib.suppress(OSError), open(path.parent / name / "lock", "r+b") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(path.parent / name)
+    directory = path.with_name(f".{path.name}.draft-{secrets.token_hex(6)}")
+    try:
+        directory.mkdir()
+        with open(directory / "unlocked", "wb") as lock:
+            with contextlib.suppress(OSError):  # Without locks the draft has no `lock`, and no other export deletes it.
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                (directory / "unlocked").rename(directory / "lock")
+            yield directory / "draft"
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
     """Yields a leaf in row-major order, as boxes of at most `WINDOW_BYTES` with their data."""
     for box in boxes.strips(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
@@ -73,6 +102,9 @@ def export_safetensors(reader: Reader, path: Path) -> None:
                 yield boxes.raw_bytes(window)
 
     try:
-        publish(Disk(), path, content(), replace=True)
+        with draft_of(path) as draft:
+            publish(disk := Disk(), draft, content(), replace=True)
+            disk.rename(draft, path)
+            disk.sync_directory(path.parent)
     except OSError as error:
         raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None

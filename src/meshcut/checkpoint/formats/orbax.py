@@ -7,17 +7,16 @@ import contextlib
 import importlib.util
 import os
 import resource
-import shutil
 import socket
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshcut.checkpoint.formats.export import draft_of
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
@@ -39,15 +38,17 @@ def export_orbax(reader: Reader, path: Path) -> None:
     if empty := [leaf.name for leaf in reader.schema.leaves if 0 in leaf.shape]:
         raise BadInput(f"Orbax cannot hold {empty[0]}, which has no elements. Export to safetensors instead.")
     _check_names([leaf.name for leaf in reader.schema.leaves])
-    from meshcut.checkpoint.formats.orbax_arrays import save_commit
+    from meshcut.checkpoint.formats.orbax_arrays import can_hold, save_commit
 
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
-        draft = Path(scratch).resolve() / "draft"
-        try:
+    for leaf in reader.schema.leaves:
+        if not can_hold(leaf.dtype):
+            raise BadInput(f"Orbax cannot hold {leaf.name!r}, which is {leaf.type}. Export to safetensors instead.")
+    try:
+        with draft_of(path.resolve()) as draft:
             save_commit(reader, draft)
-            shutil.move(draft, path)
-        except (OSError, ValueError) as error:
-            raise MeshcutError(f"Cannot write {path}: {error}. Choose another place.") from None
+            draft.rename(path)
+    except (OSError, ValueError) as error:
+        raise MeshcutError(f"Cannot write {path}: {error}. Choose another place.") from None
 
 
 def _check_names(names: list[str]) -> None:

@@ -5,6 +5,7 @@ these two move the arrays a window at a time, and Orbax is left to write and par
 """
 
 import contextlib
+import functools
 import logging
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -21,6 +22,17 @@ from meshcut.checkpoint.formats.export import windows
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.sharding import Box
+
+
+@functools.cache
+def can_hold(dtype: str) -> bool:
+    """Returns whether the installed TensorStore can write arrays of this dtype, by trying one in memory."""
+    try:
+        spec = {"driver": "zarr3", "kvstore": "memory://"}
+        tensorstore.open(spec, create=True, dtype=np.dtype(dtype), shape=(1,)).result()
+    except (TypeError, ValueError):
+        return False
+    return True
 
 
 def save_commit(reader: Reader, directory: Path) -> None:

@@ -67,6 +67,8 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The oldest commit that is kept. Those before it are retired, unless they are protected."""
     protected: tuple[tuple[int, Save], ...] = ()
     """The entry and the save of each commit that was the last before a NaN, oldest first."""
+    run_id: str = ""
+    """The run's random identifier. Entries from earlier versions have none, and the next generation then draws it."""
 
 
 Body = NewGeneration | RunPart | Placement | Commit | Nan

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, RunPart
-from meshcut.checkpoint.records import Checkpoint, Commit, Nan, NanCounts, Placement, Retained, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, Nan, NanCounts, Placement, Retained, Run, Save
 from meshcut.errors import BadInput
 
 RUN_PART_BYTES = 1 << 19
@@ -39,16 +39,21 @@ class CommitLog:
     """Reads and appends to a commit log. Its properties show the log as of the last `refresh` or write.
 
     Only one thread may use it at a time. With `skip_damaged` it looks past damaged entries, which is for a user who has
-    named a step to go back to.
+    named a step to go back to. Given a `run_id`, it counts the entries of any other run as damaged.
     """
 
-    def __init__(self, entry_store: EntryStore, *, skip_damaged: bool = False) -> None:
+    def __init__(
+        self, entry_store: EntryStore, *, skip_damaged: bool = False, etcd_name: str | None = None, run_id: str = ""
+    ) -> None:
         self._entry_store = entry_store
+        self._etcd_name = etcd_name
         self._skip_damaged = skip_damaged
         self._writer = secrets.token_hex(8)
         self._attempts = itertools.count()
         self._own_generation: int | None = None
-        self._head = Head()
+        self._head = Head(run_id=run_id)
+        self._head_entry = (0, "")
+        """The index and the writer of the last intact entry."""
         self._length = 0
         self._entries: dict[int, Entry] = {}
         self._runs: dict[int, Run] = {}
@@ -64,6 +69,8 @@ class CommitLog:
         if length > self._length:
             self._head = self._head_before(length, self._skip_damaged)
             self._length = length
+            if last := self._entries.get(max(self._entries, default=0)):
+                self._head_entry = last.index, last.writer
 
     @property
     def generation(self) -> int:
@@ -74,6 +81,19 @@ class CommitLog:
     def leader(self) -> str:
         """The name of the coordinator that began the latest generation."""
         return self._head.leader
+
+    @property
+    def run_id(self) -> str:
+        """The run's random identifier, or "" until this version of Meshcut has begun a generation."""
+        return self._head.run_id
+
+    @property
+    def identity(self) -> Identity | None:
+        """What tells this log from all others and from its copies, or None if there is no identifier yet."""
+        if not self.run_id or not self._length:
+            return None
+        index, writer = self._head_entry
+        return Identity(self.run_id, index, writer, self._etcd_name)
 
     @property
     def leads(self) -> bool:
@@ -112,9 +132,8 @@ class CommitLog:
     def retained(self) -> Retained:
         """The summary that garbage collectors work from."""
         head = self._head
-        return Retained(
-            head.generation, head.oldest, head.latest, self._length, tuple(save for _, save in head.protected)
-        )
+        protected = tuple(save for _, save in head.protected)
+        return Retained(head.generation, head.oldest, head.latest, self._length, protected, self.identity)
 
     def checkpoint(self, step: int | None = None) -> Checkpoint | None:
         """Returns what is needed to read the commit of a step, or raises BadInput if that step is not kept.
@@ -127,7 +146,8 @@ class CommitLog:
         entry, commit = found
         if entry.head.run_at is None:
             raise self._damaged(entry.index, "names no run")
-        return Checkpoint(commit, self._run(entry.head.run_at).schema, self._placement(entry.head), self.placement)
+        schema = self._run(entry.head.run_at).schema
+        return Checkpoint(commit, schema, self._placement(entry.head), self.placement, run=self.run_id)
 
     def begin_generation(self, leader: str, reason: str = "", back_to_step: int | None = None) -> int:
         """Begins a generation, which fences every earlier writer, and returns its number.
@@ -137,7 +157,8 @@ class CommitLog:
         """
 
         def entry() -> tuple[Head, Body]:
-            head = replace(self._head, generation=self.generation + 1, leader=leader)
+            run_id = self.run_id or secrets.token_hex(8)
+            head = replace(self._head, generation=self.generation + 1, leader=leader, run_id=run_id)
             if back_to_step is not None:
                 head = self._rolled_back(head, back_to_step)
             return head, NewGeneration(leader, reason, back_to_step, int(time.time() * 1000))
@@ -211,7 +232,7 @@ class CommitLog:
             winner = ours if self._entry_store.create(ours.index, data) else self._winner(ours.index)
             if winner.writer != self._writer and (not overtake or winner.head.generation != self.generation):
                 raise self._fenced(winner.head)
-            self._head, self._length = winner.head, winner.index + 1
+            self._head, self._length, self._head_entry = winner.head, winner.index + 1, (winner.index, winner.writer)
             self._remember(winner)
             if winner == ours:
                 return
@@ -319,7 +340,10 @@ class CommitLog:
         try:
             if data is None:
                 raise ValueError("is missing")
-            return self._remember(entries.decode(data, index))
+            entry = entries.decode(data, index)
+            if self.run_id and entry.head.run_id not in ("", self.run_id):
+                raise ValueError(f"belongs to another run ({entry.head.run_id}, not {self.run_id})")
+            return self._remember(entry)
         except ValueError as problem:
             raise self._damaged(index, str(problem)) from None
 

@@ -63,14 +63,18 @@ class CopyService:
     async def start(cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address) -> "CopyService":
         """Starts a service that listens at `address`. `name` is this machine's name in a `Placement`."""
         service = cls(shards, secret, name)
-        locks.allow_pins(shards.run_dir)
         service._server = await rpc.listen(address, secret, peers.Request, service._serve)
+        locks.allow_pins(shards.run_dir)
         return service
 
     @property
     def address(self) -> rpc.Address:
         """The address at which the service listens."""
         return self._server.address
+
+    @property
+    def _run(self) -> str:
+        return self._shards.owner.run if self._shards.owner else ""
 
     def close(self) -> None:
         """Stops listening, and drops the work that has not begun."""
@@ -84,7 +88,9 @@ class CopyService:
         It raises SaveFailed if a shard cannot be given all its copies.
         """
         here = next(machine for machine in placement.machines if machine.name == self.name)
-        pulls = [Pull(save, rank, checksum, here) for rank, checksum in checksums.items() if checksum != NO_FILE]
+        pulls = [
+            Pull(save, rank, checksum, here, self._run) for rank, checksum in checksums.items() if checksum != NO_FILE
+        ]
         problems = await asyncio.gather(*(self._replicate_shard(placement, pull) for pull in pulls))
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
@@ -148,10 +154,12 @@ class CopyService:
             async for request in channel:
                 try:
                     match request:
-                        case GetSize(save, rank):
-                            channel.send(Size(await self._read(self._shards.local_copy(save, rank).size)))
+                        case GetSize():
+                            channel.send(Size(await self._read(self._size, request)))
                         case GetBytes():
                             await self._send_bytes(channel, request)
+                        case Pull() if request.run != self._run:
+                            raise BadCopy("it does not work for this run")
                         case Pull():
                             await self._pull(channel, request)
                         case PinSaves(save):
@@ -161,6 +169,11 @@ class CopyService:
                             channel.send(Done())
                 except BadCopy as fault:
                     channel.send(Refusal(str(fault), isinstance(fault, UnreadableCopy)))
+
+    def _size(self, request: GetSize) -> int:
+        if request.run and self._shards.labels() - {request.run}:
+            raise UnreadableCopy("is not there, since that directory belongs to another run")
+        return self._shards.local_copy(request.save, request.rank).size()
 
     async def _read(self, function: Callable, *args: object) -> int:
         return await asyncio.get_running_loop().run_in_executor(self._reading, function, *args)
@@ -176,7 +189,7 @@ class CopyService:
     async def _pull(self, channel: rpc.Channel, pull: Pull) -> None:
         def copy() -> str:
             with contextlib.closing(Peers(self._secret)) as others:
-                source = RemoteCopy(others, pull.source, pull.save, pull.rank)
+                source = RemoteCopy(others, pull.source, pull.save, pull.rank, pull.run)
                 return self._fetch(pull.save, pull.rank, pull.checksum, [source])
 
         copying = asyncio.get_running_loop().run_in_executor(self._pulling, copy)

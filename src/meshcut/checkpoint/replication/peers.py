@@ -25,6 +25,8 @@ class GetSize(msgspec.Struct, tag=True):
 
     save: Save
     rank: Count
+    run: str = ""
+    """The run's identifier. Runs may share a secret, and an address may pass from one's agent to another's."""
 
 
 class GetBytes(msgspec.Struct, tag=True):
@@ -46,6 +48,7 @@ class Pull(msgspec.Struct, tag=True):
     rank: Count
     checksum: int
     source: Machine
+    run: str = ""
 
 
 class PinSaves(msgspec.Struct, tag=True):
@@ -109,7 +112,7 @@ class Peers:
         # A copy that its holder could not take went to another machine, so any machine of that time may have it.
         absent = [machine for machine in written.ring(rank) if machine.name not in names]
         for machine in [*present, *absent]:
-            yield RemoteCopy(self, machine, checkpoint.commit.save, rank)
+            yield RemoteCopy(self, machine, checkpoint.commit.save, rank, checkpoint.run)
 
     def hold(self, machines: Sequence[Machine], save: Save | None) -> None:
         """Takes or narrows a `SavePin` on each machine that answers. The pin lasts as long as the connection."""
@@ -151,6 +154,7 @@ class RemoteCopy(NamedTuple):
     machine: Machine
     save: Save
     rank: int
+    run: str = ""
 
     @property
     def place(self) -> str:
@@ -160,7 +164,7 @@ class RemoteCopy(NamedTuple):
     def size(self) -> int:
         """Returns the length of the file, or raises BadCopy."""
         with self.peers.talk(self.machine) as channel:
-            channel.send(GetSize(self.save, self.rank))
+            channel.send(GetSize(self.save, self.rank, self.run))
             return expect(channel.receive(), Size).length
 
     def read_into(self, offset: int, buffer: memoryview) -> None:

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.checkpoint import locks
+from meshcut.checkpoint import locks, ownership
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
-from meshcut.checkpoint.failures import BadCopy, SaveFailed, UnreadableCopy
-from meshcut.checkpoint.records import Checkpoint, Retained, Save
+from meshcut.checkpoint.failures import BadCopy, LogUnavailable, SaveFailed, UnreadableCopy, WrongDirectory
+from meshcut.checkpoint.records import Checkpoint, Identity, Retained, Save
 from meshcut.checkpoint.replication.peers import Peers
 from meshcut.checkpoint.retries import is_transient
 from meshcut.checkpoint.shards import shard_file
@@ -55,6 +55,8 @@ class Shards:
 
     def __init__(self, run_dir: str | Path, disk: Disk | None = None) -> None:
         self.run_dir = Path(run_dir)
+        self.owner: Identity | None = None
+        """The run on whose behalf this object writes and deletes. It does neither in any other directory."""
         self._root = self.run_dir / "shards"
         self._disk = disk or Disk()
         self._root_is_durable = False
@@ -78,6 +80,33 @@ class Shards:
             return max(self._noted_lengths(), default=0)
         return 0
 
+    def labels(self) -> set[str]:
+        """Returns the identifiers of the runs that have claimed the directory, or none if that cannot be read."""
+        with contextlib.suppress(OSError):
+            return ownership.labels(self._disk, self.run_dir)
+        return set()
+
+    def claim(self) -> None:
+        """Raises WrongDirectory unless the directory is the owner's, or is free and is now labelled as such."""
+        if self.owner:
+            ownership.claim(self._disk, self.run_dir, self.owner)
+
+    def find_missing(self, save: Save, checksums: Sequence[int]) -> tuple[int, str] | None:
+        """Returns the first rank whose shard is not in this directory, with the reason. Each has a checksum, in order.
+
+        A shard that cannot be read now is not known to be missing, so that raises LogUnavailable.
+        """
+        self._disk.names(self._root)  # A listing makes NFS forget that a name was missing.
+        for rank, checksum in enumerate(checksums):
+            try:
+                if checksum != shard_file.NO_FILE:
+                    shard_file.check_header(self.local_copy(save, rank), checksum)
+            except UnreadableCopy as fault:
+                raise LogUnavailable(f"{self.path(save, rank)} {fault}.") from None
+            except BadCopy as fault:
+                return rank, f"{self.path(save, rank)} {fault}"
+        return None
+
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
         """Durably saves the rank's pieces of its padded blocks, and returns the checksum to commit."""
         if not (pieces := list(schema.cut(rank, blocks))):
@@ -89,9 +118,16 @@ class Shards:
     def put(self, save: Save, rank: int, content: Iterable[Bytes]) -> None:
         """Durably writes a shard file with this content, or raises SaveFailed."""
         path = self.path(save, rank)
+
+        def checked_content() -> Iterator[Bytes]:
+            yield from content
+            if self.owner:  # If the directory is swapped after this, the draft is not there to be renamed.
+                ownership.check(self._disk, self.run_dir, self.owner)
+
         try:
+            self.claim()
             self._disk.make_directory(path.parent)
-            publish(self._disk, path, content, replace=True)
+            publish(self._disk, path, checked_content(), replace=True)
             self._disk.sync_directory(self._root)
             if not self._root_is_durable:
                 sync_ancestors(self._disk, self._root)
@@ -100,6 +136,8 @@ class Shards:
             raise  # The machine that sends `content` has failed, and not this disk.
         except OSError as error:
             raise SaveFailed(f"Cannot save step {save.step} to {path}: {error.strerror or error}.") from None
+        except (WrongDirectory, LogUnavailable) as error:
+            raise SaveFailed(f"Cannot save step {save.step}: {error}") from None
 
     def sources(self, checkpoint: Checkpoint, peers: Peers | None, rank: int) -> Iterator[Source]:
         """Yields the copies of a shard in the order to try them: the local one, and then other machines'."""
@@ -123,6 +161,8 @@ class Shards:
 
     def collect(self, retained: Retained) -> None:
         """Deletes the saves that are garbage, except those that a reader has pinned."""
+        if not self._may_delete():
+            return
         with contextlib.suppress(OSError):
             self._note_log_length(retained.log_length)
         with contextlib.suppress(OSError):  # Garbage that stays is collected next time.
@@ -134,10 +174,20 @@ class Shards:
         """Deletes a save's files. The save must be garbage, or one that failed before any attempt to commit it."""
         directory = self._directory(save)
         with contextlib.suppress(OSError):
-            for name in self._disk.names(directory):
+            names = self._disk.names(directory)
+            if not self._may_delete():
+                return
+            for name in names:
                 with contextlib.suppress(FileNotFoundError):
                     self._disk.remove(directory / name)
             self._disk.remove_directory(directory)
+
+    def _may_delete(self) -> bool:
+        try:
+            self.claim()
+        except (WrongDirectory, LogUnavailable, OSError):
+            return False
+        return True
 
     def _note_log_length(self, length: int) -> None:
         """Records the log's length, by which `open_log` notices a log that has lost its newest entries.

@@ -1,9 +1,11 @@
 """Freezes a job's Python source when a command starts, so that editing the files cannot change a run in progress.
 
 Batch loaders build the job again whenever they start, which may be days later and on another machine. They import
-the frozen text in place of what is on disk by then. Installed packages are not frozen.
+the frozen text in place of what is on disk by then. Installed packages are not frozen. What is frozen is the
+very text that was run, because a file may be edited between two readings.
 """
 
+import contextlib
 import hashlib
 import importlib.abc
 import importlib.machinery
@@ -12,7 +14,7 @@ import site
 import sys
 import sysconfig
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import CodeType, ModuleType
 
@@ -43,12 +45,20 @@ class JobCode(msgspec.Struct, frozen=True):
     modules: dict[str, SourceFile]
 
     @staticmethod
-    def capture(job_file: str) -> "JobCode":
-        """Reads the source of what this process has imported. Call it just after building the job."""
-        path = Path(job_file).resolve()
-        files = {name: file for name, module in list(sys.modules.items()) if (file := _users_file(name, module))}
-        modules = {name: SourceFile.read(file) for name, file in files.items() if file.resolve() != path}
-        return JobCode(SourceFile.read(path), modules)
+    def capture(job_file: str, text: bytes) -> "JobCode":
+        """Collects the source of a job that was built from `text` under `recording_imports`.
+
+        A module that was imported before that, as in a notebook, can only be read from the disk now.
+        """
+        path, modules = Path(job_file).resolve(), {}
+        for name, module in list(sys.modules.items()):
+            spec = vars(module).get("__spec__") if isinstance(module, ModuleType) else None
+            if spec and isinstance(spec.loader, _FrozenLoader):
+                modules[name] = spec.loader.file
+            elif file := _users_file(name, spec):
+                modules[name] = SourceFile.read(file)
+        others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
+        return JobCode(SourceFile(str(path), zlib.compress(text, 1)), others)
 
     @property
     def hash(self) -> str:
@@ -69,6 +79,28 @@ class JobCode(msgspec.Struct, frozen=True):
         sys.meta_path.insert(0, _FrozenFinder(self.modules))
 
 
+@contextlib.contextmanager
+def recording_imports() -> Iterator[None]:
+    """Makes each of the user's modules that is imported meanwhile keep the text that it was run from."""
+    finder = _RecordingFinder()
+    sys.meta_path.insert(0, finder)
+    try:
+        yield
+    finally:
+        sys.meta_path.remove(finder)
+
+
+class _RecordingFinder(importlib.abc.MetaPathFinder):
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> importlib.machinery.ModuleSpec | None:
+        others = (each for each in sys.meta_path if hasattr(each, "find_spec") and type(each) is not _RecordingFinder)
+        spec = next(filter(None, (each.find_spec(fullname, path, target) for each in others)), None)
+        if spec and type(spec.loader) is importlib.machinery.SourceFileLoader and (file := _users_file(fullname, spec)):
+            spec.loader = _FrozenLoader(fullname, SourceFile.read(file))
+        return spec
+
+
 class _FrozenFinder(importlib.abc.MetaPathFinder):
     def __init__(self, modules: dict[str, SourceFile]) -> None:
         self._modules = modules
@@ -86,10 +118,10 @@ class _FrozenLoader(importlib.machinery.SourceFileLoader):
 
     def __init__(self, name: str, file: SourceFile) -> None:
         super().__init__(name, file.path)
-        self._file = file
+        self.file = file
 
     def get_code(self, fullname: str) -> CodeType:
-        return compile(self._file.text, self._file.path, "exec", dont_inherit=True)
+        return compile(self.file.text, self.file.path, "exec", dont_inherit=True)
 
 
 _INSTALLED = tuple(
@@ -102,11 +134,14 @@ _INSTALLED = tuple(
 )
 
 
-def _users_file(name: str, module: object) -> Path | None:
+def _users_file(name: str, spec: importlib.machinery.ModuleSpec | None) -> Path | None:
     """Returns the source file of a module that is the user's own, and None for any other."""
-    spec = vars(module).get("__spec__") if isinstance(module, ModuleType) else None
     if spec is None or spec.name != name or not isinstance(spec.loader, importlib.machinery.SourceFileLoader):
         return None
-    if name.partition(".")[0] == "meshcut" or spec.loader.path.startswith(_INSTALLED):
+    if (
+        name.partition(".")[0] == "meshcut"
+        or spec.loader.path.startswith(_INSTALLED)
+        or "/site-packages/" in spec.loader.path
+    ):
         return None
     return Path(spec.loader.path) if Path(spec.loader.path).is_file() else None

@@ -23,12 +23,13 @@ from meshcut.checkpoint.retries import with_retries
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend import JobSpec, load_job, named_leaves, user_code
+from meshcut.frontend.load import read_job_file
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.rpc import BlockingChannel, ChannelClosed
 from meshcut.runtime.config import ChildSetup, JobSource, Program
 from meshcut.runtime.input.data_sample import sample_first_batch, samples_differ
-from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.input.job_code import JobCode, recording_imports
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.input.ring import BatchRing, eval_leaves
 from meshcut.runtime.os import processes
@@ -98,8 +99,13 @@ class BatchLoader:
     def _build_early(self, source: JobSource) -> JobCode | None:
         """Builds the job from the files on disk, and returns the code that it used."""
         with contextlib.suppress(Exception):  # The command builds the same job, and explains what is wrong with it.
-            self._job = self._build(source, None)
-            return None if source.served_at else JobCode.capture(source.path)
+            if source.served_at:
+                self._job = self._build(source, None)
+                return None
+            text = read_job_file(source.path)
+            with recording_imports():
+                self._job = with_checked_batches(load_job(JobSpec(source.path, source.settings, text), source.mesh))
+            return JobCode.capture(source.path, text)
         return None
 
     def _build(self, source: JobSource, code: JobCode | None) -> Any:

@@ -3,7 +3,7 @@
 request, policy    what the user asks for, and which of those choices a run remembers
 train              the sequence of a `meshcut train`, which uses the next five modules in order
 agent              starts this machine's agent, for `train` or for `meshcut agent`
-prepare            compiles the job into the program that workers run
+prepare            compiles the job and makes every check, without writing to the run
 resume_check       refuses a resume that would not continue the run bit for bit
 run_record         writes the run's description to the commit log
 coordinator        starts the coordinator, and waits for the run's outcome

@@ -7,9 +7,10 @@ from pathlib import Path
 
 from meshcut import rpc
 from meshcut.backends.registry import check_engine
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.runtime.config import AgentSetup, JobSource
 from meshcut.runtime.launch.request import Cluster
+from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.os.supervisor import Done, Interrupted, Signals, Supervised, supervise
 from meshcut.runtime.protocol import Timing
 
@@ -28,9 +29,12 @@ def run_agent(
     with (
         contextlib.suppress(Interrupted),
         signals.caught(),
-        start_agent(run_dir, cluster, secret, engine, patience_s=patience_s) as agent,
+        contextlib.closing(MemoryFile("admitted")) as admitted,
+        start_agent(run_dir, cluster, secret, engine, admitted, patience_s=patience_s) as agent,
     ):
-        raise_if_failed(wait_for_agent(agent, signals))
+        done = wait_for_agent(agent, signals)
+        with no_refusals() if os.path.getsize(admitted.path) else contextlib.nullcontext():
+            raise_if_failed(done)
     return signals.received
 
 
@@ -40,12 +44,14 @@ def start_agent(
     cluster: Cluster,
     secret: rpc.Secret,
     engine: str,
+    admitted: MemoryFile,
     job: JobSource | None = None,
     patience_s: float | None = None,
 ) -> Iterator[Supervised]:
     """Starts an agent with `cluster.workers` workers, and ends it with the context.
 
-    Given the `job`, the agent's batch loader builds it at once, instead of waiting for the compiled program.
+    The agent writes nothing to the run while `admitted` is empty, and fills that itself once a coordinator has been
+    checked. `meshcut train` gives its `job` and fills the file instead. Meanwhile the batch loader builds the job.
     """
     setup = AgentSetup(
         coordinators=cluster.coordinators,
@@ -58,6 +64,8 @@ def start_agent(
         ports=cluster.ports,
         patience_s=patience_s,
         likely_job=job,
+        admitted_path=admitted.path,
+        awaits_command=job is not None,
     )
     with contextlib.closing(Supervised("agent")) as agent:
         agent.begin(setup)

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from meshcut import rpc
-from meshcut.runtime.config import CoordinatorSetup
+from meshcut import checkpoint, rpc
+from meshcut.runtime.config import CoordinatorSetup, Welcome
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
@@ -17,7 +17,12 @@ LAST_EVENTS_PATIENCE_S = 5.0
 
 
 def coordinator_setup(
-    training: Training, cluster: Cluster, prepared: PreparedRun, secret: rpc.Secret, timeline_path: str | None
+    training: Training,
+    cluster: Cluster,
+    prepared: PreparedRun,
+    identity: checkpoint.Identity,
+    secret: rpc.Secret,
+    timeline_path: str | None,
 ) -> CoordinatorSetup:
     """Returns everything that the coordinator process needs, including the program that it ships to agents."""
     bundle, policy = prepared.program.bundle, prepared.policy
@@ -43,6 +48,7 @@ def coordinator_setup(
         keep=policy.keep,
         etcd=cluster.etcd,
         others=tuple(address for address in cluster.coordinators if address != cluster.listen),
+        welcome=Welcome(identity, bundle.engine, bundle.numerics, tuple(sorted(bundle.extensions))),
         timeline_path=timeline_path,
     )
 

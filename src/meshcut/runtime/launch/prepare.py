@@ -1,4 +1,7 @@
-"""Compiles a job into the program that workers run, and into the description that the commit log keeps of it."""
+"""The first phase of `meshcut train`, which compiles the job and makes every check that can refuse it.
+
+It only reads the run. Its result, a `PreparedRun`, is what run_record.py needs in order to write anything.
+"""
 
 import dataclasses
 import hashlib
@@ -15,32 +18,37 @@ from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.frontend.load import read_job_file
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input.data_sample import sample_first_batch
-from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.input.job_code import JobCode, recording_imports
 from meshcut.runtime.launch.policy import Policy, choose_policy, starts_afresh
 from meshcut.runtime.launch.request import Cluster, Training
-from meshcut.runtime.launch.resume_check import ResumeCheck
-from meshcut.runtime.launch.run_record import PreparedRun, open_run_log
+from meshcut.runtime.launch.resume_check import ResumeCheck, imported_versions, plan_flags_of
+from meshcut.runtime.launch.run_record import PreparedRun, check_free, open_run_log, verify_commit
 from meshcut.runtime.os import orphans
 
 
 def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Callable[[str], None]) -> PreparedRun:
     """Builds and compiles the job, and refuses it if it does not continue the run. Nothing on disk changes."""
     log = open_run_log(training, cluster)
+    check_free(training, cluster, log)
     policy, inherited_flags = choose_policy(training, cluster, log)
-    with orphans.ended_with_this_process():
-        job = _build_job(training, source, policy)
+    if training.from_step:
+        verify_commit(training, cluster, log.checkpoint(training.from_step))
+    with orphans.ended_with_this_process(), recording_imports():
+        job, text = _build_job(training, source, policy)
         data_sample = sample_first_batch(job)
-    code = JobCode.capture(training.job_file) if training.job_file else None
+    code = None if text is None else JobCode.capture(source.path, text)
 
     options = compiler.Options(engine=training.engine, **training.compiler_options)
     if training.stand_in:  # It needs the per-device programs, which are not cached.
         options = dataclasses.replace(options, cache=False)
-    resume = ResumeCheck(training, log.run) if log.run else None
+    resume = ResumeCheck(training, log.run, say) if log.run else None
     compiled = resume.compile(job, options) if resume else compiler.compile_job(job, options)
     bundle = _runnable(compiled, training.stand_in)
-    run = _describe_run(bundle, compiled.plan_file, training.seed)
+    plan_flags = log.run.plan_flags if log.run and resume and resume.keeps_plan else plan_flags_of(options)
+    run = replace(_describe_run(bundle, compiled.plan_file, training.seed), plan_flags=plan_flags)
     if resume:
         data_sample = resume.check(run, bundle, data_sample)
 
@@ -72,14 +80,16 @@ def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Ca
     return PreparedRun(replace(run, invocation=invocation), program, policy, replaces=log.run)
 
 
-def _build_job(training: Training, source: JobSource, policy: Policy) -> Job:
-    if training.job_file:
-        job = load_job(JobSpec(source.path, source.settings), source.mesh)
+def _build_job(training: Training, source: JobSource, policy: Policy) -> tuple[Job, bytes | None]:
+    """Returns the job, and the text of its file if it has one. The file is read once, since it may be being edited."""
+    text = read_job_file(source.path) if training.job_file else None
+    if text is not None:
+        job = load_job(JobSpec(source.path, source.settings, text), source.mesh)
     else:
         job = Job.like(training.job, source.mesh)
     if policy.eval_every and not job.evaluate:
         raise BadInput("--eval-every needs a job with `evaluate` and `eval_batch`. Add them, or set it to never.")
-    return job
+    return job, text
 
 
 def _runnable(compiled: compiler.Compiled, stand_in: bool) -> Bundle:
@@ -102,6 +112,7 @@ def _describe_run(bundle: Bundle, plan_file: bytes, seed: int) -> checkpoint.Run
         plan_file=plan_file,
         target=bundle.target,
         schema=checkpoint.Schema.of(bundle.mesh, bundle.state),
+        versions=imported_versions(),
     )
 
 

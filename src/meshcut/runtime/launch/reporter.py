@@ -64,6 +64,7 @@ class Reporter:
             machine_sent_bytes=bundle.machine_sent_bytes,
             collectives=bundle.collectives,
             predicted_step_s=bundle.predicted_step_s,
+            rewrites=bundle.rewrites,
             committed_step=outcome.committed_step,
             state_digest=outcome.state_digest,
             metrics=self._metrics,

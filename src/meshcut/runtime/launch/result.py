@@ -20,6 +20,7 @@ class TrainResult:
     machine_sent_bytes: int
     collectives: int
     predicted_step_s: float | None
+    rewrites: tuple[str, ...]
     committed_step: int | None
     state_digest: str | None
     metrics: dict[str, object] | None

@@ -1,8 +1,8 @@
 """Makes a resume continue its run bit for bit, or refuses it unless the user has allowed the change.
 
-A resume replays the run's recorded plan and numerics, whatever this machine would choose. Each thing that differs
-all the same is a change, named as `--allow-change` names it. Some changes bring others with them, so only the
-causes are shown to the user and need to be allowed. A new mesh, for example, also means a new plan:
+A resume replays the run's recorded plan and numerics where it can. Each thing that differs all the same is a change,
+named as `--allow-change` names it. All changes are collected before any is refused, so that following the advice once
+is enough. Some changes bring others with them, and only the causes are shown. A new mesh also means a new plan:
 
     This does not match the run in runs/a:
       mesh: was data=4, is now data=8
@@ -10,114 +10,158 @@ causes are shown to the user and need to be allowed. A new mesh, for example, al
 """
 
 import dataclasses
-
-import msgspec
+import sys
+from collections.abc import Callable
 
 from meshcut import checkpoint, compiler
 from meshcut.backends.executable import Bundle
+from meshcut.backends.registry import can_compile_for, numerics_differences
 from meshcut.compiler.plan_file import PlanDoesNotApply, has_other_format
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend import Job
 from meshcut.runtime.input.data_sample import DataSample, samples_differ
-from meshcut.runtime.launch.request import Training
+from meshcut.runtime.launch.request import CHANGES, Training
 from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 CONSEQUENCES = {
     "program": {"plan", "state", "data"},
-    "mesh": {"plan", "links", "program", "data"},
+    "mesh": {"plan", "program", "data"},
     "engine": {"plan", "numerics"},
     "numerics": {"plan"},
-    "plan": {"links"},
 }
 """For each change, the other changes that it can cause, and that are allowed along with it."""
 
-_REPLACED_BY_A_NEW_VERSION = {"program", "plan", "links", "numerics"}
+_REPLACED_BY_A_NEW_VERSION = {"program", "plan", "numerics"}
+_PLAN_FLAGS = ("as_written", "microbatches", "stages", "ignore_constraints")
 
 Changes = dict[str, str]
 """By name, a description of each change, such as {"seed": "was 0, is now 1"}."""
 
 
+def plan_flags_of(options: compiler.Options) -> dict[str, int | bool]:
+    """Returns those of the options that force or forbid a choice of the planner's, if they were given."""
+    return {name: value for name in _PLAN_FLAGS if (value := getattr(options, name)) is not None and value is not False}
+
+
+def imported_versions() -> dict[str, str]:
+    """Returns the version of each package that this process has imported and that states one."""
+    packages = (name for name in list(sys.modules) if name.isidentifier() and name not in sys.stdlib_module_names)
+    found = {name: getattr(sys.modules[name], "__dict__", {}).get("__version__") for name in packages}
+    return {name: version for name, version in found.items() if isinstance(version, str)}
+
+
 class ResumeCheck:
     """Compares a request to train with the run that the commit log has recorded."""
 
-    def __init__(self, training: Training, recorded: checkpoint.Run) -> None:
+    def __init__(self, training: Training, recorded: checkpoint.Run, say: Callable[[str], None]) -> None:
+        self.keeps_plan = False
+        """Whether `compile` has replayed the run's own plan."""
         self._training = training
         self._recorded = recorded
+        self._say = say
         self._is_from_other_version = has_other_format(recorded.plan_file)
+        self._why_replanned: Changes = {}
 
     def compile(self, job: Job, options: compiler.Options) -> compiler.Compiled:
-        """Compiles the job with the run's own plan and numerics, as far as the user has not allowed new ones."""
+        """Compiles the job with the run's own plan and numerics, as far as they can be had and the user wants them."""
         training, recorded = self._training, self._recorded
-        mesh = Mesh.of(training.mesh)
-        # These changes are plain from the flags, so they are refused without waiting for the compiler.
-        schema = checkpoint.Schema(mesh, recorded.schema.leaves)
-        asked = msgspec.structs.replace(recorded, seed=training.seed, engine=training.engine, schema=schema)
-        self._refuse(recorded.differences(asked))
-        if self._is_from_other_version:
-            self._refuse_other_version()
+        asked_device = options.target.accelerator
+        if self._is_from_other_version or asked_device not in (None, recorded.target.accelerator):
             return compiler.compile_job(job, options)
-        if (accelerator := options.target.accelerator) and accelerator != recorded.target.accelerator:
-            before = recorded.target.accelerator.name if recorded.target.accelerator else "cpu"
-            self._refuse({"numerics": f"the run is for {before}, and this --target is {accelerator.name}"})
-            return compiler.compile_job(job, options)
-        # An accelerator's numerics are versions, which cannot be chosen. They are compared afterwards.
-        can_be_pinned = recorded.engine == training.engine and not recorded.target.accelerator
-        if "numerics" not in training.allow_changes and can_be_pinned:
+        keeps_numerics = recorded.engine == training.engine and "numerics" not in training.allow_changes
+        if keeps_numerics and can_compile_for(recorded.numerics):
             options = dataclasses.replace(options, numerics=recorded.numerics)
-        if "plan" in training.allow_changes or recorded.schema.mesh != mesh or options.replay:
+        if "plan" in training.allow_changes or recorded.schema.mesh != Mesh.of(training.mesh) or options.replay:
             return compiler.compile_job(job, options)
+        if options.target not in (Target(), recorded.target):
+            self._say(
+                "The run keeps the plan that it has, which was made for another --workers-per-machine, --links or "
+                "--target. To plan for these, add --allow-change plan."
+            )
         options = dataclasses.replace(options, target=recorded.target)
-        try:
-            return compiler.compile_job(job, dataclasses.replace(options, replay=recorded.plan_file))
-        except PlanDoesNotApply:
-            self._refuse({"program": "the step, its shapes or its sharding rules are not those of the run"})
-            return compiler.compile_job(job, options)
+        if not self._asks_for_another_plan(options):
+            try:
+                compiled = compiler.compile_job(job, dataclasses.replace(options, replay=recorded.plan_file))
+                self.keeps_plan = True
+                return compiled
+            except PlanDoesNotApply:
+                self._why_replanned["program"] = "the step, its shapes or its sharding rules are not those of the run"
+            except DoesNotFit:
+                self._why_replanned["plan"] = "the run's plan needs more memory than the cap allows, and another fits"
+        return compiler.compile_job(job, options)
 
     def check(self, run: checkpoint.Run, bundle: Bundle, sample: DataSample) -> DataSample:
         """Refuses a compiled job that differs from the run in a way that is not allowed.
 
         It returns the data sample to record. That is the run's own if the new one equals it but for rounding.
         """
-        changes = self._recorded.differences(run)
+        changes = self._changes_in(run)
+        forgot_setting = False
+        if before := self._recorded.invocation:
+            if samples_differ(before.data_sample, sample, bundle.batch):
+                settings = "".join(f" --set {key}={value}" for key, value in before.settings.items())
+                changes["data"] = "batch(0) has other values" + (f" than it had with{settings}" if settings else "")
+                forgot_setting = bool(before.settings.keys() - self._training.settings.keys())
+            else:
+                sample = before.data_sample
+        self._refuse(changes, forgot_setting)
+        return sample
+
+    def _asks_for_another_plan(self, options: compiler.Options) -> bool:
+        """Returns whether the flags force a choice that the run's did not. Those that are left out force nothing."""
+        had = self._recorded.plan_flags
+        new = {name: value for name, value in plan_flags_of(options).items() if (had or {}).get(name) != value}
+        flags = " ".join(f"--{name.replace('_', '-')} {value}".removesuffix(" True") for name, value in new.items())
+        if new and had is None:
+            self._say(f"The run keeps the plan that it has. To plan afresh with {flags}, add --allow-change plan.")
+        elif new:
+            self._why_replanned["plan"] = f"it was not made with {flags}"
+        return bool(self._why_replanned)
+
+    def _changes_in(self, run: checkpoint.Run) -> Changes:
+        """Returns what differs from the recorded run. Versions come first, because they can explain the rest."""
+        recorded = self._recorded
+        changes = recorded.differences(run)
+        if "plan" in changes and "plan" in self._why_replanned:
+            changes["plan"] = self._why_replanned["plan"]
+        if "program" in self._why_replanned:
+            changes["program"] = self._why_replanned["program"]
         if self._is_from_other_version:  # Its hashes and numerics cannot be compared with this version's.
             changes = {name: text for name, text in changes.items() if name not in _REPLACED_BY_A_NEW_VERSION}
             if "state" in changes:
                 changes["program"] = "the state has other leaves"
-        left_out: set[str] = set()
-        if before := self._recorded.invocation:
-            left_out = before.settings.keys() - self._training.settings.keys()
-            if samples_differ(before.data_sample, sample, bundle.batch):
-                settings = "".join(f" --set {key}={value}" for key, value in before.settings.items())
-                changes["data"] = "batch(0) has other values" + (f" than it had with{settings}" if settings else "")
-            else:
-                sample = before.data_sample
-        self._refuse(changes)
-        if left_out and "data" in changes:
-            # A new mesh or program may well change the batch, but a forgotten --set is the likelier cause.
-            self._refuse({"data": changes["data"]})
-        return sample
+            elif "program" not in self._training.allow_changes:
+                changes["plan"] = (
+                    "it was made by another version of Meshcut. This one cannot replay it, or tell whether the job "
+                    "is still the same, and a new plan may round floats differently"
+                )
+            return changes
+        if "numerics" in changes and recorded.target.accelerator == run.target.accelerator:
+            changes["numerics"] = "; ".join(numerics_differences(recorded.numerics)) or changes["numerics"]
+        old, new = {"jaxlib": recorded.numerics.get("jaxlib", "")} | recorded.versions, run.versions
+        upgraded = [f"{name} from {old[name]} to {new[name]}" for name in old if new.get(name, old[name]) != old[name]]
+        if "program" in changes and upgraded:
+            changes["program"] = f"the step traces differently, perhaps only by a change of {', '.join(upgraded)}"
+        return dict(sorted(changes.items(), key=lambda change: change[0] != "numerics"))
 
-    def _refuse_other_version(self) -> None:
-        if not self._training.allow_changes & {"plan", "program"}:
-            raise BadInput(
-                f"The run in {self._training.run_dir} was planned by another version of Meshcut. This one cannot "
-                "replay its plan, or tell whether the job is still the same. A new plan may round floats differently.\n"
-                "To plan afresh and go on from the last commit, add --allow-change plan."
-            )
-
-    def _refuse(self, changes: Changes) -> None:
+    def _refuse(self, changes: Changes, forgot_setting: bool) -> None:
         """Raises BadInput if any of these changes is neither allowed nor caused by one that is."""
+
+        def effects_of(causes: set[str]) -> set[str]:
+            effects = {effect for cause in causes & changes.keys() for effect in CONSEQUENCES.get(cause, ())}
+            # A new mesh or program may well change the batch, but a forgotten --set is the likelier cause.
+            return effects - {"data"} if forgot_setting else effects
+
         allowed = set(self._training.allow_changes)
-        allowed |= {effect for cause in allowed & changes.keys() for effect in CONSEQUENCES.get(cause, ())}
-        if self._training.from_step != 0:
-            allowed.discard("state")  # A commit cannot be read into a state with other leaves.
-        refused = {name: text for name, text in changes.items() if name not in allowed}
-        if not refused:
-            return
-        causes = [name for name in refused if not any(name in CONSEQUENCES.get(other, ()) for other in refused)]
-        shown = causes + (["state"] if "state" in refused and "state" not in causes else [])
-        lines = "".join(f"  {name}: {refused[name]}\n" for name in shown)
+        refused = [name for name in changes if name not in allowed | effects_of(allowed)]
+        causes = [name for name in refused if name not in effects_of(set(refused)) and name != "state"]
         advice = "Undo that, or use a new --run-dir"
-        if "state" not in refused:
-            advice += f", or go on from the last commit with --allow-change {','.join(causes)}"
-        raise BadInput(f"This does not match the run in {self._training.run_dir}:\n{lines}{advice}.")
+        if "state" in changes and (self._training.from_step != 0 or "state" in refused):
+            causes.append("state")  # A commit cannot be read into a state with other leaves.
+        elif causes:
+            needed = ",".join(name for name in CHANGES if name in {*allowed, *causes})
+            advice += f", or go on from the last commit with --allow-change {needed}"
+        if causes:
+            lines = "".join(f"  {name}: {changes[name]}\n" for name in causes)
+            raise BadInput(f"This does not match the run in {self._training.run_dir}:\n{lines}{advice}.")

@@ -1,14 +1,23 @@
 """Writes a run's description to its commit log, which is the first change that `train` makes to the run's data."""
 
 import contextlib
+import dataclasses
 import random
 import time
 from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from meshcut import checkpoint
+from meshcut.checkpoint import ownership
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ADMISSION, Program
 from meshcut.runtime.launch.policy import Policy
 from meshcut.runtime.launch.request import Cluster, Training
+
+CONFIRM_DELAYS_S = (0.0, 0.5, 1.0, 2.0)
+"""The waits before each look for the last commit, since a network file system may lag."""
 
 
 @dataclass(frozen=True)
@@ -22,6 +31,10 @@ class PreparedRun:
     policy: Policy
     replaces: checkpoint.Run | None
     """The description that the log held when this one was prepared."""
+
+    def for_run(self, run_id: str) -> "PreparedRun":
+        """Returns it with a program whose id no other run has, once the log has given the run its identifier."""
+        return dataclasses.replace(self, program=replace(self.program, id=f"{run_id}-{self.program.id}"))
 
     @property
     def job_changes(self) -> list[str]:
@@ -46,6 +59,17 @@ def open_run_log(training: Training, cluster: Cluster) -> checkpoint.CommitLog:
     return checkpoint.open_log(training.run_dir, cluster.etcd, skip_damaged=training.from_step is not None)
 
 
+def check_free(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> None:
+    """Refuses a directory whose shards belong with another log in etcd than the one that the command names."""
+    if cluster.etcd:
+        identity = log.identity or checkpoint.Identity("new", 0, "", cluster.etcd.name)
+        try:
+            with contextlib.suppress(OSError):
+                ownership.check(checkpoint.Disk(), Path(training.run_dir), identity)
+        except checkpoint.WrongDirectory as problem:
+            raise BadInput(f"{problem}. Give this run a --run-dir of its own, or that run's --etcd-name.") from None
+
+
 def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> checkpoint.CommitLog | None:
     """Records the run unless the log has it already, goes back to `from_step` if that is set, and returns the log.
 
@@ -53,12 +77,8 @@ def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> c
     win. The others get None, and must prepare again, which makes them replay the winner's plan.
     """
     log = open_run_log(training, cluster)
-    if training.from_step:
-        verify_commit(training, cluster, log.checkpoint(training.from_step))
-    if cluster.etcd:
-        checkpoint.remember_etcd(training.run_dir, cluster.etcd)
     is_recorded = log.run and not log.run.differences(prepared.run) and log.run.invocation == prepared.run.invocation
-    if is_recorded and training.from_step is None:
+    if is_recorded and log.run_id and training.from_step is None:
         return log
     with contextlib.suppress(checkpoint.Fenced):
         if log.run == prepared.replaces:
@@ -68,6 +88,35 @@ def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> c
             return log
     time.sleep(random.uniform(0.1, 0.5))  # As in Raft, a random delay keeps two commands from colliding again.
     return None
+
+
+def claim_directory(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> None:
+    """Labels this machine's directory as the run's, and notes where the log is if that is in etcd."""
+    shards = checkpoint.Shards(training.run_dir)
+    shards.owner = log.identity
+    with contextlib.suppress(OSError):  # The disk may be full, and each save claims the directory anyway.
+        shards.claim()
+    if cluster.etcd:
+        checkpoint.remember_etcd(training.run_dir, cluster.etcd)
+
+
+def confirm_outcome(training: Training, log: checkpoint.CommitLog, step: int | None) -> None:
+    """Raises unless this command's own log has the commit that it is about to report.
+
+    A standby learns the outcome from the agents, and its directory could be a copy that the run never wrote to.
+    """
+    for delay_s in CONFIRM_DELAYS_S:
+        time.sleep(delay_s)
+        try:
+            log.refresh()
+            if step is None or ((latest := log.latest) and latest.step >= step):
+                return
+        except checkpoint.LogUnavailable:
+            return
+    raise MeshcutError(
+        f"The run has committed step {step}, but not in {training.run_dir}, which is a copy of its directory or has "
+        "been replaced. Export or resume from the directory of the coordinator that led."
+    )
 
 
 def verify_commit(training: Training, cluster: Cluster, commit: checkpoint.Checkpoint | None) -> None:

@@ -2,35 +2,45 @@
 
 This process does no training. It starts a coordinator and, if this machine offers workers, an agent. It restarts
 either one that dies, and reports what they write to events.jsonl.
+
+It has two phases. The first only reads, and makes every check that can refuse the command. The second begins with the
+lock on the run's directory, and nothing in it can end with exit code 2 or 3.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import os
 import signal
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import msgspec
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
-from meshcut.checkpoint import remembered_etcd
-from meshcut.errors import MeshcutError
+from meshcut.checkpoint import ownership, remembered_etcd
+from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.launch.agent import start_agent, wait_for_agent
+from meshcut.runtime.launch.agent import start_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult
-from meshcut.runtime.launch.run_record import PreparedRun, record_run, verify_commit
+from meshcut.runtime.launch.run_record import PreparedRun, claim_directory, confirm_outcome, record_run, verify_commit
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.protocol.messages import Outcome
+from meshcut.runtime.services import admission
 from meshcut.runtime.telemetry.events import Observer
 from meshcut.runtime.telemetry.timeline import read_timeline
+from meshcut.threads import in_background
+
+ASK_OTHERS_S = 1.5
+"""How long the other coordinators have to say which run they serve. Those that are still starting cannot."""
 
 
 class Stopped(MeshcutError):
@@ -84,19 +94,19 @@ def _launch(
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
+    admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
     agent = None
     if workers := cluster.local_workers(training):
         addresses = cluster.coordinators or (rpc.Address(cluster.listen.host, listener.getsockname()[1]),)
         machine = dataclasses.replace(cluster, coordinators=addresses, workers=workers)
-        agent = stack.enter_context(start_agent(training.run_dir, machine, secret, training.engine, job=source))
+        agent = stack.enter_context(start_agent(training.run_dir, machine, secret, training.engine, admitted, source))
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
-    try:
-        prepared, log = _prepare_and_record(training, cluster, source, reporter, stack)
-    except Interrupted:
-        if agent and cluster.has_standbys:  # Its workers may be training already, under another coordinator.
-            wait_for_agent(agent, signals)
-        raise
+    prepared = _check(training, cluster, source, secret, reporter)
+    stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
+    prepared, log = _record(training, cluster, source, prepared, reporter)
+    stack.enter_context(no_refusals())
+    os.ftruncate(admitted.fd, 1)
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
 
@@ -108,7 +118,9 @@ def _launch(
         return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following()
-    coordinator.begin(coordinator_setup(training, cluster, prepared, secret, _timeline_path(training, bundle, stack)))
+    assert log.identity
+    timeline_path = _timeline_path(training, bundle, stack)
+    coordinator.begin(coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path))
     outcome = wait_for_outcome(coordinator, agent, signals, reporter)
 
     if outcome.error:
@@ -116,6 +128,8 @@ def _launch(
             log.refresh()
             verify_commit(training, cluster, log.checkpoint())  # This names every lost shard, not just one worker's.
         raise MeshcutError(outcome.error)
+    if not cluster.etcd:
+        confirm_outcome(training, log, outcome.committed_step)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
@@ -132,22 +146,48 @@ def _job_source(training: Training, secret: rpc.Secret, stack: contextlib.ExitSt
     return msgspec.structs.replace(training.job_source, served_at=address)
 
 
-def _prepare_and_record(
-    training: Training, cluster: Cluster, source: JobSource, reporter: Reporter, stack: contextlib.ExitStack
-) -> tuple[PreparedRun, checkpoint.CommitLog]:
-    """Compiles the job, locks the run directory and records the run. Nothing on disk changes before the lock."""
+def _check(
+    training: Training, cluster: Cluster, source: JobSource, secret: rpc.Secret, reporter: Reporter
+) -> PreparedRun:
+    """Compiles the job, and checks it against the run, this machine and the other coordinators. It writes nothing."""
+    others = [address for address in cluster.coordinators if address != cluster.listen]
+    welcomes = in_background(lambda: asyncio.run(admission.ask_identities(others, secret, ASK_OTHERS_S)), "mc-ask")
     from meshcut.runtime.launch.prepare import prepare_run  # This imports JAX and the compiler, which takes seconds.
 
     prepared = prepare_run(training, cluster, source, reporter.note)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
-    stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
+    for welcome in welcomes.result():
+        _check_serves_same_run(training, cluster, welcome.identity)
+    return prepared
+
+
+def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpoint.Identity) -> None:
+    """Refuses a standby whose log is not the one that another coordinator is using."""
+    advice = "Give all coordinators one directory on a shared file system, or the same --etcd and --etcd-name."
+    if theirs.etcd_name != (cluster.etcd and cluster.etcd.name):
+        place = f"etcd, as {theirs.etcd_name}" if theirs.etcd_name else "its directory"
+        raise BadInput(f"Another of the --coordinators keeps the commit log in {place}. {advice}")
+    try:
+        with contextlib.suppress(OSError, checkpoint.LogUnavailable):
+            ownership.check(checkpoint.Disk(), Path(training.run_dir), theirs)
+    except checkpoint.WrongDirectory as problem:
+        raise BadInput(f"Another of the --coordinators is running, and {problem}. {advice}") from None
+
+
+def _record(
+    training: Training, cluster: Cluster, source: JobSource, prepared: PreparedRun, reporter: Reporter
+) -> tuple[PreparedRun, checkpoint.CommitLog]:
+    """Records the run in its log and its directory. If a standby is first, its record is checked like any other."""
+    from meshcut.runtime.launch.prepare import prepare_run
+
     while (log := record_run(training, cluster, prepared)) is None:
-        prepared = prepare_run(training, cluster, source, reporter.note)  # A standby won, so adopt its plan.
+        prepared = prepare_run(training, cluster, source, reporter.note)
+    claim_directory(training, cluster, log)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)
-    return prepared, log
+    return prepared.for_run(log.run_id), log
 
 
 def _timeline_path(training: Training, bundle: Bundle, stack: contextlib.ExitStack) -> str | None:

@@ -106,6 +106,13 @@ class Fenced(Event, frozen=True):
     """That later generation, or 0 if it is not known."""
 
 
+class ShardMissing(Event, frozen=True):
+    """A commit was not written, because a shard that a worker has saved is not in the log's own directory."""
+
+    rank: int
+    reason: str
+
+
 class LogFailed(Event, frozen=True):
     """A request to the log has failed, and may or may not have taken effect. It is safe to repeat."""
 

@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Placement, Retained, Save
+from meshcut.checkpoint import Checkpoint, Identity, Placement, Retained, Save
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.metrics import Metrics
 
@@ -213,6 +213,8 @@ class Start(msgspec.Struct, frozen=True):
     """Which machines keep copies of which shards, or None on a shared file system."""
     endpoints: tuple[Endpoint, ...]
     """The workers' addresses, indexed by rank."""
+    identity: Identity | None = None
+    """The log as of this generation's beginning. Workers save only in the directory that has it."""
 
 
 class Grant(msgspec.Struct, frozen=True):

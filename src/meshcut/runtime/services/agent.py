@@ -9,6 +9,7 @@ import contextlib
 import functools
 import os
 import secrets
+import sys
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -16,9 +17,19 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from meshcut import rpc
-from meshcut.checkpoint import Checkpoint, CopyService, Disk, Etcd, SaveFailed, Shards, open_log, remember_etcd
+from meshcut.checkpoint import (
+    Checkpoint,
+    CopyService,
+    Disk,
+    Etcd,
+    Identity,
+    SaveFailed,
+    Shards,
+    open_log,
+    remember_etcd,
+)
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program
+from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program, Welcome
 from meshcut.runtime.input.ring import batches_ahead
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import listen_somewhere, network_towards
@@ -27,7 +38,8 @@ from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import FromChild, FromCoordinator
+from meshcut.runtime.protocol.messages import Assignment, FromChild, FromCoordinator
+from meshcut.runtime.services import admission
 from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_events
 from meshcut.runtime.telemetry.events import EventWriter
 from meshcut.runtime.telemetry.timeline import Traced
@@ -35,6 +47,9 @@ from meshcut.runtime.telemetry.timeline import Traced
 FETCH_TIMEOUT_S = 300.0
 HEAL_AGAIN_S = 10.0
 """The time between attempts to restore the copies of older commits."""
+CHECK_DIRECTORY_EVERY_S = 1.0
+REFUSE_AFTER_S = 3.0
+"""A directory that is wrong from the start has this long to come right, since a network file system may lag."""
 MACHINE_EVENTS = (b'"event":"abort"', b'"event":"worker_started"', b'"event":"agent_started"')
 """The lines of events.jsonl that originate on this machine, and so are mirrored to the coordinators."""
 
@@ -53,7 +68,11 @@ class AgentService(EventLoop):
         self._batch_file = processes.MemoryFile("batches")
         self._cores_file = processes.MemoryFile("cores")
         self._forks = ForkServer(self._child_setup(name), self._on_notice)
-        self._events = EventWriter(setup.run_dir)
+        self._events: EventWriter | None = None
+        """It is opened once a coordinator has been accepted, because until then nothing may be written."""
+        self._runs = self._shards.labels()
+        """The run that this process knows of, from its disk or from a coordinator. It never works for another."""
+        self._wrong_since: float | None = None
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._copies: CopyService | None = None
         self._has_own_disk = asyncio.Event()
@@ -69,6 +88,7 @@ class AgentService(EventLoop):
             self.spawn(self._keep_connected(index, address))
         self.spawn(self._exit_if_no_coordinator())
         self.spawn(self._probe_disk())
+        self.spawn(self._watch_directory())
 
     def perform(self, effect: s.Effect) -> None:
         """Carries out one effect. One that is addressed to a child or coordinator that has gone is dropped."""
@@ -86,7 +106,7 @@ class AgentService(EventLoop):
                 self._children[child].close()
             case s.Kill(child):
                 self._forks.kill(child)
-            case s.Record(event, fields):
+            case s.Record(event, fields) if self._events:
                 self._events.record(event, fields)
             case s.FetchProgram(index) if index not in self._fetching or self._fetching[index].done():
                 self._fetching[index] = self.spawn(self._fetch(self._setup.coordinators[index]))
@@ -107,7 +127,8 @@ class AgentService(EventLoop):
         self._forks.close()
         for channel in self._coordinators.values():
             channel.close()
-        await asyncio.to_thread(self._events.close)
+        if self._events:
+            await asyncio.to_thread(self._events.close)
         await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     # Children.
@@ -154,9 +175,12 @@ class AgentService(EventLoop):
 
     async def _keep_connected(self, index: int, address: rpc.Address) -> None:
         """Feeds one coordinator's messages to the state machine, and reconnects whenever it is lost or silent."""
-        async for channel in connections(address, self._setup.secret, FromCoordinator):
-            if self._heard_at is None:
-                self._announce()
+        while self._setup.awaits_command and not self._is_admitted:
+            await asyncio.sleep(0.01)
+        async for channel in connections(address, self._setup.secret, Welcome | FromCoordinator):
+            if not await self._accepts(channel):
+                continue
+            checked_generation = 0
             self._coordinators[index] = channel
             mirroring = self.spawn(self._mirror_to(channel))
             self.feed(s.CoordinatorReached(index))
@@ -164,6 +188,12 @@ class AgentService(EventLoop):
                 while True:
                     async with asyncio.timeout(self._setup.timing.silence_s + self._setup.timing.heartbeat_s):
                         message = await channel.receive()
+                    if isinstance(message, Assignment) and message.generation > checked_generation:
+                        checked_generation = message.generation
+                        if (identity := message.retained and message.retained.identity) and not await self._owns(
+                            identity
+                        ):
+                            break
                     self._heard_at = time.monotonic()
                     self.feed(s.CoordinatorSaid(index, message))
             mirroring.cancel()
@@ -172,15 +202,66 @@ class AgentService(EventLoop):
             del self._coordinators[index]
             self.feed(s.CoordinatorLost(index))
 
-    def _announce(self) -> None:
-        """Records that the agent has started. This waits for a coordinator, since a refused run must leave nothing on
-        disk.
+    @property
+    def _is_admitted(self) -> bool:
+        """Whether the command has passed its checks, and so may have written to the run."""
+        path = self._setup.admitted_path
+        return self._events is not None or (path is not None and os.path.getsize(path) > 0)
+
+    async def _accepts(self, channel: rpc.Channel) -> bool:
+        """Returns whether this machine can work for the coordinator that it has reached."""
+        try:
+            welcome = await admission.greet(channel, self._setup.timing.silence_s)
+        except (rpc.ChannelClosed, TimeoutError):
+            return False
+        admission.check_machine(welcome, self._setup.machine, self._setup.engine)
+        if not await self._owns(welcome.identity):
+            await asyncio.sleep(self._setup.timing.heartbeat_s)
+            return False
+        if self._events is None:
+            self._announce()
+        return True
+
+    async def _owns(self, identity: Identity) -> bool:
+        """Returns whether the directory is this run's, and if so makes the run the owner of all later writes.
+
+        A directory that was never right is refused. One that was may be a mount that comes back, so the agent waits.
         """
+        setup = self._setup
+        if problem := await admission.directory_problem(setup.run_dir, identity, CHECK_DIRECTORY_EVERY_S):
+            message = f"On {setup.machine}, {problem}."
+            if self._wrong_since is None and self._is_admitted:
+                print(f"meshcut: {message} This machine waits until that is put right.", file=sys.stderr)
+            self._wrong_since = self._wrong_since or time.monotonic()
+            if not self._is_admitted and time.monotonic() - self._wrong_since > REFUSE_AFTER_S:
+                raise BadInput(f"{message} {admission.DIRECTORY_ADVICE}")
+            return False
+        if self._runs - {identity.run}:
+            os._exit(1)  # A new run has replaced the one whose generations it remembers. The supervisor starts afresh.
+        if not self._coordinators:  # Otherwise one coordinator that is wrong would be reported again and again.
+            self._wrong_since = None
+        self._runs, self._shards.owner = {identity.run}, identity
+        return True
+
+    async def _watch_directory(self) -> None:
+        """Leaves the run when the directory is swapped or unmounted, so that a spare can take this machine's ranks."""
+        while True:
+            await asyncio.sleep(CHECK_DIRECTORY_EVERY_S)
+            owner = self._shards.owner
+            if owner and await admission.directory_problem(self._setup.run_dir, owner, self._setup.timing.grace_s):
+                for channel in self._coordinators.values():
+                    channel.close()
+
+    def _announce(self) -> None:
+        """Records that the agent has started, which is its first write."""
         self._heard_at = time.monotonic()
         try:
             os.makedirs(self._setup.run_dir, exist_ok=True)
         except OSError as error:
             raise BadInput(f"Cannot use {self._setup.run_dir} as a run directory: {error.strerror}.") from None
+        if self._setup.admitted_path:
+            os.truncate(self._setup.admitted_path, 1)
+        self._events = EventWriter(self._setup.run_dir)
         self._events.record("agent_started", {"host": self._setup.machine, "pid": os.getpid()})
 
     async def _mirror_to(self, channel: rpc.Channel) -> None:
@@ -218,20 +299,8 @@ class AgentService(EventLoop):
         data = b"".join(part.data for part in parts)
         data = zlib.decompress(data) if parts[0].compressed else data
         program = msgspec.msgpack.decode(data, type=Program)
-        if program.bundle.engine != self._setup.engine:
-            raise BadInput(f"This run uses the {program.bundle.engine} engine. Start the agent with that --engine.")
-        if program.etcd is None and not self._sees_log_of(program):
-            raise BadInput(
-                f"{self._setup.run_dir} on {self._setup.machine} is not the directory that `meshcut train` uses. "
-                "Put the run on a shared file system, or give `meshcut train` --etcd for machines with local disks."
-            )
         self._program_file.replace(data)
         return program
-
-    def _sees_log_of(self, program: Program) -> bool:
-        """Returns whether this machine's run directory is the shared one, by looking for the run in its commit log."""
-        run = open_log(self._setup.run_dir).run
-        return run is not None and run.plan_hash == program.bundle.plan_hash
 
     # This machine's own disk.
 
@@ -242,7 +311,8 @@ class AgentService(EventLoop):
 
     async def _serve_copies(self, etcd: Etcd) -> None:
         setup, self._etcd = self._setup, etcd
-        with contextlib.suppress(OSError):  # Only a convenience for later commands, and the disk may be full.
+        with contextlib.suppress(OSError, MeshcutError):  # The disk may be full, and each write claims it anyway.
+            await asyncio.to_thread(self._shards.claim)
             await asyncio.to_thread(remember_etcd, setup.run_dir, etcd)
         start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         self._copies = await listen_somewhere(self._network, start)

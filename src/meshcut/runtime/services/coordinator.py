@@ -15,10 +15,12 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import msgspec
+
 from meshcut import rpc
-from meshcut.checkpoint import CommitLog, Fenced, LogUnavailable, SaveFailed, Shards, open_log
+from meshcut.checkpoint import CommitLog, Fenced, LogUnavailable, Save, SaveFailed, Shards, WrongDirectory, open_log
 from meshcut.errors import MeshcutError
-from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, PackedProgram
+from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
@@ -79,6 +81,8 @@ class CoordinatorService(EventLoop):
         self._setup = setup
         self._events = EventWriter(setup.run_dir)
         self._shards = Shards(setup.run_dir)
+        self._shards.owner = setup.welcome.identity
+        self._has_asked_log = asyncio.Event()
         self._log: CommitLog | None = None
         self._log_thread = ThreadPoolExecutor(1)
         self._cleanup_thread = ThreadPoolExecutor(1)
@@ -88,7 +92,7 @@ class CoordinatorService(EventLoop):
         """Once the run is over, the answer for any agent that connects while the others are being told."""
         self._packed: asyncio.Future[bytes] | None = None
         listener.setblocking(False)
-        incoming = Status | Finish | FetchProgram | EventLines | Traced
+        incoming = Hello | Status | Finish | FetchProgram | EventLines | Traced
         self._server = rpc.Server(listener, setup.secret, incoming, self._serve)
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
@@ -130,6 +134,10 @@ class CoordinatorService(EventLoop):
         try:
             async for message in channel:
                 match message:
+                    case Hello():
+                        if self._setup.config.num_coordinators == 1:
+                            await self._has_asked_log.wait()  # No copy of the directory has its first entry yet.
+                        channel.send(msgspec.structs.replace(self._setup.welcome, identity=self._shards.owner))
                     case Status() if self._finish_message:
                         channel.send(self._finish_message)
                     case Status() if message.serial >= self._serials.get(message.agent, 0):
@@ -187,17 +195,18 @@ class CoordinatorService(EventLoop):
 
     async def _poll_log_for_the_end(self) -> None:
         """Lets a standby finish if it was away when the run ended, and so has no agent left to tell it."""
-        setup, config = self._setup, self._setup.config
+        config = self._setup.config
         while True:
             await asyncio.sleep(READ_LOG_EVERY_S)
             if self._coordinator.phase is Phase.STANDBY:
                 with contextlib.suppress(MeshcutError, OSError):
-                    latest = await asyncio.to_thread(lambda: open_log(setup.run_dir, setup.etcd).latest)
+                    latest = await asyncio.to_thread(lambda: self._open_log().latest)
                     if latest and latest.step >= config.last_step:
                         self.feed(Finish(config.program, Outcome(latest.step, latest.digest)))
 
     async def _ask_log(self, request: s.LogRequest) -> None:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        self._has_asked_log.set()
         if isinstance(result, s.GenerationBegun | s.Committed):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         if isinstance(result, s.GenerationBegun) and isinstance(request, s.BeginGeneration) and request.takeover:
@@ -206,14 +215,32 @@ class CoordinatorService(EventLoop):
                 self._events.record_if_missing("commit", {"step": result.log.step, "digest": result.log.digest})
         self.feed(result)
 
+    def _open_log(self) -> CommitLog:
+        """Opens the log, provided that it is still the one in which the command recorded the run."""
+        setup = self._setup
+        if not setup.etcd:
+            self._shards.claim()
+        log = open_log(setup.run_dir, setup.etcd)
+        if log.run_id != setup.welcome.identity.run:
+            raise WrongDirectory("the commit log is no longer the one in which this command recorded its run")
+        return log
+
     def _use_log(self, request: s.LogRequest) -> s.Event:
         setup = self._setup
         try:
-            self._log = self._log or open_log(setup.run_dir, setup.etcd)
-            return answer(self._log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
+            log = self._log = self._log or self._open_log()
+            if not setup.etcd:
+                self._shards.claim()  # The directory may have been swapped or unmounted since the last request.
+                if isinstance(request, s.WriteCommit):
+                    save = Save(log.generation, request.step)
+                    if missing := self._shards.find_missing(save, request.checksums):
+                        return s.ShardMissing(*missing)
+            result = answer(log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
+            self._shards.owner = log.identity
+            return result
         except Fenced:
             return s.Fenced()
-        except (LogUnavailable, SaveFailed, OSError) as error:
+        except (LogUnavailable, SaveFailed, WrongDirectory, OSError) as error:
             return s.LogFailed(str(error))
         except MeshcutError as error:
             return s.LogFailed(str(error), permanent=True)

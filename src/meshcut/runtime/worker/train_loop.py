@@ -64,8 +64,8 @@ class Worker:
         # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
         agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
-        shards = checkpoint.Shards(setup.run_dir, timer.disk)
-        self._snapshot = Snapshot(schema, shards, self._recorder, self._saved, watchdog)
+        self._shards = checkpoint.Shards(setup.run_dir, timer.disk)
+        self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, watchdog)
 
     def serve(self) -> None:
         """Takes part in one generation after another. It never returns."""
@@ -91,6 +91,7 @@ class Worker:
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
         rank, start = join.rank, join.start
+        self._shards.owner = start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         with self._agent_link.blocking_io(), span("connect", start.step + 1):

@@ -129,6 +129,9 @@ class Coordinator:
             case s.Fenced(generation):
                 self._log_queue.answered()
                 self._step_down("another coordinator has begun a later generation", generation)
+            case s.ShardMissing(rank, reason):
+                self._log_queue.answered()
+                self._fail(Fault(Cause.STORAGE, f"worker {rank} saves to another directory: {reason}", rank))
             case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded():
                 self._log_queue.answered()
                 self._log_answered(event)
@@ -366,7 +369,8 @@ class Coordinator:
         if self._save_before is not None:
             window.save_at(self._save_before)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
-        start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints)
+        identity = self._log.retained.identity if self._log else None
+        start = m.Start(self._committed or 0, checkpoint, self._placement(), endpoints, identity)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
         nans = checkpoint.commit.nans if checkpoint and not self._config.stops_on_nan else ()
         agents = [member.status.agent for member in self._membership.working]

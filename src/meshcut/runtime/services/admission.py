@@ -1,0 +1,65 @@
+"""Decides whether a machine may work for a coordinator. It only reads, so a machine that is refused changes nothing.
+
+An agent opens each connection with `Hello`, and neither side's state machine hears of the other until the machine has
+checked the `Welcome` that comes back. A `meshcut train` with standbys asks the other coordinators in the same way.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from meshcut import checkpoint, rpc
+from meshcut.backends.registry import numerics_differences
+from meshcut.checkpoint import ownership
+from meshcut.errors import BadInput
+from meshcut.runtime.config import Hello, Welcome
+
+DIRECTORY_ADVICE = (
+    "Give it the --run-dir of `meshcut train`, on a shared file system. With --etcd, give each run a directory of its "
+    "own on each machine."
+)
+
+
+async def greet(channel: rpc.Channel, timeout_s: float) -> Welcome:
+    """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer."""
+    channel.send(Hello())
+    async with asyncio.timeout(timeout_s):
+        return await channel.receive()
+
+
+def check_machine(welcome: Welcome, machine: str, engine: str) -> None:
+    """Raises BadInput if this machine's workers could not compute the run's bits."""
+    if welcome.engine != engine:
+        raise BadInput(f"This run uses the {welcome.engine} engine. Start the agent with that --engine.")
+    if problems := numerics_differences(welcome.numerics, welcome.extensions):
+        raise BadInput(
+            f"{machine} cannot reproduce this run's results bit for bit: {'; '.join(problems)}.\n"
+            "Use a machine that matches, or resume with --allow-change numerics from the oldest that will take part."
+        )
+
+
+async def directory_problem(run_dir: str, identity: checkpoint.Identity, timeout_s: float) -> str | None:
+    """Returns why the directory is not the run's, or None if it is or if the disk does not say in time.
+
+    A disk that fails or is stuck gets the benefit of the doubt, because every write checks the directory again.
+    """
+    try:
+        with contextlib.suppress(OSError, checkpoint.LogUnavailable):  # TimeoutError is an OSError.
+            checking = asyncio.to_thread(ownership.check, checkpoint.Disk(), Path(run_dir), identity)
+            await asyncio.wait_for(checking, timeout_s)
+    except checkpoint.WrongDirectory as problem:
+        return str(problem)
+    return None
+
+
+async def ask_identities(addresses: list[rpc.Address], secret: rpc.Secret, timeout_s: float) -> list[Welcome]:
+    """Returns the answers of those coordinators that are running already."""
+
+    async def ask(address: rpc.Address) -> Welcome | None:
+        try:
+            with contextlib.closing(await rpc.connect(address, secret, Welcome, timeout_s)) as channel:
+                return await greet(channel, timeout_s)
+        except (rpc.ChannelClosed, TimeoutError):
+            return None
+
+    return list(filter(None, await asyncio.gather(*map(ask, addresses))))
