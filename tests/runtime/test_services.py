@@ -106,7 +106,8 @@ def test_a_program_that_is_larger_than_a_frame_is_sent_in_parts(tmp_path, monkey
     async def scenario() -> list[PackedProgram]:
         secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
         config = CoordinatorConfig("program", (0,), 10)
-        setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), 2, None, ())
+        welcome = Welcome(start_run(tmp_path, small_schema()).identity)
+        setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), 2, None, (), welcome)
         running = asyncio.create_task(CoordinatorService(setup, listener).run(stop))
         channel = await rpc.connect(rpc.Address(*listener.getsockname()), secret, PackedProgram)
         channel.send(FetchProgram())

@@ -30,10 +30,16 @@ class Verdict:
     notes: set[str] = field(default_factory=set)
 
 
-def run_case(case: Case, python: str = sys.executable, preamble: str = "", keep: Path | None = None) -> Verdict:
+def run_case(
+    case: Case,
+    python: str = sys.executable,
+    preamble: str = "",
+    keep: Path | None = None,
+    other_jax: Path | None = None,
+) -> Verdict:
     """Runs a case in a temporary directory. If it is not clean, the directory is copied under `keep`."""
     with tempfile.TemporaryDirectory(prefix="fuzzed-job-") as directory:
-        workspace = Workspace(Path(directory), case, python, preamble)
+        workspace = Workspace(Path(directory), case, python, preamble, other_jax)
         try:
             history = History(case, workspace)
             history.run()
@@ -55,12 +61,12 @@ def _explain(error: Exception) -> tuple[str, str]:
     return "unexpected output", "".join(traceback.format_exception(error))
 
 
-def shrink(verdict: Verdict, python: str, keep: Path | None) -> Verdict:
+def shrink(verdict: Verdict, python: str, keep: Path | None, other_jax: Path | None) -> Verdict:
     """Drops each part of a failing case without which it still fails in the same way."""
     seed, dropped = verdict.case.seed, frozenset[int]()
     for index in range(len(verdict.case.parts)):
         if len(dropped) + 1 < len(verdict.case.parts):
-            smaller = run_case(draw_case(seed, dropped | {index}), python, keep=keep)
+            smaller = run_case(draw_case(seed, dropped | {index}), python, keep=keep, other_jax=other_jax)
             if smaller.kind == verdict.kind:
                 verdict, dropped = smaller, dropped | {index}
     return verdict
@@ -75,11 +81,15 @@ def main() -> int:
     parser.add_argument("--shrink", action="store_true", help="drop the parts that a failure does not need")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="copy the directories of failing cases here")
     parser.add_argument("--python", default=sys.executable, help="the interpreter that has the Meshcut to test")
+    parser.add_argument("--other-jax", type=Path, metavar="DIR", help="from pip install --no-deps --target DIR")
     flags = parser.parse_args()
+    other_jax = flags.other_jax and flags.other_jax.resolve()
 
     def run_seed(seed: int) -> Verdict:
-        verdict = run_case(draw_case(seed), flags.python, keep=flags.keep)
-        return shrink(verdict, flags.python, flags.keep) if flags.shrink and verdict.kind != CLEAN else verdict
+        verdict = run_case(draw_case(seed), flags.python, keep=flags.keep, other_jax=other_jax)
+        if flags.shrink and verdict.kind != CLEAN:
+            return shrink(verdict, flags.python, flags.keep, other_jax)
+        return verdict
 
     kinds, notes, started = Counter[str](), Counter[str](), time.monotonic()
     with ThreadPoolExecutor(flags.jobs) as pool:

@@ -1,11 +1,13 @@
 """Runs the real commands for one case, in a directory of its own, and observes them from outside."""
 
 import contextlib
+import hashlib
 import json
 import os
 import pickle
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 import time
@@ -50,6 +52,8 @@ class Outcome:
     """Those that it added to the run's history."""
     worker_peak_bytes: int
     """The highest `VmHWM` that was seen in /proc for any of its workers."""
+    changed: set[Path]
+    """The files and directories of any run that it created, changed or deleted."""
 
     @property
     def summary(self) -> dict[str, Any]:
@@ -63,8 +67,17 @@ class Outcome:
 class Workspace:
     """The directory of one case, with its job file, run directory, compile cache and a script of its commands."""
 
-    def __init__(self, directory: Path, case: Case, python: str = sys.executable, preamble: str = "") -> None:
+    def __init__(
+        self,
+        directory: Path,
+        case: Case,
+        python: str = sys.executable,
+        preamble: str = "",
+        other_jax: Path | None = None,
+    ) -> None:
         """`python` has the Meshcut to test. `preamble` is code for the job file, such as a planted fault."""
+        self.other_jax = other_jax
+        """A directory with another release of JAX, for resumes that must be refused."""
         self.directory, self._case, self._python = directory, case, python
         self.run_dir, self.cache = directory / "run", directory / "cache"
         self._settings = {"JAX_PLATFORMS": "cpu", "JAX_ENABLE_X64": str(int(case.x64))}
@@ -88,15 +101,22 @@ class Workspace:
             result_path.unlink()
             return pickle.load(file)
 
-    def meshcut(self, *arguments: Any, flags: Flags | None = None) -> Outcome:
+    def meshcut(
+        self, *arguments: Any, flags: Flags | None = None, packages: Path | None = None, cache: str = "cache"
+    ) -> Outcome:
         """Runs a command to its end, and meanwhile reads its workers' memory from the kernel."""
+        settings = {"XDG_CACHE_HOME": str(self.directory / cache)}
+        if packages:
+            settings["PYTHONPATH"] = os.pathsep.join(filter(None, [str(packages), os.environ.get("PYTHONPATH")]))
+        files = self._saved_files()
         words = [*map(str, arguments), *(str(word) for pair in (flags or {}).items() for word in pair)]
-        self.script.append(shlex.join(["meshcut", *words]))
+        unusual = [f"{name}={value}" for name, value in settings.items() if value != self._environment.get(name)]
+        self.script.append(shlex.join([*unusual, "meshcut", *words]))
         output, errors = self.directory / "stdout", self.directory / "stderr"
         with output.open("w") as stdout, errors.open("w") as stderr:
             streams = {"stdin": subprocess.DEVNULL, "stdout": stdout, "stderr": stderr}
             command = [self._python, "-m", "meshcut.cli", *words]
-            process = psutil.Popen(command, cwd=self.directory, env=self._environment, **streams)
+            process = psutil.Popen(command, cwd=self.directory, env=self._environment | settings, **streams)
         events: list[dict[str, Any]] = []
         peak_bytes, deadline = 0, time.monotonic() + PATIENCE_S
         try:
@@ -107,12 +127,24 @@ class Workspace:
                 time.sleep(0.02)
         finally:
             _kill_family(process)
-        return Outcome(exit_code, output.read_text(), errors.read_text(), events + self._new_events(), peak_bytes)
+        changed = {path for path, *_ in files ^ self._saved_files()}
+        events += self._new_events()
+        return Outcome(exit_code, output.read_text(), errors.read_text(), events, peak_bytes, changed)
 
-    def saved_files(self) -> dict[Path, tuple[int, int]]:
-        """Returns the size and modification time of each file in the run directory."""
-        files = [path for path in self.run_dir.rglob("*") if path.is_file()]
-        return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in files}
+    def fork_run(self) -> None:
+        """Makes the directory `fork` a copy of the run's."""
+        shutil.rmtree(self.directory / "fork", ignore_errors=True)
+        shutil.copytree(self.run_dir, self.directory / "fork")
+        self.script.append("rm -rf fork; cp -r run fork")
+
+    def _saved_files(self) -> set[tuple[Path, int, int, bytes]]:
+        """Returns the path, mode, modification time and hash of everything in the run's directory, and in `new`."""
+        roots = [root for root in (self.run_dir, self.directory / "new") if root.exists()]
+        return {
+            (path, path.stat().st_mode, path.stat().st_mtime_ns, _hash_of(path))
+            for root in roots
+            for path in (root, *root.rglob("*"))
+        }
 
     def _new_events(self) -> list[dict[str, Any]]:
         try:
@@ -123,6 +155,10 @@ class Workspace:
             return []
         self._events_read += sum(map(len, lines))
         return [json.loads(line) for line in lines]
+
+
+def _hash_of(path: Path) -> bytes:
+    return hashlib.sha1(path.read_bytes()).digest() if path.is_file() else b""
 
 
 def _peak_bytes(pid: int) -> int:

@@ -1,11 +1,13 @@
 """Takes a case through its commands, and after each decides what the documents allow it to have done."""
 
+import re
 import shutil
 from random import Random
 
 from tests.fuzz.jobs.case import IDENTITY, Case, Flags, Resume
 from tests.fuzz.jobs.commands import Outcome, Workspace
 from tests.fuzz.jobs.judge import Finding, judge_export, judge_memory, judge_metrics, require
+from tests.fuzz.jobs.mistakes import TRAIN, Mistake, draw_mistakes
 
 DEFAULT_KEEP = 2
 PLAN_FLAGS = ("--mesh", "--engine", "--set", "--memory", "--workers-per-machine")
@@ -28,6 +30,8 @@ class History:
         if self._case.cap_share and not self._plan_under_cap():
             return
         goes_on = self._judge_train(self._train(self._case.steps, self._flags), self._case.steps, self._flags)
+        if goes_on:
+            self._make_mistakes()
         for resume in self._case.resumes:
             goes_on = goes_on and self._resume(resume)
         self._judge_exports()
@@ -63,6 +67,42 @@ class History:
     def _train(self, steps: int, flags: Flags) -> Outcome:
         return self._workspace.meshcut("train", "job.py", "--run-dir", "run", "--json", "--steps", steps, flags=flags)
 
+    def _make_mistakes(self) -> None:
+        """Runs commands that must be refused. `_expect` requires that they change nothing."""
+        workspace = self._workspace
+        rng = Random(f"{self._case.seed}-mistakes")
+        for mistake in draw_mistakes(rng, self._flags, workspace.directory, workspace.other_jax):
+            flags = self._flags | mistake.flags if mistake.command[0] == "train" else {}
+            outcome = workspace.meshcut(*mistake.command, flags=flags, packages=mistake.packages)
+            is_over_cap = outcome.exit_code == 3 and "--memory" in flags  # Another mesh or engine may need more.
+            _expect(outcome, 3 if is_over_cap else mistake.exit_code, "a mistake was not refused")
+            self.notes.add(f"refused: {mistake.name}")
+            if mistake.packages and not is_over_cap:
+                require(re.search("jaxlib|scipy", outcome.errors), "unclear refusal", outcome.errors)
+                self._judge_cache()
+            if (advice := re.search(r"--allow-change ([a-z,]+)", outcome.errors)) and rng.random() < 0.5:
+                self._follow(advice[1], mistake, flags)
+
+    def _follow(self, changes: str, mistake: Mistake, flags: Flags) -> None:
+        """Follows a refusal's advice, on a copy of the run. That must work, and must leave the original alone."""
+        self._workspace.fork_run()
+        flags = flags | {"--run-dir": "fork", "--allow-change": changes, "--steps": self._case.steps}
+        outcome = self._workspace.meshcut(*TRAIN[:2], flags=flags, packages=mistake.packages)
+        _expect(outcome, 0, "advice does not work")
+        require(not outcome.changed, "a fork changed the run", str(outcome.changed))
+        self.notes.add("followed advice")
+
+    def _judge_cache(self) -> None:
+        """Requires that a copy of the run ends its next step in the same way with the cache as with an empty one."""
+        results = []
+        for cache in ("cache", "empty-cache"):
+            self._workspace.fork_run()
+            flags = self._flags | {"--run-dir": "fork", "--steps": self._case.steps + 1}
+            outcome = self._workspace.meshcut(*TRAIN[:2], "--json", flags=flags, cache=cache)
+            results.append(outcome.exit_code or outcome.summary["state_digest"])
+        require(results[0] == results[1], "a refusal spoiled the cache", f"{results[0]} against {results[1]}")
+        self.notes.add("compared with an empty cache")
+
     def _resume(self, resume: Resume) -> bool:
         """Returns whether the run can go on."""
         if resume.clears_cache:
@@ -73,11 +113,9 @@ class History:
             allowances = {"--allow-change": "mesh"}
             self.notes.add("resumed on another mesh")
         flags = {flag: value for flag, value in self._flags.items() if flag not in resume.left_out} | allowances
-        files = self._workspace.saved_files()
         outcome = self._train(resume.steps, flags)
         if outcome.exit_code == 2 and not outcome.events and resume.left_out.intersection(IDENTITY):
             _expect(outcome, 2, "unclear refusal")
-            require(self._workspace.saved_files() == files, "a refusal changed the run", outcome.errors)
             self.notes.add("refused: a resume differs")
             flags |= {flag: self._flags[flag] for flag in IDENTITY if flag in self._flags}
             outcome = self._train(resume.steps, flags)
@@ -159,9 +197,10 @@ class History:
 
 
 def _expect(outcome: Outcome, exit_code: int | None, kind: str) -> None:
-    """Requires this exit code, and that any message is Meshcut's own and not a traceback."""
+    """Requires this exit code, that no message is a traceback, and that a refusal has changed nothing."""
     detail = f"exit code {outcome.exit_code}\n{outcome.output[-600:]}{outcome.errors[-1500:]}"
     require(outcome.exit_code == exit_code and "Traceback" not in outcome.errors, kind, detail)
+    require(exit_code not in (2, 3) or not outcome.changed, "a refusal changed the run", f"{outcome.changed}\n{detail}")
 
 
 def _mesh_flag(mesh: dict[str, int]) -> str:

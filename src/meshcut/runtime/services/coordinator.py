@@ -18,7 +18,17 @@ from typing import Any
 import msgspec
 
 from meshcut import rpc
-from meshcut.checkpoint import CommitLog, Fenced, LogUnavailable, Save, SaveFailed, Shards, WrongDirectory, open_log
+from meshcut.checkpoint import (
+    CommitLog,
+    Fenced,
+    Identity,
+    LogUnavailable,
+    Save,
+    SaveFailed,
+    Shards,
+    WrongDirectory,
+    open_log,
+)
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram
 from meshcut.runtime.os.supervisor import Done, run_supervised
@@ -135,9 +145,7 @@ class CoordinatorService(EventLoop):
             async for message in channel:
                 match message:
                     case Hello():
-                        if self._setup.config.num_coordinators == 1:
-                            await self._has_asked_log.wait()  # No copy of the directory has its first entry yet.
-                        channel.send(msgspec.structs.replace(self._setup.welcome, identity=self._shards.owner))
+                        channel.send(msgspec.structs.replace(self._setup.welcome, identity=await self._identity()))
                     case Status() if self._finish_message:
                         channel.send(self._finish_message)
                     case Status() if message.serial >= self._serials.get(message.agent, 0):
@@ -160,6 +168,15 @@ class CoordinatorService(EventLoop):
             if agent is not None and self._channels.get(agent) is channel:
                 del self._channels[agent]
                 self.feed(s.AgentLost(agent))
+
+    async def _identity(self) -> Identity | None:
+        """Returns the run's identity as of the newest entry that is known, which is the likeliest to expose a copy."""
+        if self._setup.config.num_coordinators == 1:
+            await self._has_asked_log.wait()  # It begins a generation at once.
+        elif self._coordinator.phase is Phase.STANDBY and not self._setup.etcd:
+            with contextlib.suppress(MeshcutError, OSError):  # TimeoutError is an OSError.
+                return (await asyncio.wait_for(asyncio.to_thread(self._open_log), RECORD_PATIENCE_S)).identity
+        return self._shards.owner
 
     async def _report_slow(self, fields: dict[str, Any]) -> None:
         """Records a `slow` event. The disk that is stuck may hold events.jsonl, and then the user is told directly."""
