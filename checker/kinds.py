@@ -37,6 +37,7 @@ KILLED = (-9, 137)
 _WORKER_DIES = Kind(Abort.MUST, Victims.DEAD)
 _FREEZE = Kind(Abort.MUST, Victims.FROZEN)
 _MACHINE_DIES = Kind(Abort.MUST, Victims.DEAD, KILLED)
+_MACHINE_IS_REFUSED = Kind(Abort.MUST, Victims.DEAD, (*KILLED, 2))
 _POWER_LOSS = Kind(Abort.MUST, Victims.DEAD, KILLED, hides_state=True)
 _CUT = Kind(Abort.MUST)
 HARMLESS = Kind(Abort.NEVER)
@@ -99,6 +100,9 @@ KINDS = {
     "old-disk": _MACHINE_DIES,
     "empty-disk": _MACHINE_DIES,
     "damage-every-copy": _DAMAGE,
+    "wrong-directory": _MACHINE_IS_REFUSED,
+    "copied-directory": _MACHINE_IS_REFUSED,
+    "swapped-directory": _MACHINE_DIES,
     "kill-etcd": _ETCD_TROUBLE,
     "pause-etcd": _ETCD_TROUBLE,
     "partition-etcd": _ETCD_TROUBLE,

@@ -59,6 +59,7 @@ LAST_FAULTS = ["hang-save-thread"]
 """They are drawn last, so that a seed still gives the runs that it gave before there were these."""
 READ_FAULTS = ["passing-read-error", "lasting-read-errors"]
 FLIPS = ["flip-bit", "flip-bit-in-gloo-header", "flip-bit-in-control"]
+DIRECTORY_FAULTS = ["wrong-directory", "copied-directory", "swapped-directory"]
 """These are drawn from a generator of their own, for the same reason."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
@@ -94,6 +95,7 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     ordinary = [name for name in ordinary if name not in stalling]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
+    kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -118,6 +120,10 @@ def draw_scenarios(
     for name in [name for name in layouts or LAYOUTS if LAYOUTS[name].job in ("rewritten", "staged")]:
         its_draws = random.Random(f"{seed}-{name}")
         scenarios += _in_runs(str(seed), _draw_singles(REWRITE_FAULTS, rounds, only, [name], its_draws), its_draws)
+    places = random.Random(f"{seed}-directories")
+    scenarios += _in_runs(
+        f"{seed}-directories", _draw_singles(DIRECTORY_FAULTS, rounds, only, ordinary, places), places
+    )
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

@@ -17,6 +17,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     commits.check_resumes(record, verdict)
     commits.check_one_history(record, verdict)
     commits.check_exports(record, verdict)
+    commits.check_other_directories(record, verdict)
     commits.check_witness(record, verdict)
     commits.check_failed_syncs(record, verdict)
     commits.check_power_losses(record, verdict)

@@ -59,6 +59,14 @@ def check_exports(record: Record, verdict: Verdict) -> None:
             verdict.require(line["code"] == 0, "readable", line["time"], f"an export failed: {line['output']}")
 
 
+def check_other_directories(record: Record, verdict: Verdict) -> None:
+    """A machine that is given a directory which is not the run's is refused, and harms nothing in it."""
+    for line in record.saw("other-directory"):
+        detail = f"a machine changed {line['changed'][:5]} in a directory that is not the run's"
+        verdict.require(not line["changed"], "own-directory", line["time"], detail)
+        verdict.require(line["refused"], "own-directory", line["time"], "an agent did not exit with 2 in a wrong one")
+
+
 def check_witness(record: Record, verdict: Verdict) -> None:
     """What etcd confirmed, it keeps. A log that went back need not show in the run before the next commit hides it."""
     for put in record.saw("etcd-put"):

@@ -54,7 +54,7 @@ class Cluster:
         self.steps = ENDLESS
         self.under_fault = False
         self.swapping_disks = threading.Lock()
-        self._scratch, self._out = scratch, out
+        self.scratch, self._out = scratch, out
         self._environment = {**system.environment(), "LD_PRELOAD": str(shim.build(scratch))}
         self._secret = scratch / "secret"
         self._secret.touch(0o600)
@@ -79,7 +79,7 @@ class Cluster:
 
     def export(self) -> None:
         if self.layout.local_disks:
-            (run_dir := self._scratch / "reader").mkdir(exist_ok=True)
+            (run_dir := self.scratch / "reader").mkdir(exist_ok=True)
             flags = [*self._etcd_flags(), f"--secret-file={self._secret}"]
         else:
             run_dir, flags = self.machines[0].run_dir, []
@@ -136,7 +136,7 @@ class Cluster:
         return next(machine for machine in self.machines if machine.name == name)
 
     def _machine(self, name: str, number: int, disk: Disk | None) -> Machine:
-        directory = self._scratch / name
+        directory = self.scratch / name
         return Machine(name, number, directory, disk or Disk(directory, self.layout.disk_bytes), self.layout.mtu)
 
     def _arguments(self, machine: Machine) -> list[str]:

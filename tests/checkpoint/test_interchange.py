@@ -105,6 +105,12 @@ def test_any_weights_file_loads_or_is_bad_input(tmp_path_factory, start, length,
             stored.read_block(leaf(MESH, "w", (4, 3), "float32", "data"), 2, np.empty((2, 3), "float32"))
 
 
+def test_a_dtype_that_orbax_lacks_is_refused_by_its_leafs_name(tmp_path):
+    pytest.importorskip("orbax.checkpoint")
+    with pytest.raises(BadInput, match=r"'packed', which is uint4.*safetensors"):
+        exported(tmp_path, checkpoint.Schema.of(MESH, [leaf(MESH, "packed", (6,), "uint4")]), export_orbax)
+
+
 def test_orbax_restores_an_export(tmp_path, monkeypatch):
     ocp = pytest.importorskip("orbax.checkpoint")
     monkeypatch.setattr(export, "WINDOW_BYTES", 60)

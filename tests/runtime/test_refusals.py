@@ -1,0 +1,117 @@
+"""A resume is refused before anything is written, for its true cause, and with advice that works."""
+
+import os
+import re
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from meshcut import checkpoint, runtime
+from meshcut.backends.cpu import determinism
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.launch.prepare import prepare_run
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.run_record import record_run
+from tests.runtime.commands import files_of
+
+JOB = """
+import jax, jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+
+def build(mesh, rate="0.1"):
+    loss = lambda w, x: jnp.mean(jax.lax.scan(lambda h, w: (jnp.tanh(h @ w), None), x, w)[0] ** 2)
+    step = lambda s, x: ({"w": s["w"] - float(rate) * jax.grad(loss)(s["w"], x)}, {})
+    init = lambda key: {"w": jax.random.normal(key, (16, 64, 64)) / 8}
+    return meshcut.Job(mesh, init, lambda n: np.ones((8192, 64), np.float32), step, {}, {"": P("d")})
+"""
+
+
+def prepare(training: Training, say=print):
+    return prepare_run(training, Cluster(workers=0), training.job_source, say)
+
+
+@pytest.fixture
+def training(tmp_path) -> Training:
+    """A run that has been recorded, and has no commit yet."""
+    (job := tmp_path / "deep_job.py").write_text(JOB)
+    training = Training(job, {"d": 2}, steps=1, run_dir=tmp_path / "run")
+    record_run(training, Cluster(), prepare(training))
+    return training
+
+
+def refusal_of(training: Training) -> str:
+    """Returns the refusal, after checking that it has changed nothing and that its advice is accepted."""
+    before = files_of(Path(training.run_dir))
+    with pytest.raises(BadInput) as refused:
+        prepare(training)
+    assert files_of(Path(training.run_dir)) == before
+    advice = re.search(r"--allow-change ([a-z,]+)", str(refused.value))[1]
+    prepare(replace(training, allow_changes=frozenset(advice.split(","))))
+    return str(refused.value)
+
+
+def test_a_coordinator_with_another_jaxlib_is_refused_although_it_has_no_workers(training, monkeypatch):
+    monkeypatch.setattr(determinism, "_libraries", lambda old=determinism._libraries: old() | {"jaxlib": "99"})
+    assert "jaxlib is 99 here" in refusal_of(training)
+    monkeypatch.setattr("jax.__version__", "99")
+    message = refusal_of(replace(training, settings={"rate": "0.2"}))
+    assert message.index("numerics:") < message.index("program:") and "jax from" in message
+
+
+def test_one_refusal_names_every_change_and_repeats_those_that_were_allowed(training):
+    changed = replace(training, seed=1, settings={"rate": "0.2"}, engine="jax", allow_changes=frozenset({"engine"}))
+    assert "--allow-change program,seed,engine" in refusal_of(changed)
+
+
+def test_flags_that_ask_for_another_plan_are_not_ignored(training):
+    assert "--microbatches 4" in refusal_of(replace(training, compiler_options={"microbatches": 4}))
+    cap = prepare(training).program.bundle.peak_bytes // 2
+    assert "more memory than the cap" in refusal_of(replace(training, compiler_options={"memory": cap}))
+
+
+@pytest.mark.processes
+def test_the_flags_of_a_plan_may_be_repeated_or_left_out_and_its_rewrites_are_reported(training):
+    forced = replace(training, compiler_options={"microbatches": 4}, allow_changes=frozenset({"plan"}))
+    result = runtime.train(forced)
+    assert result.rewrites
+    for same in (training, replace(forced, allow_changes=frozenset())):
+        prepared = prepare(same)
+        assert (prepared.run.plan_hash, prepared.run.plan_flags) == (result.plan_hash, {"microbatches": 4})
+
+
+@pytest.mark.processes
+def test_a_refusal_creates_no_directory_and_mends_no_history(training, tmp_path):
+    with pytest.raises(BadInput, match="never committed"):
+        runtime.train(replace(training, run_dir=tmp_path / "new", from_step=3))
+    assert not (tmp_path / "new").exists()
+    (tmp_path / "run/events.jsonl").write_bytes(b'{"time":1,"ev')
+    before = files_of(tmp_path / "run")
+    with pytest.raises(BadInput, match="seed"):
+        runtime.train(replace(training, seed=1))
+    assert files_of(tmp_path / "run") == before
+
+
+@pytest.mark.processes
+def test_nothing_is_a_refusal_once_the_run_has_been_written_to(training, monkeypatch):
+    def refuse(*_):
+        raise BadInput("too late")
+
+    monkeypatch.setattr("meshcut.runtime.launch.train.wait_for_outcome", refuse)
+    with pytest.raises(MeshcutError, match="too late") as failed:
+        runtime.train(training)
+    assert failed.value.exit_code == 1
+
+
+def test_the_source_that_is_frozen_is_the_one_that_was_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "path", sys.path[:])
+    (helper := tmp_path / "edited_helper.py").write_text("SIZE = 1\n")
+    edits = f"    for path in (__file__, {os.fspath(helper)!r}):\n        open(path, 'w').write('edited')\n    loss ="
+    (job := tmp_path / "edited_job.py").write_text(text := "import edited_helper" + JOB.replace("    loss =", edits))
+    try:
+        code = prepare(Training(job, {"d": 1}, steps=1, run_dir=tmp_path / "run")).program.code
+    finally:
+        sys.modules.pop("edited_helper", None)
+    assert (code.job_file.text.decode(), code.modules["edited_helper"].text) == (text, b"SIZE = 1\n")
+    assert checkpoint.open_log(tmp_path / "run").run is None
