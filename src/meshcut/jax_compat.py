@@ -9,7 +9,8 @@ import math
 import re
 import sys
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import fields, replace
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -22,7 +23,7 @@ from meshcut.errors import MeshcutError
 
 try:
     from jax._src import array, config, dispatch, distributed, lib, literals, tree_util, util, xla_bridge
-    from jax._src.api_util import resolve_argnums
+    from jax._src.api_util import InternalFloatingPointError, maybe_recursive_nan_check, resolve_argnums
     from jax._src.core import internal_mutable_array_effect, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
     from jax._src.interpreters import mlir, pxla
@@ -34,6 +35,7 @@ try:
     from jax._src.random import philox4x32, prng
     from jax._src.random import threefry2x32 as threefry
     from jax._src.state.discharge import discharge_state
+    from jax._src.state.types import AccumEffect, WriteEffect
 except ImportError as error:
     raise MeshcutError(
         f"Meshcut does not work with JAX {jax.__version__}: {error}.\n"
@@ -264,6 +266,11 @@ def on_arrays(function: Callable[..., Any], avals: Sequence[Any]) -> Callable[..
     return jaxpr_as_fun(discharge_state(jax.make_jaxpr(function)(*avals)))
 
 
+def written_refs(jaxpr: Jaxpr) -> set[Any]:
+    """Returns those of a jaxpr's arguments that are refs to which it may write."""
+    return {each.input for each in jaxpr.effects if isinstance(each, WriteEffect | AccumEffect)}
+
+
 def resized_pallas_call(
     params: Mapping[str, Any], grid: Sequence[Any], shapes: Sequence[tuple[int, ...]]
 ) -> dict[str, Any]:
@@ -330,22 +337,26 @@ def jit_would_execute() -> bool:
 
 
 def dispatcher(
-    name: str, on_miss: Callable[..., tuple[Any, Any]], static_argnums: Sequence[int], static_argnames: Sequence[str]
+    name: str,
+    on_miss: Callable[..., tuple[Any, Any]],
+    uncompiled: Callable[..., Any],
+    static_argnums: Sequence[int] = (),
+    static_argnames: Sequence[str] = (),
 ) -> Callable[..., Any]:
     """Returns the C++ function that `jax.jit` returns, with `on_miss` in place of JAX's tracing and compiling.
 
     It calls `on_miss` with arguments whose types, shardings or static values it has not seen. That returns the results,
     and a shortcut from `call_for_shortcut` or None. With a shortcut, later calls like this one run no Python.
+    It calls `uncompiled` under `jax.disable_jit`, and to find the line that made a NaN under `jax_debug_nans`.
     """
 
     def cache_miss(*args: Any, **kwargs: Any) -> tuple[Any, Any, bool]:
         return *on_miss(*args, **kwargs), False
 
-    def without_jit(*args: Any, **kwargs: Any) -> Any:
-        return on_miss(*args, **kwargs)[0]
-
     settings = pxla.JitGlobalCppCacheKeys(), tree_util.dispatch_registry, pxla.cc_shard_arg
-    return jaxlib_core.pjit(name, without_jit, cache_miss, static_argnums, static_argnames, *settings)
+    function: Any = jaxlib_core.pjit(name, uncompiled, cache_miss, static_argnums, static_argnames, *settings)
+    function._fun = uncompiled  # JAX's check for NaNs looks for it here.
+    return function
 
 
 def call_for_shortcut(compiled: jax.stages.Compiled, leaves: Sequence[Any]) -> tuple[Any, Any]:
@@ -354,6 +365,32 @@ def call_for_shortcut(compiled: jax.stages.Compiled, leaves: Sequence[Any]) -> t
     if direct is None:  # It has effects, which only Python can handle.
         return compiled(*leaves), None
     return direct._cache_miss(*leaves)[:2]
+
+
+def keeps_subnormals() -> bool:
+    """Tells whether `jax_cpu_flush_subnormals`, a setting from JAX 0.12.2 on, is off."""
+    return not getattr(SETTINGS.get("jax_cpu_flush_subnormals"), "value", True)
+
+
+def checks_for_nans() -> bool:
+    """Tells whether `jax_debug_nans` or `jax_debug_infs` is on."""
+    return config.debug_nans.value or config.debug_infs.value
+
+
+def check_for_nans(name: str, results: Sequence[Any]) -> None:
+    """Checks arrays as those settings ask, for a call that did not go through JAX. See `locating_nans`."""
+    dispatch.check_special(name, results)
+
+
+@contextmanager
+def locating_nans(function: Callable[..., Any] | None, *args: Any, **kwargs: Any) -> Iterator[None]:
+    """Does what `jax.jit` does when that check fails: it calls the function uncompiled, to raise at the right line."""
+    try:
+        yield
+    except InternalFloatingPointError as error:
+        if function is None:
+            raise FloatingPointError(f"invalid value ({error.ty}) encountered in {error.name}") from None
+        maybe_recursive_nan_check(error, function, args, kwargs)
 
 
 def coordination_client() -> Any:

@@ -291,3 +291,11 @@ def test_a_saved_plan_is_replayed(tmp_path):
 def test_mistakes_are_explained(call, message):
     with pytest.raises(meshcut.BadInput, match=message):
         call()
+
+
+def test_the_cap_counts_an_array_that_the_function_closes_over():
+    table, ids = floats(512, 1024), np.arange(4, dtype=np.int32)
+    lookup = functools.partial(meshcut.jit, lambda ids: jnp.asarray(table)[ids].sum(), MESH, P("data"))
+    assert lookup().plan(ids).peak_bytes >= table.nbytes
+    with pytest.raises(meshcut.DoesNotFit):
+        lookup(memory=table.nbytes // 2).plan(ids)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from types import SimpleNamespace
 
 import jax
 import jax.numpy as jnp
@@ -14,7 +15,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.cpu import determinism
-from meshcut.compiler import Options, PlanDoesNotApply, choose_mesh, compile_job, search
+from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job, search
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
@@ -81,6 +82,26 @@ def test_the_cache_is_used_and_a_damaged_entry_is_rebuilt(cache_folder, monkeypa
     assert compile_job(layers_job()).bundle.figures == first.bundle.figures
     assert entry.read_bytes() != damaged
     assert compile_job(layers_job(rate=0.2)).bundle.plan_hash != first.bundle.plan_hash
+
+
+@pytest.mark.parametrize("other", [{"rate": 0.2}, {"rules": P(None, "model")}, None])
+def test_a_cached_plan_that_fails_is_a_miss(other, monkeypatch):
+    """Stands for any gap in the key, by making every key the same."""
+    monkeypatch.setattr(cache, "key_for", lambda *inputs: "one key")
+    fresh = compile_job(layers_job(), FRESH)
+    wrong = compile_job(layers_job(**other or {"rate": 0.2}), FRESH)
+    cache.store(cache.Entry("one key", wrong.bundle, wrong.plan_file if other else fresh.plan_file))
+    assert compile_job(layers_job()).bundle.figures == fresh.bundle.figures
+    assert cache.load("one key").bundle.plan_hash == fresh.bundle.plan_hash
+
+
+def test_the_key_has_the_versions_that_compile_and_all_of_jaxs_flags(monkeypatch):
+    functions = trace_job(layers_job())
+    usual = cache.key_for(functions)
+    monkeypatch.setitem(jax.config._value_holders, "jax_new_flag", SimpleNamespace(value=1))
+    with_flag = cache.key_for(functions)
+    monkeypatch.setitem(cache._installed_versions(), "jaxlib", "0.0.1")
+    assert usual and len({usual, with_flag, cache.key_for(functions)}) == 3
 
 
 def test_the_cache_does_not_give_one_processor_the_code_of_another(tmp_path, monkeypatch):

@@ -127,6 +127,18 @@ def partition_by_rows(mesh, arguments, result):
 
 declared.def_partition(partition_by_rows, sharding_rule="... i -> ... i")
 
+
+def one_factor_at_a_time(mesh, arguments, result):
+    """Splits the first dimension, or else the second, and into three shards at most."""
+    first, second, _ = (*arguments[0].sharding.spec, None, None)[:3]
+    assert max(mesh.shape.values()) <= 3
+    sharding = jax.NamedSharding(mesh, P(first) if first else P(None, second))
+    return mesh, declared.fun, sharding, (sharding,)
+
+
+choosy = custom_partitioning(declared.fun)
+choosy.def_partition(one_factor_at_a_time, sharding_rule="b h i -> b h i")
+
 foreign_p = Primitive("foreign")
 foreign_p.def_abstract_eval(lambda x: x)
 mlir.register_lowering(foreign_p, lambda context, x: mlir.lower_fun(jnp.sort, multiple_results=False)(context, x))
@@ -188,6 +200,33 @@ def test_a_kernel_gives_one_devices_answer_however_it_is_split(name):
         results = partitioned.run_poisoned(program, arguments)
         for result, wanted in zip(results, expected, strict=True):
             np.testing.assert_allclose(result, wanted, rtol=1e-4, atol=1e-4, equal_nan=False)
+
+
+def test_a_callback_that_splits_one_factor_at_a_time_runs_on_arrays_that_are_split_along_two():
+    x, sharding = normal(6, 4, 5), [P("a", "b")]
+    problem = partitioned.problem_of(choosy, [x], MESH, sharding, sharding)
+    program = partitioned.propagated_program(problem)
+    (call,) = [each for each in program.main.walk() if getattr(each, "op", None) and each.op.name in KERNELS]
+    assert call.operands[0].block_type.shape == (2, 2, 5) and call.transfers
+    np.testing.assert_allclose(partitioned.run_poisoned(program, [x])[0], x.cumsum(-1), rtol=1e-5, atol=1e-5)
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_kernel_that_writes_to_an_input_is_split_only_if_each_step_has_its_own_block(is_shared):
+    def kernel(x, total, out):
+        pl.when(pl.program_id(0) >= 0)(lambda: total.__setitem__(..., total[...] + x[...]))
+        out[...] = total[...]
+
+    def function(x, start):
+        rows = pl.BlockSpec((2, 4), lambda i: (i, 0))
+        specs = [rows, pl.BlockSpec((2, 4), lambda i: (0, 0)) if is_shared else rows]
+        return pl.pallas_call(kernel, x, grid=(6,), in_specs=specs, out_specs=rows, interpret=True)(x, start)
+
+    arguments = [normal(12, 4), normal(2 if is_shared else 12, 4)]
+    problem = partitioned.problem_of(function, arguments, MESH, [P("a"), P()], [P("a")])
+    assert bool(problem.unsplit) == is_shared
+    (result,) = partitioned.run_poisoned(partitioned.propagated_program(problem), arguments)
+    np.testing.assert_allclose(result, jax.jit(function)(*arguments), rtol=1e-5, atol=1e-5)
 
 
 def test_a_kernel_that_carries_state_is_flagged_when_small_and_refused_when_large():

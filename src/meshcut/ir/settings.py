@@ -51,6 +51,8 @@ NEUTRAL: Settings = (
     ("jax_disable_jit", False),
     ("jax_explicit_x64_dtypes", "warn"),
     ("jax_random_seed_offset", 0),
+    # This chooses among JAX's own partitioners, which have nothing left to do.
+    ("jax_partitioning", False),
 )
 
 _NEUTRAL = [(name, jax_compat.parse_setting(name, value)) for name, value in NEUTRAL if name in jax_compat.SETTINGS]

@@ -70,7 +70,7 @@ class JitFunction:
         parameters = self._definition.parameters
         self._specializations: dict[Hashable, list[Specialization]] = defaultdict(list)
         self._dispatch = jax_compat.dispatcher(
-            self._definition.name, self._on_miss, parameters.static_numbers, parameters.static_names
+            self._definition.name, self._on_miss, self._uncompiled, parameters.static_numbers, parameters.static_names
         )
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
@@ -83,7 +83,11 @@ class JitFunction:
             if specialization is None or not specialization.is_agreed:
                 specialization = _agree(mesh, lambda: specialization or Specialization(self._definition, call, mesh))
                 self._remember(call, specialization)
-        return specialization.run(call.leaves)
+        with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
+            return specialization.run(call.leaves)
+
+    def _uncompiled(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self._inline(Call(self._definition.parameters, args, kwargs))
 
     def _inline(self, call: Call) -> Any:
         """Calls the function as part of an outer one. As in JAX, the outermost `jit` partitions the whole program."""
@@ -144,7 +148,7 @@ class Compiled:
         self._specialization = specialization
         self._structure: Any = jax.tree.structure(shapes)
         self.input_shardings = jax.tree.unflatten(self._structure, specialization.loaded.in_shardings)
-        self._dispatch = jax_compat.dispatcher(self.plan.title, self._on_miss, (), ())
+        self._dispatch = jax_compat.dispatcher(self.plan.title, self._on_miss, self._without_shortcut)
 
     __call__ = _DISPATCH
 
@@ -157,7 +161,11 @@ class Compiled:
             raise TypeError(f"{self.plan.title} was compiled for {self._structure}, and was called with {structure}.")
         if not self._specialization.is_agreed:
             _agree(self._specialization.mesh, lambda: self._specialization)
-        return self._specialization.run(leaves)
+        with jax_compat.locating_nans(None):
+            return self._specialization.run(leaves)
+
+    def _without_shortcut(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self._on_miss(*args, **kwargs)[0]
 
 
 def _agree(mesh: jax.sharding.Mesh, trace: Callable[[], Specialization]) -> Specialization:

@@ -13,7 +13,7 @@ from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.ir.settings import own_settings
-from meshcut.jax_compat import clear_with_jax_caches, trace_settings
+from meshcut.jax_compat import check_for_nans, clear_with_jax_caches, locating_nans, trace_settings
 from meshcut.report.plan import Plan
 
 if TYPE_CHECKING:
@@ -69,6 +69,8 @@ class PartitionedFunction:
                 for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
             ]
             results = list(map(_result, self._workers.call(inputs), shapes))
+        with locating_nans(self._function, *arguments):
+            check_for_nans(plan.title, results)
         return jax.tree.unflatten(structure, results)
 
     def clear_cache(self) -> None:

@@ -103,11 +103,13 @@ class Specialization:
 
     def run(self, leaves: Sequence[Any]) -> tuple[Any, Any]:
         """Runs the executable, and returns what `jax_compat.dispatcher` expects."""
-        if not (misplaced := self.misplaced(leaves)):
+        # Finding the line that made a NaN takes a second run, so donated arguments must then survive the first.
+        copied = self._convention.donated if jax_compat.checks_for_nans() else ()
+        if not (misplaced := self.misplaced(leaves)) and not copied:
             return jax_compat.call_for_shortcut(self.loaded.compiled, leaves)
-        moved = list(leaves)
+        moved = [jax.numpy.copy(leaf) if position in copied else leaf for position, leaf in enumerate(leaves)]
         for position in misplaced:
-            moved[position] = jax.device_put(leaves[position], self.loaded.in_shardings[position])
+            moved[position] = jax.device_put(moved[position], self.loaded.in_shardings[position])
         return self.loaded.compiled(*moved), None
 
 

@@ -71,18 +71,22 @@ def compile_module(bytecode: bytes, num_devices: int, handler_tables: list[str])
     module: Any = executable.hlo_modules()[0]
     instructions = [each for computation in module.computations() for each in computation.instructions()]
     opcodes = [instruction.opcode.name for instruction in instructions]
-    constants = [
-        literal_bytes(each) for each, opcode in zip(instructions, opcodes, strict=True) if opcode == "kConstant"
-    ]
     figures = {
         "array_bytes": memory.argument_size_in_bytes + memory.output_size_in_bytes - memory.alias_size_in_bytes,
         "temp_bytes": memory.temp_size_in_bytes,
-        "constant_bytes": None if None in constants else sum(filter(None, constants)),
+        "constant_bytes": constant_bytes(module),
         "instructions": len(instructions),
         "opcodes": Counter(opcodes),
         "unfused_instructions": sum(len(each.instructions()) for each in module.make_nonfusion_computations()),
     }
     return figures, client.serialize_executable(executable)
+
+
+def constant_bytes(module: Any) -> int | None:
+    """Returns the size of the constants in a compiled module, or None if the type of one cannot be read."""
+    instructions = (each for computation in module.computations() for each in computation.instructions())
+    sizes = [literal_bytes(each) for each in instructions if each.opcode.name == "kConstant"]
+    return None if None in sizes else sum(filter(None, sizes))
 
 
 def literal_bytes(constant: Any) -> int | None:

@@ -20,7 +20,7 @@ from meshcut.backends.host import constants, environment, memory, scratch, sub_b
 from meshcut.backends.host.compiler import Code, Compiler
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
 from meshcut.errors import BadInput
-from meshcut.jax_compat import LOADER_OVERFLOWS_ITS_STACK
+from meshcut.jax_compat import LOADER_OVERFLOWS_ITS_STACK, keeps_subnormals
 from meshcut.threads import in_background
 
 MAX_KERNELS_ON_A_SMALL_STACK = 1000
@@ -64,6 +64,11 @@ class HostPlatform:
         sharding: NamedSharding | None = None,
     ) -> Lowered:
         """Returns a module that takes sub-byte arrays as uint8, and large closed-over arrays as further arguments."""
+        if keeps_subnormals():
+            raise BadInput(
+                "jax_cpu_flush_subnormals is off, but workers always flush subnormal floats to zero.\n"
+                "Leave that setting on, or give meshcut.jit a jax.sharding.Mesh, on which it is honoured."
+            )
         traced = _trace_on_bytes(function, arguments, donated, sharding)
         with_constants, arrays = constants.hoist(traced.jaxpr)
         if arrays:

@@ -9,6 +9,9 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from dataclasses import replace
+from functools import cache, partial
+from itertools import combinations, starmap
 from typing import Any
 
 import jax
@@ -22,7 +25,8 @@ from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.pallas.interpreting import interpreted_on_cpu
 from meshcut.rules.pallas.kernel import nested_equations
 from meshcut.rules.registry import DECOMPOSITIONS, RULES, decomposition, rule
-from meshcut.sharding import num_shards
+from meshcut.sharding import Transfer, num_shards
+from meshcut.sharding.mesh import divisors
 from meshcut.target import Work
 
 logger = logging.getLogger(__name__)
@@ -41,18 +45,41 @@ def body(op: Op) -> Callable[..., Any] | None:
 
 @rule("custom_partitioning")
 def custom_partitioning(op: Op) -> Rule:
-    """Splits evenly along the declared factors for which the `partition` callback needs no communication."""
-    names, usable = _declared_names(op), _usable_factors(op)
-    factors = {name: Factor(size, _evenly(size)) for name, size in usable.items()}
+    """Splits evenly along the declared factors for which the `partition` callback needs no communication.
+
+    A callback may accept two factors only one at a time. If a plan splits both, the operands are gathered along one of
+    them for the call, as JAX would do.
+    """
+    names, values = _declared_names(op), (*op.operands, *op.results)
+
+    @cache
+    def code_for(*shards: tuple[str, int]) -> ClosedJaxpr | None:
+        return _code_if_accepted(op, names, dict(shards)) if shards else op.params["call"]
+
+    def price(name: str, size: int, count: int) -> float:
+        return 0 if count == 1 or (size % count == 0 and code_for((name, count))) else math.inf
+
+    factors = {name: Factor(size, partial(price, name, size)) for name, size in _usable_factors(op).items()}
     dims = [[factors.get(name or "") for name in array] for array in names]
 
     def lower(context: ShardContext, *blocks: jax.Array) -> Any:
-        shards = {name: num_shards(context.sub_axes(factor)) for name, factor in factors.items()}
-        shards = {name: count for name, count in shards.items() if count > 1}
-        code = _code_for_shards(op, names, shards) if shards else op.params["call"]
-        return interpreted_on_cpu(jaxpr_as_fun(code), *blocks)
+        counts = {name: num_shards(context.sub_axes(factor)) for name, factor in factors.items()}
+        split = [(name, count) for name, count in counts.items() if count > 1]
+        subsets = [subset for size in range(len(split) + 1) for subset in combinations(split, size)]
+        subsets.sort(key=lambda subset: -math.prod(count for _, count in subset))
+        kept, code = next((dict(subset), code) for subset in subsets if (code := code_for(*subset)))
 
-    work = Work(sum(value.type.size for value in (*op.operands, *op.results)))
+        def moved(port: int, block: jax.Array) -> jax.Array:
+            planned = context.rule.ports[port].sharding(context.strategy)
+            named = zip(planned.dims, names[port], strict=True)
+            for_call = replace(planned, dims=tuple(dim if name in kept else () for dim, name in named))
+            ends = (planned, for_call) if port < len(blocks) else (for_call, planned)
+            return block if for_call == planned else context.transfer(Transfer(values[port].shape, *ends), block)
+
+        results = interpreted_on_cpu(jaxpr_as_fun(code), *starmap(moved, enumerate(blocks)))
+        return list(starmap(moved, enumerate(results, len(blocks))))
+
+    work = Work(sum(value.type.size for value in values))
     return Rule(dims[: len(op.operands)], dims[len(op.operands) :], work=work, lower=lower)
 
 
@@ -63,10 +90,6 @@ def _is_opaque(equation: JaxprEqn) -> bool:
     return name == "pallas_call" or not is_known
 
 
-def _evenly(size: int) -> Callable[[int], float]:
-    return lambda shards: math.inf if size % shards else 0
-
-
 def _usable_factors(op: Op) -> dict[str, int]:
     """Returns the size of each factor that every result has, and that the callback splits when it is asked to."""
     if op.params["sharding_rule"] is None:
@@ -75,16 +98,20 @@ def _usable_factors(op: Op) -> dict[str, int]:
     for array, value in zip(names, (*op.operands, *op.results), strict=True):
         for name, size in zip(array, value.shape, strict=True):
             sizes[name].add(size)
-    usable = {}
-    for name, (size, *other_sizes) in sizes.items():
-        if name and not other_sizes and all(name in result for result in names[len(op.operands) :]):
-            try:
-                _code_for_shards(op, names, {name: size})
-            except Exception as error:  # The callback is the user's, and may refuse a sharding in any way.
-                logger.debug("custom_partitioning at %s does not split its factor %s: %s", op.source, name, error)
-            else:
-                usable[name] = size
-    return usable
+    return {
+        name: size
+        for name, (size, *other_sizes) in sizes.items()
+        if name and not other_sizes and all(name in result for result in names[len(op.operands) :])
+        if size <= 1 or any(_code_if_accepted(op, names, {name: count}) for count in divisors(size))
+    }
+
+
+def _code_if_accepted(op: Op, names: Names, shards: Mapping[str, int]) -> ClosedJaxpr | None:
+    try:
+        return _code_for_shards(op, names, shards)
+    except Exception as error:  # The callback is the user's, and may refuse a sharding in any way.
+        logger.debug("custom_partitioning at %s does not split into %s: %s", op.source, shards, error)
+        return None
 
 
 def _declared_names(op: Op) -> Names:

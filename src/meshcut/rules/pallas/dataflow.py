@@ -1,4 +1,4 @@
-"""Proves what one step of a kernel passes on to later ones, through its scratch memory and its outputs.
+"""Proves what one step of a kernel passes on to later ones, through its scratch memory, its outputs and its inputs.
 
 Block specs alone do not show that steps are independent: a cumulative sum writes a different block at each step, and
 carries its total in scratch. Both proofs here are conservative, so an axis that they do not understand is not split.
@@ -13,7 +13,18 @@ import jax.numpy as jnp
 import numpy as np
 from jax.extend.core import Jaxpr, JaxprEqn, Literal
 
+from meshcut.jax_compat import written_refs
 from meshcut.rules.pallas.kernel import Kernel, needed_for, nested_equations, variables
+
+
+def writes_shared_inputs(kernel: Kernel, split: Collection[int]) -> bool:
+    """Tells whether the kernel writes to a table, or to an input that is not among the arrays that are `split`.
+
+    Later steps read what it wrote there, just as they would from scratch memory.
+    """
+    inputs = enumerate(kernel.array_refs[: kernel.outputs.start])
+    shared = [*kernel.jaxpr.invars[: kernel.num_tables], *(ref for array, ref in inputs if array not in split)]
+    return not written_refs(kernel.jaxpr).isdisjoint(shared)
 
 
 def has_independent_steps(kernel: Kernel, axis: int) -> bool:

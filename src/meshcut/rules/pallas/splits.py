@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from jax.extend.core import Literal
 
 from meshcut.ir.fingerprint import describe, equation_key
-from meshcut.rules.pallas.dataflow import Accumulation, accumulation_along, has_independent_steps
+from meshcut.rules.pallas.dataflow import Accumulation, accumulation_along, has_independent_steps, writes_shared_inputs
 from meshcut.rules.pallas.kernel import Kernel, nested_equations
 from meshcut.sharding import ceil_div
 
@@ -71,7 +71,7 @@ def _splits_along(kernel: Kernel, axis: int, indices: list[list[_Index]]) -> Ite
     for (expression, num_blocks), dims in groups.items():
         is_direct = expression == axis and kernel.mapping.grid[axis] == num_blocks
         split_outputs = [array for array in kernel.outputs if array in dims]
-        if not _keeps_aliases(kernel, dims):
+        if not _keeps_aliases(kernel, dims) or writes_shared_inputs(kernel, dims):
             continue
         if len(split_outputs) == len(kernel.outputs):
             if not has_independent_steps(kernel, axis):
