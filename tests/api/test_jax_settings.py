@@ -109,8 +109,9 @@ def assert_like_jax(function, changes, mesh=DEVICES):
     partitioned.assert_all_close(leaves(got), leaves(wanted), 1e-5, str(changes))
 
 
-# `jax.jit` compiles nothing under the first three. A group holds every fourth setting, to keep the sweep short.
-SWEPT = sorted(CHANGED.keys() - {"jax_no_execution", "jax_no_tracing", "jax_disable_jit", "eager_constant_folding"})
+NOT_FOR_CPU_JIT = {"jax_no_execution", "jax_no_tracing", "jax_disable_jit", "jax_to_pallas"}
+SWEPT = sorted(CHANGED.keys() - NOT_FOR_CPU_JIT - {"eager_constant_folding"})
+# A group holds every fourth setting, to keep the sweep short.
 GROUPS = [{name: CHANGED[name] for name in SWEPT[start::4]} for start in range(4)]
 GROUPS.append({"eager_constant_folding": True})  # With `jax_debug_nans`, JAX's own functions fail under this.
 
