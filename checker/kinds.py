@@ -31,6 +31,8 @@ class Kind:
     """A `train` must end with this exit code meanwhile."""
     stalls: bool = False
     """A `slow` event must name one of its `hosts`."""
+    moves: bool = False
+    """A spare must take over from one of its `hosts`, and no step may be lost to that."""
 
 
 KILLED = (-9, 137)
@@ -68,6 +70,7 @@ KINDS = {
     "diverge-at-step-end": _CUT,
     "diverge-in-trips": _CUT,
     "slow-worker": HARMLESS,
+    "slow-machine": Kind(Abort.NEVER, moves=True),
     "stop-command": Kind(Abort.MAY, exits=(130, 143)),
     "second-train": Kind(Abort.NEVER, exits=(2,), refusal=2),
     "partition": _CUT,

@@ -104,6 +104,8 @@ def _await_recovery(cluster: Cluster, first: str, since: int) -> None:
     if KINDS[first].abort is Abort.MUST:
         cluster.wait(lambda: cluster.mark() and cluster.events("abort", since), ABORT_WAIT_S)
         time.sleep(cluster.random.choice([0, 0, 0.02, 0.2, 1.0]))
+    elif KINDS[first].moves:
+        time.sleep(cluster.random.choice([0, 0, 0.02, 0.1, 0.3]))
     else:
         time.sleep(cluster.random.uniform(0.5, 2))
 

@@ -70,6 +70,8 @@ LAYERED_FAULTS = """hang-spare-thread hang-transfer-thread block-thread diverge-
     cut-data-link slow-link longest-brief-pause full-disk failing-disk power-loss-everywhere"""
 REWRITE_FAULTS = ["kill-worker", "pause-worker", "cut-data-link", "flip-bit", "kill-machine", "power-loss-everywhere"]
 """These strike each rewritten plan."""
+MOVE_FAULTS = ["slow-machine"]
+"""Ranks move only once in a while, so each of these has a run to itself."""
 
 Move = list[str]
 """One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
@@ -95,7 +97,7 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     ordinary = [name for name in ordinary if name not in stalling]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
-    kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS]
+    kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -124,6 +126,8 @@ def draw_scenarios(
     scenarios += _in_runs(
         f"{seed}-directories", _draw_singles(DIRECTORY_FAULTS, rounds, only, ordinary, places), places
     )
+    if not only or "slow-machine" in only:
+        scenarios += _draw_slow_machines(seed, rounds, ordinary)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)
@@ -145,6 +149,17 @@ def _draw_singles(
         for turn in range(rounds if places and (not only or kind in only) else 0):
             moves[places[(first + turn) % len(places)]].append([kind])
     return moves
+
+
+def _draw_slow_machines(seed: int, rounds: int, layouts: list[str]) -> list[Scenario]:
+    """In each round one machine gives way undisturbed, and one while a second fault strikes."""
+    draws, places = random.Random(f"{seed}-moves"), _places(MOVE_FAULTS, layouts)
+    moves = [move for _ in range(rounds) for move in (MOVE_FAULTS, [*MOVE_FAULTS, draws.choice(SECOND_FAULTS)])]
+    first = draws.randrange(60)
+    return [
+        Scenario(f"{seed}-move-{run}", places[(first + run + run // 2) % len(places)], [move])
+        for run, move in enumerate(moves if places else [])
+    ]
 
 
 def _draw_outages(rounds: int, layouts: list[str], draws: random.Random) -> dict[str, list[Move]]:

@@ -1,10 +1,13 @@
-"""Saves and batches that are stuck: for less than the stall limit, and until a spare has taken over."""
+"""Saves and batches that are stuck: for less than the stall limit, and until a spare has taken over.
+
+A machine that is only slow is here too, because a spare takes over from it as well.
+"""
 
 import contextlib
 import time
 from collections.abc import Callable, Iterator
 
-from checker.faults.injection import Strike, any_machine, fault
+from checker.faults.injection import Strike, any_machine, any_worker, fault
 from checker.lab.cluster import Cluster, Layout
 from checker.lab.machines import Machine
 
@@ -75,3 +78,16 @@ def _until_replaced(stall: Stall, cluster: Cluster) -> Iterator[Strike]:
         since = cluster.mark()
         cluster.wait(lambda: len(cluster.events("commit", since)) >= 2, HAND_OVER_PATIENCE_S)
         yield strike
+
+
+@fault("slow-machine", lambda layout: layout.spares > 0)
+def slow_machine(cluster: Cluster):
+    """A machine runs for a quarter of the time until it is reported. A second fault then meets the move."""
+    machine = any_worker(cluster, beside_leader=False).machine
+    strike, since = Strike([machine], lasts=False), cluster.mark()
+    while not cluster.events("slow", since) and time.time() < strike.time + HAND_OVER_PATIENCE_S:
+        machine.freeze()
+        time.sleep(0.3)
+        machine.wake()
+        cluster.wait(lambda: cluster.mark() and cluster.events("slow", since), 0.1)
+    yield strike

@@ -103,9 +103,14 @@ def _aborts_since_resume(record: Record, resumed: float) -> list[Line]:
     generation = max(
         (event.get("generation", 0) for event in between(record.events("resume"), resumed, resumed)), default=0
     )
-    return [
-        event for event in between(record.events("abort"), resumed) if event.get("generation", generation) >= generation
-    ]
+    aborts = [event for event in record.events("abort") if event.get("generation", generation) >= generation]
+    return between(sorted([*aborts, *_ends_by_moves(record)], key=lambda event: event["time"]), resumed)
+
+
+def _ends_by_moves(record: Record) -> list[Line]:
+    """After a move every finished step is committed and none has begun, so no worker has one to abort."""
+    moves = record.events("moved")
+    return [{"time": move["time"], "rank": one.rank} for move in moves for one in members(record, move["time"])]
 
 
 def _hits_the_mesh(record: Record, fault: Fault) -> bool:

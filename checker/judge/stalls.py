@@ -3,11 +3,12 @@
 import math
 
 from checker.judge.aborts import ABORT_LIMIT_S
-from checker.judge.history import SKEW_S, between, members, next_commit_time
+from checker.judge.history import SKEW_S, between, latest_commit, members, next_commit_time
 from checker.judge.verdict import Verdict
-from checker.record import Fault, Record
+from checker.record import Fault, Line, Record
 
 REPORT_LIMIT_S = 10.0
+MOVE_LIMIT_S = 30.0
 
 
 def check_stalls(record: Record, verdict: Verdict) -> None:
@@ -17,6 +18,10 @@ def check_stalls(record: Record, verdict: Verdict) -> None:
             _check_report(record, fault, verdict)
         if fault.stall_limit_s is not None:
             _check_hand_over(record, fault, fault.time + fault.stall_limit_s, verdict)
+        if fault.kind.moves:
+            _check_move(record, fault, verdict)
+    for moved in record.events("moved"):
+        _check_nothing_is_lost(record, moved, verdict)
 
 
 def _check_report(record: Record, fault: Fault, verdict: Verdict) -> None:
@@ -38,3 +43,20 @@ def _check_hand_over(record: Record, fault: Fault, limit_at: float, verdict: Ver
     is_replaced = not any(worker.host in fault.hosts for worker in members(record, committed_at))
     detail = f"the run did not commit without {fault.hosts} while {fault.name} lasted"
     verdict.require(is_replaced and committed_at <= fault.until, "stall", limit_at, detail)
+
+
+def _check_move(record: Record, fault: Fault, verdict: Verdict) -> None:
+    """A second fault may call the move off, but not the report."""
+    limit_at = fault.time + MOVE_LIMIT_S
+    is_disturbed = any(fault.time < other.time <= fault.until for other in record.faults)
+    for name in ["slow"] if is_disturbed else ["slow", "moved"]:
+        named = [event["host"] for event in between(record.events(name), fault.time, limit_at)]
+        detail = f"within {MOVE_LIMIT_S:g} s of {fault.name} on {fault.hosts}, `{name}` events named {named}"
+        verdict.require(named == list(fault.hosts), "slow-machine", fault.time, detail)
+
+
+def _check_nothing_is_lost(record: Record, moved: Line, verdict: Verdict) -> None:
+    reached = between(record.events("step"), 0, moved["time"])[-1]["step"]
+    committed = latest_commit(record, moved["time"])
+    detail = f"{moved['host']} gave way at step {moved['step']}, with {reached} finished and {committed} committed"
+    verdict.require(reached == committed == moved["step"], "slow-machine", moved["time"], detail)

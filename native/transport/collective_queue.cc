@@ -147,6 +147,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
   waiting_for_ = kNobody;
   int64_t waited_ns = now_ns() - start_ns;
   span_.waited_ns += waited_ns;
+  if (!spin && !options_.background) status_.network_wait_ns += waited_ns;
   if (waited_ns > longest_wait_ns_) {
     longest_wait_ns_ = waited_ns;
     span_.waited_for = peer;

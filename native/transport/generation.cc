@@ -77,6 +77,7 @@ bool Generation::finish(Buffers buffers) {
     finishing_ = false;
     int64_t end_ns = now_ns();
     status_->stalled_ns += end_ns - start_ns;
+    status_->network_wait_ns += end_ns - start_ns;
     status_->spans.add({entry->call.site, false, start_ns, end_ns, end_ns - start_ns, std::nullopt});
     if (entry->done) recycled_calls_.splice(recycled_calls_.end(), calls_, entry);
   }

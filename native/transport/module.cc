@@ -109,6 +109,7 @@ void bind_status(nb::module_& module) {
       .def("wakeups", [](StatusHandle& self) { return self.status->wakeups.load(); })
       .def("silence_ns", [](StatusHandle& self) { return self.status->silence_ns.load(); })
       .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
+      .def("network_wait_ns", [](StatusHandle& self) { return self.status->network_wait_ns.load(); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
       .def("take_spans", [](StatusHandle& self) {
         nb::list spans;

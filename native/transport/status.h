@@ -61,6 +61,8 @@ struct Status {
   std::atomic<uint64_t> wakeups = 0;
   // The total time that the calling thread has spent waiting for peers.
   std::atomic<int64_t> stalled_ns = 0;
+  // The part of that time in which it needed the network.
+  std::atomic<int64_t> network_wait_ns = 0;
   // The silence of the link that has been silent longest.
   std::atomic<int64_t> silence_ns = 0;
   SpanLog spans;

@@ -57,7 +57,7 @@ class AgentProcess(Process):
             elif self.clock.read() - connection.heard_at > timing.silence_s + timing.heartbeat_s:
                 self._send(connection, None)
                 self.hear(connection, None)
-        self.feed(s.DiskProbed(self.disk_call_s))
+        self.feed(s.MachineProbed(self.disk_call_s, self.machine.stolen * self.world.setup.tick_s))
         self.feed(s.Tick())
         self.later(self.world.setup.tick_s, self.tick)
 

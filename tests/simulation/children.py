@@ -229,11 +229,12 @@ class WorkerProcess(ChildProcess):
             step, saved = step + 1, False
             if step == self.world.raises_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
-            self._compute(self.world.setup.step_s)
+            self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
             state = arithmetic.advance(state, self._all_reduce(generation, step, state))
             self.world.oracle.stepped(rank, step, state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
-            self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None, nan_changes))
+            metrics = m.StepMetrics(step, {}) if rank == 0 else None
+            self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s))
 
     def _await_turn(self, generation: int, step: int, saved: bool) -> str:
         def turn() -> str | None:

@@ -188,7 +188,7 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     world = World(setup, seed)
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
-    allowed_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s
+    allowed_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s * setup.slowness
     with world:
         while not world.kernel.stopped:
             world.run(1.0)
@@ -224,3 +224,11 @@ def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Like `play_seed`, with stuck disks and hung saving threads among the faults, and a short stall limit."""
     setup, schedule = draw(seed, STALL_MENU)
     return play(replace(setup, stall_limit_s=STALL_LIMIT_S), schedule, seed, history)
+
+
+def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Like `play_seed`, with a slow machine and a spare. The faults begin as the machine is reported or gives way."""
+    setup, (first, *others) = draw(seed)
+    setup = replace(setup, slowness=4.0, hosts=setup.hosts + 1, step_s=0.5, last_step=20)
+    first = replace(first, after_s=5.0, at_write=None, at_event=("slow", "moved")[seed % 2])
+    return play(setup, [first, *others], seed, history)

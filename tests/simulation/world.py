@@ -42,6 +42,8 @@ class Setup:
     stops_on_nan: bool = True
     survives_abort: bool = True
     step_s: float = 0.05
+    slowness: float = 1.0
+    """The factor by which the first host's steps take longer."""
     load_s: float = 0.05
     restart_s: float = 0.3
     tick_s: float = 0.1
@@ -66,6 +68,10 @@ class Machine:
         self.pauses = 0
         self.disk_stalls = 0
         """While set, this machine's writes do not return. Other machines that share the disk are not affected."""
+        self.slowness = world.setup.slowness if name == "host0" else 1.0
+        """The factor by which its workers' steps take longer."""
+        self.stolen = 0.0
+        """The share of its cores' time that it reports as stolen."""
         self.disk_errors = 0
         """While set, this machine's writes fail. Other machines that share the disk are not affected."""
         self.cannot_load = False

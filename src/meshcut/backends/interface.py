@@ -302,6 +302,9 @@ class Device(Protocol):
     def stalled_s(self) -> float:
         """Returns the time that the device has spent waiting for others so far, or 0 if it cannot tell."""
 
+    def network_wait_s(self) -> float | None:
+        """Returns the part of `stalled_s` that was spent waiting for other machines, or None if it cannot tell."""
+
     def record_collectives(self, capacity: int) -> None:
         """Starts keeping the times of the latest `capacity` collectives, if the backend can observe them."""
 

@@ -57,6 +57,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
     if slowest := run.slowest:
         busy = f"busy {slowest.busy_s:.3g} s a step; the fastest {slowest.fastest_busy_s:.3g} s"
         yield "slowest", f"worker {slowest.rank}{f' on {slowest.host}' if slowest.host else ''}, {busy}"
+    for slow in run.slow_machines:
+        yield "slow", f"{slow.host}{' (replaced)' * slow.is_replaced}, {_ago(slow.time)}: {slow.reason}"
     if missing := run.steps_missing_from_history:
         yield "history", f"events.jsonl lacks {missing:,} of the committed steps, so it may lack failures too"
     for nan in run.nans[-NANS_SHOWN:]:

@@ -98,6 +98,9 @@ class CpuDevice:
     def stalled_s(self) -> float:
         return self.transport.progress().stalled_s
 
+    def network_wait_s(self) -> float:
+        return self.transport.progress().network_wait_s
+
     def record_collectives(self, capacity: int) -> None:
         self.transport.record_spans(capacity)
 

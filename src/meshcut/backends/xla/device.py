@@ -122,6 +122,9 @@ class XlaDevice:
     def stalled_s(self) -> float:
         return 0.0
 
+    def network_wait_s(self) -> None:
+        return None
+
     def record_collectives(self, capacity: int) -> None:
         """Does nothing, because XLA does not show when its collectives run."""
 

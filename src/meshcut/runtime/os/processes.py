@@ -147,6 +147,13 @@ def own_sockets() -> Iterator[tuple[int, socket.socket]]:
                 yield status.st_ino, duplicate
 
 
+def stolen_s() -> float:
+    """Returns for how long a hypervisor has withheld the cores that this process may use, on average over them."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines() if line.startswith("cpu"))
+    return sum(int(words[8]) for words in lines if words[0] in cores) / os.sysconf("SC_CLK_TCK") / len(cores)
+
+
 def process_age_s() -> float:
     """Returns the time since this process started. Changes of the wall clock do not affect it."""
     _, fields = read_stat("/proc/self/stat")

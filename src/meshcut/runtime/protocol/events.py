@@ -235,12 +235,13 @@ class Probed(Event, frozen=True):
     """Whether the process has been stopped by a signal or a debugger."""
 
 
-class DiskProbed(Event, frozen=True):
-    """The age of the agent's own oldest unfinished disk call has been measured. The agent writes other machines'
-    copies.
-    """
+class MachineProbed(Event, frozen=True):
+    """The agent has taken its periodic measurements of the machine."""
 
-    call_s: float
+    disk_call_s: float
+    """The age of the agent's own oldest unfinished disk call. It writes other machines' copies."""
+    stolen_s: float = 0.0
+    """For how long a hypervisor has withheld the average core since the last measurement."""
 
 
 class Replicated(Event, frozen=True):

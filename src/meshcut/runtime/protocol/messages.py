@@ -54,6 +54,8 @@ class Cause(enum.IntEnum):
     LINK = enum.auto()
     COORDINATOR = enum.auto()
     MACHINE = enum.auto()
+    MOVE = enum.auto()
+    """This one is no fault. The generation ended after a commit, so that a slow machine's ranks could move."""
     HANG = enum.auto()
     CRASH = enum.auto()
     STRAGGLER = enum.auto()
@@ -156,6 +158,25 @@ class Slowdown(msgspec.Struct, frozen=True):
         return f"{self.reason} for {self.lasted_s:.0f} s"
 
 
+class Cost(enum.Enum):
+    """Something on which one machine can spend more of a step than the others do. The value is how reports say it."""
+
+    ALL_WORKERS = "its workers compute for"
+    ONE_WORKER = "one of its workers computes for"
+    """Computing is all of a step but the waits for other machines, so it includes collectives inside the machine."""
+    STOLEN = "its host takes its cores away for"
+    LINK = "its link is busy for"
+    DISK = "its workers wait for its disk for"
+    BATCHES = "its workers wait for its batches for"
+
+
+class Costs(msgspec.Struct, frozen=True):
+    """The seconds that a machine has spent on each `Cost` in a generation, up to the end of a step."""
+
+    step: int
+    seconds: dict[Cost, float]
+
+
 class Status(Message, frozen=True):
     """An agent's report of its whole state. Every coordinator gets one as a heartbeat, and the leader gets each change
     too.
@@ -196,6 +217,7 @@ class Status(Message, frozen=True):
     batches_failed: bool = False
     """Whether it cannot make the next batch. It then aborts once the steps before that batch are committed."""
     stall: Stall | None = None
+    costs: Costs | None = None
     metrics: tuple[StepMetrics, ...] = ()
     nan_changes: dict[int, NanChanges] = {}
     """For each unacknowledged step, the changes summed over the machine's workers."""
@@ -361,6 +383,8 @@ class StepDone(Message, frozen=True):
     metrics: StepMetrics | None = None
     """The step's metrics. They are replicated, so only rank 0 sends them."""
     nan_changes: NanChanges = {}
+    own_s: float = 0.0
+    """How long the step took without the waits for other machines, or 0 if the device cannot tell."""
 
 
 class Saved(Message, frozen=True):

@@ -67,5 +67,7 @@ class WorkerLease:
 
     def _abort(self, generation: int, fault: Fault) -> list[Effect]:
         self.current = None
+        if fault.cause is Cause.MOVE:
+            return [Halt(generation, fault.reason)]  # Every step has been committed, so none is aborted.
         report = {"rank": self._rank, "step": self._finished + 1, "reason": fault.reason, "suspect": fault.suspect}
         return [Halt(generation, fault.reason), Record("abort", {**report, "generation": generation})]

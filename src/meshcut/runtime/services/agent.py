@@ -87,8 +87,8 @@ class AgentService(EventLoop):
         for index, address in enumerate(setup.coordinators):
             self.spawn(self._keep_connected(index, address))
         self.spawn(self._exit_if_no_coordinator())
-        self.spawn(self._probe_disk())
         self.spawn(self._watch_directory())
+        self.spawn(self._probe_machine())
 
     def perform(self, effect: s.Effect) -> None:
         """Carries out one effect. One that is addressed to a child or coordinator that has gone is dropped."""
@@ -304,10 +304,12 @@ class AgentService(EventLoop):
 
     # This machine's own disk.
 
-    async def _probe_disk(self) -> None:
+    async def _probe_machine(self) -> None:
+        stolen_s = processes.stolen_s()
         while True:
             await asyncio.sleep(self._setup.timing.heartbeat_s)
-            self.feed(s.DiskProbed(self._disk_timer.longest_call_s()))
+            before_s, stolen_s = stolen_s, processes.stolen_s()
+            self.feed(s.MachineProbed(self._disk_timer.longest_call_s(), max(stolen_s - before_s, 0.0)))
 
     async def _serve_copies(self, etcd: Etcd) -> None:
         setup, self._etcd = self._setup, etcd

@@ -37,6 +37,15 @@ class SlowestWorker(msgspec.Struct, frozen=True):
     host: str | None = None
 
 
+class SlowMachine(msgspec.Struct, frozen=True):
+    """The latest report that a machine was holding up the run."""
+
+    time: float
+    host: str
+    reason: str
+    is_replaced: bool = False
+
+
 class RunStatus(msgspec.Struct, frozen=True):
     """The state of a run. `meshcut status --json` prints these fields, and None means that a figure is unknown."""
 
@@ -64,6 +73,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
+    slow_machines: list[SlowMachine]
     waiting: str | None
     """What the run is waiting for, if it is live and waiting."""
 
@@ -111,6 +121,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
         failures=len(failures),
         recent_failures=failures[-RECENT_FAILURES:],
         slowest=_slowest(events),
+        slow_machines=_slow_machines(events)[-RECENT_FAILURES:],
         waiting=str(last.get("reason")) if live is not False and last.get("event") == "waiting" else None,
     )
 
@@ -195,6 +206,14 @@ def _nans(events: Sequence[Event]) -> list[checkpoint.Nan]:
 def _median_step_s(steps: Sequence[_Step]) -> float | None:
     gaps = [new.time - old.time for old, new in itertools.pairwise(steps) if new.step == old.step + 1]
     return statistics.median(gaps) if gaps else None
+
+
+def _slow_machines(events: Sequence[Event]) -> list[SlowMachine]:
+    latest = {report.host: report for report in _of_kind(events, "slow", SlowMachine)}
+    working = set({started.rank: started.host for started in _of_kind(events, "worker_started", _Started)}.values())
+    once_working = {started.host for started in _of_kind(events, "worker_started", _Started)}
+    reports = sorted(latest.values(), key=lambda report: report.time)
+    return [msgspec.structs.replace(each, is_replaced=each.host in once_working - working) for each in reports]
 
 
 def _slowest(events: Sequence[Event]) -> SlowestWorker | None:

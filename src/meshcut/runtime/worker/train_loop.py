@@ -120,8 +120,14 @@ class Worker:
                 saved = True
             else:
                 step, saved = step + 1, False
-                metrics = self._step(rank, step, batches)
-                self._agent_link.apply(m.StepDone(generation, step, metrics, nans.changes(self._state)))
+                began_s = self._own_clock()
+                metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
+                self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, self._own_clock() - began_s))
+
+    def _own_clock(self) -> float:
+        """Reads a clock that stops while the device waits for other machines, and never runs if it cannot tell."""
+        network_wait_s = self._device.network_wait_s()
+        return 0.0 if network_wait_s is None else time.monotonic() - network_wait_s
 
     def _await_turn(self, generation: int, step: int, saved: bool) -> Literal["save", "step"]:
         """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""

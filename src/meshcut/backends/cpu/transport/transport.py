@@ -67,6 +67,8 @@ class Progress(NamedTuple):
     """A count that grows several times a second while a collective waits, unless the thread is frozen."""
     stalled_s: float
     """The time spent waiting for peers in all generations. The slowest worker has the least."""
+    network_wait_s: float
+    """The part of that time which was spent waiting for other machines."""
 
 
 class CollectiveSpan(NamedTuple):
@@ -211,7 +213,7 @@ class Transport:
         sequence, collective, peer, since_ns = generation.progress() if generation else (0, 0, None, 0)
         waited_s = 0.0 if peer is None else max(time.monotonic() - since_ns / 1e9, 0.0)
         status = self._status
-        totals = status.sent_bytes(), status.wakeups(), status.stalled_ns() / 1e9
+        totals = status.sent_bytes(), status.wakeups(), status.stalled_ns() / 1e9, status.network_wait_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
 
     def link_silence_s(self) -> float:

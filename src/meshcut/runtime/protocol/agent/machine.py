@@ -120,8 +120,10 @@ class Agent:
                 cost_s = report.cost_s + took_s  # Copies share the links with training.
                 self._progress.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
                 self._copy_oldest(self._progress)
-            case s.DiskProbed(call_s):
-                self._disk_call_s = call_s
+            case s.MachineProbed(disk_call_s, stolen_s):
+                self._disk_call_s = disk_call_s
+                if self._progress:
+                    self._progress.spend(m.Cost.STOLEN, stolen_s)
                 return False
             case s.Stop():
                 self._leaving = True
@@ -303,6 +305,8 @@ class Agent:
     def _tick(self) -> None:
         if self._ticked_at is not None and (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
             self._processes.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
+        if self._progress and self._ticked_at is not None:
+            self._progress.count_waiting(min(self._now - self._ticked_at, self._timing.heartbeat_s))
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
             self._lose_leader(f"the lease ran out: {self._status.machine} has had no word from the coordinator")
@@ -443,4 +447,5 @@ class Agent:
             nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
             saves=tuple(progress.saves.values()),
             fault=progress.fault,
+            costs=progress.costs,
         )

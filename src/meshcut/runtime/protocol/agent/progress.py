@@ -3,11 +3,11 @@
 It adds up the workers' reports, so that the leader hears each once.
 """
 
-from collections import Counter
-
 from meshcut.checkpoint.shards import digest
 from meshcut.runtime.protocol.messages import (
     BatchesReady,
+    Cost,
+    Costs,
     Fault,
     Grant,
     Lease,
@@ -65,7 +65,11 @@ class MachineProgress:
         self.saves: dict[int, SaveReport] = {}
         """The saves that are finished here and that the leader has not settled yet, by step."""
         self.moved_at = self._began_at = self._requested_at = now
-        self._done: Counter[int] = Counter()
+        self.costs: Costs | None = None
+        """What the machine had spent when it finished its last step."""
+        self._spent_s = dict.fromkeys(Cost, 0.0)
+        self._own_s: dict[int, list[float]] = {}
+        """For each step that some workers have finished, their `StepDone.own_s`."""
         self._written: dict[int, list[SaveReport]] = {}
         self._requested = start.step
         self.loader_restarts = 0
@@ -135,12 +139,26 @@ class MachineProgress:
             self.metrics.append(done.metrics)
         if done.nan_changes:
             self.nan_changes[done.step] = add_changes([self.nan_changes.get(done.step, {}), done.nan_changes])
-        self._done[done.step] += 1
-        if self._done[done.step] < len(self.ranks):
+        own_s = self._own_s.setdefault(done.step, [])
+        own_s.append(done.own_s)
+        if len(own_s) < len(self.ranks):
             return False
-        del self._done[done.step]
-        self.finished, self.moved_at = done.step, now
+        del self._own_s[done.step]
+        self.spend(Cost.ALL_WORKERS, min(own_s))
+        self.spend(Cost.ONE_WORKER, max(own_s))
+        self.finished, self.moved_at, self.costs = done.step, now, Costs(done.step, dict(self._spent_s))
         return True
+
+    def spend(self, cost: Cost, seconds: float) -> None:
+        """Adds to one of the machine's costs."""
+        self._spent_s[cost] += seconds
+
+    def count_waiting(self, seconds: float) -> None:
+        """Charges the time that has just passed to this machine's batches or its disk, if the workers wait for them."""
+        if self.awaits_batch:
+            self.spend(Cost.BATCHES, seconds)
+        elif (step := self.awaited_save) is not None and step not in self.copying:
+            self.spend(Cost.DISK, seconds)
 
     def written(self, report: SaveReport) -> SaveReport | None:
         """Notes that a worker has written its shard. Returns the machine's report once all of them have."""

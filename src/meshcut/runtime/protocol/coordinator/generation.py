@@ -6,6 +6,7 @@ from meshcut.checkpoint import Nan
 from meshcut.checkpoint.records import NanCounts
 from meshcut.runtime.protocol.agent.progress import merge_reports
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
+from meshcut.runtime.protocol.coordinator.slow_machines import Move
 from meshcut.runtime.protocol.messages import Fault, NanChanges, SaveReport, Stall, Start, Status, StepMetrics
 from meshcut.runtime.protocol.nans import NanTracker, add_changes
 
@@ -18,6 +19,8 @@ class GenerationState:
         self.start = start
         self.window = window
         self.fault: Fault | None = None
+        self.move: Move | None = None
+        """The move with which this generation is to end, once it has been decided."""
         self.unlogged_nans: deque[Nan] = deque()
         """The NaNs that have been found and are not in the commit log yet, oldest first."""
         self.nan_tracker = NanTracker(start.step, nans)

@@ -34,6 +34,7 @@ from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
 from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
+from meshcut.runtime.protocol.coordinator.slow_machines import Move, SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
@@ -75,6 +76,7 @@ class Coordinator:
         self._election = LeaderElection(now, config.index, config.timing)
         self._retries = RetryPolicy()
         self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
+        self._slow_machines = SlowMachines(self._membership, config.program, self._effects)
         self._log_is_slow = False
         self._interval = CheckpointInterval(now)
         self._log: s.LogState | None = None
@@ -348,6 +350,8 @@ class Coordinator:
 
     def _handle_failure(self, fault: Fault, step: int) -> None:
         """Records a failure, and decides whether to end the run, back off, save early or avoid a machine."""
+        if fault.cause is Cause.MOVE:
+            return
         self._interval.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
         if diagnosis := self._retries.add(self._now, fault, step):
@@ -376,6 +380,7 @@ class Coordinator:
         agents = [member.status.agent for member in self._membership.working]
         self._state = GenerationState(self.generation, start, window, agents, nans)
         self.phase = Phase.RUNNING
+        self._slow_machines.begin_generation()
         if not self._is_first_generation:
             self._record("resume", step=start.step, generation=self.generation)
         self._broadcast()
@@ -391,11 +396,28 @@ class Coordinator:
             self._log_queue.ask(s.RecordNan(nan))
         elif self._log_queue.idle and (report := state.complete_save()):
             self._settle_save(state, report)
+        if self.phase is Phase.RUNNING:
+            self._move_slow_machines(state)
         # Once a machine is leaving, no step beyond its save could be kept.
         is_ending = any(window.ends_with(member.leaves_after) for member in self._membership.working)
-        is_ending = is_ending or self._is_stopping_for_nan(state)
-        if self.phase is Phase.RUNNING and not is_ending and window.extend(self._now, state.batches_until):
+        if self.phase is not Phase.RUNNING or is_ending or state.move or self._is_stopping_for_nan(state):
+            return
+        if window.extend(self._now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             self._send_assignments(self._membership.working)
+
+    def _move_slow_machines(self, state: GenerationState) -> None:
+        """Asks for a save when slow machines are to give way, and ends the generation once that is committed."""
+        window, committed = state.window, self._committed or 0
+        if state.move is None:
+            members = self._slow_machines.to_move(self._now, window, committed)
+            if members:
+                state.move = Move(members, window.save_soon())
+                self._send_assignments(self._membership.working)
+        if state.move and window.settled >= state.move.step:
+            move, state.move = state.move, None
+            # If the save has failed or the spare has gone, training goes on where it is.
+            if committed == move.step and self._slow_machines.carry_out(self._now, move):
+                self._fail(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
 
     def _settle_save(self, state: GenerationState, report: m.SaveReport) -> None:
         """Commits a save that succeeded. One that failed is skipped, unless it is of the last step."""
@@ -429,7 +451,8 @@ class Coordinator:
     def _hand_over(self, member: Member, reason: str) -> None:
         """Ends the running generation, and moves a machine's ranks to spares. Work goes on from the latest commit."""
         fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
-        self._membership.hand_over(member, self._committed or 0)
+        committed = self._committed or 0
+        self._membership.hand_over([member], self._membership.spares_for([member], committed), committed)
         self._fail(fault)
 
     def _finish(self, error: str | None) -> None:

@@ -28,6 +28,8 @@ class Member:
     """Whether it gets ranks only if no other machine can take them."""
     replaced_at_commit: int = -1
     """The step of the latest commit when a spare last took over from it."""
+    rests_until: float = float("-inf")
+    """Until then it does not take over from a slow machine, because it was slow itself."""
     leaves_after: int | None = None
     """For an agent that was told to stop, the step whose save it is waiting for."""
 
@@ -115,18 +117,14 @@ class Membership:
         member.deprioritized, member.ranks = True, ()
         return True
 
-    def can_hand_over(self, members: list[Member], committed: int) -> bool:
-        """Returns whether healthy machines have enough free slots for all these members' ranks."""
-        free_slots = sum(spare.free_slots for spare in self._spares_for(members, committed))
-        return free_slots >= sum(len(member.ranks) for member in members)
-
-    def hand_over(self, member: Member, committed: int) -> None:
-        """Takes away the member's ranks, so that the next `assign` gives them to spares. The member becomes a spare."""
-        for spare in self._spares_for([member], committed):
+    def hand_over(self, members: list[Member], spares: list[Member], committed: int) -> None:
+        """Takes away these members' ranks, so that the next `assign` gives them to the spares."""
+        for spare in spares:
             spare.deprioritized = False
-        member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
+        for member in members:
+            member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
 
-    def _spares_for(self, members: list[Member], committed: int) -> list[Member]:
+    def spares_for(self, members: list[Member], committed: int) -> list[Member]:
         """Returns the members that may take over from these.
 
         A machine that was replaced qualifies again only after a later commit, so that swapping cannot go on without
@@ -210,6 +208,11 @@ class Membership:
         if len(names) < copies:
             return f"The mesh is on {len(names)} machines, too few for {copies} copies of each shard. Lower --copies."
         return None
+
+
+def have_room(spares: list[Member], members: list[Member]) -> bool:
+    """Returns whether the spares have free slots for all the members' ranks."""
+    return sum(spare.free_slots for spare in spares) >= sum(len(member.ranks) for member in members)
 
 
 def _preference(member: Member) -> tuple:

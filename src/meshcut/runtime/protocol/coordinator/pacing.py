@@ -133,9 +133,14 @@ class StepWindow:
         self.saves.remove(step)
         self.settled = step
 
-    def extend(self, now: float, batches_until: int) -> bool:
-        """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did."""
+    def extend(self, now: float, batches_until: int, may_end_soon: bool = False) -> bool:
+        """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did.
+
+        If the generation may end soon, long steps are granted one by one, since each that is granted has to be run.
+        """
         ahead = min(self._interval.steps_ahead, batches_until - self.finished)
+        if may_end_soon and self._interval.step_s > TIME_AHEAD_S:
+            ahead = min(ahead, 1)
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until

@@ -1,4 +1,4 @@
-"""Reports machines that hold up the run, and decides when a spare machine takes over from one.
+"""Reports machines that are stuck, and decides when a spare takes over. slow_machines.py has those that only lag.
 
 Each agent puts its machine's worst Slowdown in its Status. For a disk call that never returns, with the default limit:
 
@@ -13,14 +13,14 @@ or more of them than the spares can replace: the cause is then something that th
 towards anyone's limit, because the machines leave a shared stall one by one, and the last is no worse than the first.
 """
 
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership, have_room
 from meshcut.runtime.protocol.events import Effect, Record
 
 NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut agent` on another."
 
 
 class Stragglers:
-    """The leader's policy for slow machines."""
+    """The leader's policy for machines that make no progress."""
 
     def __init__(self, membership: Membership, stall_limit_s: float, effects: list[Effect]) -> None:
         self._membership = membership
@@ -40,7 +40,7 @@ class Stragglers:
         for member in slow:
             self._record_once(member)
         stuck = [member for member in slow if member.is_stuck]
-        if len(stuck) > 1 and (len(stuck) == len(working) or not self._membership.can_hand_over(stuck, committed)):
+        if len(stuck) > 1 and (len(stuck) == len(working) or not self._can_replace(stuck, committed)):
             self._shared_until = now
 
     def is_past_limit(self, stuck_s: float) -> bool:
@@ -53,12 +53,15 @@ class Stragglers:
         stuck = [member for member in working if member.is_stuck]
         for member in stuck:
             lasted_s = member.status.slowdown.lasted_s if member.status.slowdown else 0.0
-            if self._membership.can_hand_over(stuck, committed):
+            if self._can_replace(stuck, committed):
                 if self.is_past_limit(lasted_s):
                     return member
             elif lasted_s >= self._stall_limit_s and not len(stuck) == len(working) > 1:
                 self._record_once(member, advice=NO_SPARE)
         return None
+
+    def _can_replace(self, members: list[Member], committed: int) -> bool:
+        return have_room(self._membership.spares_for(members, committed), members)
 
     def _record_once(self, member: Member, advice: str = "") -> None:
         slowdown, reported = member.status.slowdown, self._reported.setdefault(member.status.agent, set())

@@ -1,0 +1,34 @@
+# One slow machine
+
+**The problem.** In 266 traced steps of "deep" on 64 machines, the median step was 1.39 s while no machine lost a core to its host, and
+2.50 s while one lost more than two. Two machines made 96 of the 110 worst steps. Nothing reported them, and a spare stood idle.
+
+## What shows a slow machine
+
+All machines' steps take equally long, so the step says nothing.
+
+| Signal | Why not, or why |
+|---|---|
+| `busy_s`, a worker's time outside all waits | We had this. The culprit's was only 1.2 to 1.3 times the median, like others'. Its workers lose their cores in turn, so each mostly *waits* for a neighbour in shared memory. |
+| Stolen time alone | It had a correlation of 0.89 with the step, but is blind to a noisy neighbour inside the machine, to throttling and to a slow processor. |
+| Who is waited for longest | Waiting is transitive, so the blame spreads over the mesh. |
+| **The step without its waits for other machines** | Kept, beside stolen time. It counts waits inside the machine against that machine, whatever their cause. |
+
+A machine reports that figure for its quickest and for its slowest worker. The first misses one slow worker among several that never meet.
+The second is high everywhere when the neighbours of a worker wait while it waits for a remote one. The link, the disk and the batches
+are reported in the same way, as seconds a step, so the leader has one rule for all six.
+
+## When to move
+
+A move costs a save and a restore, so we wait until the machine has cost about that much, as in ski rental. Evidence is added up as in a
+CUSUM test, so that one pause or one bad step is forgotten. The gain is judged against the slowest machine that would *stay*: in the
+traces, leaving out three slow machines took 2.60 s to only 1.94, because others were close behind.
+
+Workers run two steps ahead of the leader, and a granted step has to be run. At a quarter of the speed that would be the largest part of
+the loss. So while a machine lags and a spare is free, long steps are granted one at a time.
+
+**A move is not an abort.** It comes after a commit of the last finished step, so workers record nothing. Otherwise "a slow machine only
+delays the step" would no longer be true of the events.
+
+**Against swapping back and forth**, both the machine and its ranks rest for ten minutes. The rest for the ranks is for work that is slow
+wherever it runs, such as a busy expert's. Without it those ranks would go through every spare in turn.

@@ -1,0 +1,183 @@
+"""Finds machines that make every step longer, and moves their ranks to spares without losing a step.
+
+All machines' steps are equally long, because they wait for each other. So each reports what it spends the step on (see
+`Cost`), and the leader compares it with the median machine. For steps of 1 s on machines that are half idle:
+
+     0 s   the host of machine B starts to take most of its cores, and steps now take 3 s
+     3 s   B's workers computed for 2.5 s, and the median machine's for 0.5 s, so B has cost the run 2 s
+     9 s   B has cost 6 s in three periods; the leader records a `slow` event, and asks for a save of this step
+    10 s   the save is committed, so the generation ends, and a spare restores B's ranks
+
+The evidence is added up as in a CUSUM test: what a machine costs beyond `TOLERATED_SHARE` counts against it, and what
+it stays below that counts in its favour. So noise and brief pauses are forgotten. Machines that are all slow alike move
+the median, and none stands out.
+"""
+
+import statistics
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership, have_room
+from meshcut.runtime.protocol.coordinator.pacing import StepWindow
+from meshcut.runtime.protocol.events import Effect, Record
+from meshcut.runtime.protocol.messages import Cost, Costs
+
+PERIOD_S = 1.0
+"""Machines are compared over periods of whole steps that last at least this long."""
+TOLERATED_SHARE = 0.2
+"""A machine lags in a period if it costs the run more than this share of it. Healthy ones differ by up to a tenth."""
+LEAST_PERIODS = 3
+MOVE_COST_S = 5.0
+"""A machine is slow once it has lagged in `LEAST_PERIODS` and cost this much, which is about what a move costs."""
+REST_S = 600.0
+"""For this long a machine that was moved from takes over from no other, and the ranks that it had stay where they are.
+It doubles each time that the same ranks move, in case it is their work that is slow and not their machine."""
+
+
+class Move(NamedTuple):
+    """The decision that spares take over from these machines, once this step is committed."""
+
+    members: list[Member]
+    step: int
+
+
+class _Lag(NamedTuple):
+    """How a machine compared with the median one in a period, by the cost in which it did worst."""
+
+    share: float
+    """The share of the period that the difference took."""
+    cost: Cost
+    own_s: float
+    usual_s: float
+
+
+@dataclass
+class _Evidence:
+    """What counts against one machine since it was last in the clear."""
+
+    score_s: float = 0.0
+    lost_s: float = 0.0
+    periods: int = 0
+    is_reported: bool = False
+
+    def add(self, share: float, period_s: float) -> None:
+        # The cap lets a machine that has recovered clear its name in a bounded time.
+        self.score_s = min(self.score_s + (share - TOLERATED_SHARE) * period_s, MOVE_COST_S)
+        if share > TOLERATED_SHARE:
+            self.lost_s += share * period_s
+            self.periods += 1
+
+    @property
+    def is_enough(self) -> bool:
+        return self.periods >= LEAST_PERIODS and self.lost_s >= MOVE_COST_S
+
+
+class SlowMachines:
+    """The leader's policy for machines that lag. It appends its events to the coordinator's `effects`."""
+
+    def __init__(self, membership: Membership, program: str, effects: list[Effect]) -> None:
+        self.may_move_soon = False
+        """Whether a machine lags that a spare could replace."""
+        self._membership = membership
+        self._program = program
+        self._effects = effects
+        self._evidence: dict[Member, _Evidence] = {}
+        self._moves: dict[int, list[float]] = {}
+        """For each rank, the times at which it was moved."""
+        self.begin_generation()
+
+    def begin_generation(self) -> None:
+        """Starts a new period after the generation's first step, in which caches and connections are still cold."""
+        self._began_at = float("-inf")
+        self._step: int | None = None
+        self._costs: dict[Member, Costs] = {}
+        self.may_move_soon = False
+
+    def to_move(self, now: float, window: StepWindow, committed: int) -> list[Member]:
+        """Compares the machines if a period has ended, reports those that are slow, and returns those to replace."""
+        if self._step is None:
+            self._step = window.finished
+        if window.finished == self._step or now - self._began_at < PERIOD_S:
+            return []
+        period_s, steps = now - self._began_at, window.finished - self._step
+        lags = self._compare(period_s / steps)
+        self._began_at, self._step = now, window.finished
+        self._weigh(lags, period_s)
+        lagging = sorted((each for each in lags if lags[each].share > TOLERATED_SHARE), key=lambda m: -lags[m].share)
+        chosen = self._replaceable(now, lagging, committed)
+        if chosen:
+            # The step can only become as short as the slowest machine that stays allows.
+            gain = lags[chosen[0]].share - max(lag.share for member, lag in lags.items() if member not in chosen)
+            remaining_s = (window.last_step - window.run_until) * period_s / steps
+            chosen = chosen if gain > TOLERATED_SHARE / 2 and gain * remaining_s > MOVE_COST_S else []
+        self.may_move_soon = bool(chosen)
+        slow = [member for member in lagging if self._evidence[member].is_enough]
+        for member in slow:
+            self._report_once(member, lags[member])
+        return [member for member in chosen if member in slow] if chosen and chosen[0] in slow else []
+
+    def carry_out(self, now: float, move: Move) -> bool:
+        """Takes the ranks from the slow machines, and returns True, if spares can still take them."""
+        spares = self._spares(now, move.members, move.step)
+        if not have_room(spares, move.members):
+            return False
+        for member in move.members:
+            self._effects.append(Record("moved", {"host": member.status.machine, "step": move.step}))
+            for rank in member.ranks:
+                self._moves.setdefault(rank, []).append(now)
+            member.rests_until = max(map(self._rests_until, member.ranks))
+            self._evidence.pop(member, None)
+        self._membership.hand_over(move.members, spares, move.step)
+        return True
+
+    def _compare(self, step_s: float) -> dict[Member, _Lag]:
+        """Returns how each machine did since the last call. It is empty unless each has finished a step since."""
+        before = self._costs
+        self._costs = {member: member.status.costs for member in self._membership.working if member.status.costs}
+        if any(member not in before or costs.step <= before[member].step for member, costs in self._costs.items()):
+            return {}
+        lags: dict[Member, list[_Lag]] = {member: [] for member in self._costs}
+        for cost in Cost if lags else ():
+            spent_s = {
+                member: (costs.seconds[cost] - before[member].seconds[cost]) / (costs.step - before[member].step)
+                for member, costs in self._costs.items()
+            }
+            usual_s = statistics.median_low(spent_s.values())
+            for member, own_s in spent_s.items():
+                lags[member].append(_Lag((own_s - usual_s) / step_s, cost, own_s, usual_s))
+        return {member: max(each, key=lambda lag: lag.share) for member, each in lags.items()}
+
+    def _weigh(self, lags: dict[Member, _Lag], period_s: float) -> None:
+        for member, lag in lags.items():
+            self._evidence.setdefault(member, _Evidence()).add(lag.share, period_s)
+        working = set(self._membership.working)
+        lagging = {member for member, lag in lags.items() if lag.share > TOLERATED_SHARE}
+        self._evidence = {
+            member: evidence
+            for member, evidence in self._evidence.items()
+            if member in lagging or (member in working and evidence.score_s > 0)
+        }
+
+    def _replaceable(self, now: float, lagging: list[Member], committed: int) -> list[Member]:
+        """Returns the machines that lag most, as far as their ranks may move and the spares have room."""
+        spares, chosen = self._spares(now, lagging, committed), list[Member]()
+        for member in lagging:
+            if now < max(map(self._rests_until, member.ranks)) or not have_room(spares, [*chosen, member]):
+                break
+            chosen.append(member)
+        return chosen
+
+    def _spares(self, now: float, members: list[Member], committed: int) -> list[Member]:
+        # Each may take over again after a later commit, and the move itself will make one.
+        spares = self._membership.spares_for(members, committed + 1)
+        return [spare for spare in spares if spare.rests_until <= now and spare.status.program == self._program]
+
+    def _rests_until(self, rank: int) -> float:
+        moves = self._moves.get(rank)
+        return moves[-1] + REST_S * 2 ** (len(moves) - 1) if moves else float("-inf")
+
+    def _report_once(self, member: Member, lag: _Lag) -> None:
+        if not self._evidence[member].is_reported:
+            self._evidence[member].is_reported = True
+            reason = f"{lag.cost.value} {lag.own_s:.3g} s a step, against {lag.usual_s:.3g} s on the median machine"
+            self._effects.append(Record("slow", {"host": member.status.machine, "reason": reason}))

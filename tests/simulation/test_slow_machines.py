@@ -1,0 +1,156 @@
+"""Machines that are slow but not stuck, in the simulator."""
+
+import pytest
+
+from meshcut.runtime.protocol.coordinator.slow_machines import REST_S
+from tests.simulation.schedules import play_move_seed
+from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
+from tests.simulation.test_stalls import STORAGE, hosts_at_work, slow_hosts
+
+
+def training(step_s: float = 1.0, hosts: int = 4, **settings) -> Scripted:
+    """Three machines at work, and the rest spare. No save is due for a long time."""
+    world = Scripted(ranks=6, hosts=hosts, step_s=step_s, commit_every=5000, last_step=10**6, **settings)
+    world.run(5)
+    return world
+
+
+def reported_steps(world: Scripted) -> list[int]:
+    return [event["step"] for event in world.events("step")]
+
+
+def moved_hosts(world: Scripted) -> list[str]:
+    return [event["host"] for event in world.events("moved")]
+
+
+@STORAGE
+@pytest.mark.parametrize("step_s", [0.02, 1.0])
+def test_a_machine_that_slows_to_a_quarter_gives_way_with_no_step_aborted_or_repeated(step_s, copies):
+    world = training(step_s, copies=copies)
+    world.machines["host1"].slowness, before = 4.0, reported_steps(world)[-1]
+    world.run(40)
+    assert slow_hosts(world) == moved_hosts(world) == ["host1"]
+    assert hosts_at_work(world) == {"host0", "host2", "host3"}
+    assert reported_steps(world) == list(range(1, reported_steps(world)[-1] + 1))
+    assert not world.events("abort") and not world.events("failure")
+    assert 40 - (reported_steps(world)[-1] - before) * step_s < 15
+
+
+def test_stolen_time_alone_is_evidence():
+    world = training()
+    world.machines["host2"].stolen = 0.3
+    world.run(30)
+    assert moved_hosts(world) == ["host2"] and "host takes its cores" in world.events("slow")[0]["reason"]
+
+
+def test_without_a_spare_it_is_reported_once_and_moves_when_one_joins():
+    world = training()
+    world.machines["host3"].power_off()
+    world.run(10)
+    world.machines["host1"].slowness = 2.0
+    world.run(120)
+    assert slow_hosts(world) == ["host1"] and not world.commits
+    world.machines["host3"].power_on()
+    world.run(10)
+    assert moved_hosts(world) == ["host1"]
+
+
+@pytest.mark.parametrize("slow", [["host0", "host1", "host2"], ["host0", "host1"]], ids=["all", "most"])
+def test_nothing_moves_when_the_machines_are_slow_alike(slow):
+    world = training()
+    for name in slow:
+        world.machines[name].slowness, world.machines[name].stolen = 4.0, 0.5
+    world.run(120)
+    assert not world.events("slow") and not world.events("resume")
+
+
+@pytest.mark.parametrize(("hosts", "moved"), [(6, []), (7, ["host1", "host3"])])
+def test_two_slow_machines_move_together_or_not_at_all(hosts, moved):
+    world = Scripted(ranks=10, hosts=hosts, step_s=1.0)
+    world.run(5)
+    world.machines["host1"].slowness = world.machines["host3"].slowness = 3.0
+    world.run(60)
+    assert sorted(slow_hosts(world)) == ["host1", "host3"] and sorted(moved_hosts(world)) == moved
+
+
+def test_an_occasional_slow_step_is_forgotten():
+    world = training()
+    for _ in range(10):
+        world.machines["host1"].slowness = 4.0
+        world.run(1)
+        world.machines["host1"].slowness = 1.0
+        world.run(20)
+    assert not world.events("slow")
+
+
+def test_ranks_whose_work_is_slow_everywhere_move_ever_more_seldom():
+    world = training(step_s=2.0, hosts=6)
+    while world.kernel.now < 4 * REST_S:
+        holders = {worker.machine for worker in world.running_workers() if worker.rank == 2}
+        for machine in world.machines.values():
+            machine.slowness = 3.0 if machine in holders else 1.0
+        world.run(5)
+    assert len(moved_hosts(world)) == 3  # At once, and after one and three times `REST_S`.
+
+
+def test_a_machine_that_was_slow_does_not_take_over_from_the_next_but_does_from_a_lost_one():
+    world = training()
+    world.machines["host1"].slowness = 4.0
+    world.run(30)
+    world.machines["host2"].slowness = 4.0
+    world.run(120)
+    assert moved_hosts(world) == ["host1"] and slow_hosts(world) == ["host1", "host2"]
+    world.machines["host0"].power_off()
+    world.run(15)
+    assert hosts_at_work(world) == {"host1", "host2", "host3"}
+
+
+def test_nothing_moves_just_before_the_end():
+    world = Scripted(ranks=6, hosts=4, step_s=1.0, last_step=5)
+    world.machines["host1"].slowness = 4.0
+    world.run(30)
+    assert world.outcome(0).committed_step == 5 and not world.events("moved")
+
+
+def test_a_save_that_fails_calls_the_move_off_and_loses_nothing():
+    world = training()
+    world.shared_disk.full, world.machines["host1"].slowness = 1, 4.0
+    world.run(30)
+    assert world.events("save_failed") and not world.events("resume")
+    world.shared_disk.full = 0
+    world.run(15)
+    assert moved_hosts(world) == ["host1"] and not world.events("abort")
+
+
+@STORAGE
+@pytest.mark.parametrize("victim", ["host0", "host1", "host3", "coordinator0"])
+@pytest.mark.parametrize("after", ["slow", "moved"])
+@pytest.mark.parametrize("delay_s", [0.0, 0.001, 0.003, 0.01, 0.1])
+def test_a_machine_may_be_lost_at_any_moment_of_a_move(victim, after, delay_s, copies):
+    world = training(hosts=5, num_coordinators=2, copies=copies)
+    world.machines["host1"].slowness = 4.0
+    struck: list[tuple[float, list[int]]] = []
+
+    def strike() -> None:
+        needed = victim in hosts_at_work(world) | {"coordinator0"}
+        survivors = [worker.rank for worker in world.running_workers() if worker.machine.name != victim]
+        struck.append((world.kernel.now, survivors if needed else []))
+        world.machines[victim].power_off()
+
+    def strike_soon(event: str) -> None:
+        if event == after:
+            world.on_event = None
+            world.operator.later(delay_s, strike)
+
+    world.on_event = strike_soon
+    world.run(90)
+    ((struck_at, survivors),) = struck
+    if not any(event["time"] <= struck_at + 10 for event in world.events("moved")):
+        assert set(survivors) <= set(aborted_ranks(world, struck_at + 10))
+    assert "host1" not in hosts_at_work(world) and len(world.running_workers()) == 6
+    assert world.events("step")[-1]["time"] > world.kernel.now - 1.5
+
+
+def test_moves_among_other_faults_break_no_promise():
+    histories = [play_move_seed(seed).history for seed in range(120)]
+    assert sum(any(event["event"] == "moved" for event in history) for history in histories) > 60
