@@ -19,6 +19,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from meshcut.runtime.os import processes
+from meshcut.threads import read_status
 
 CLEANUP_S = 2.0
 """How long a process that ignores SIGTERM gets to end by itself. Python's resource tracker is one: it unlinks the
@@ -89,15 +90,27 @@ def _open_handles(pids: list[int], stack: contextlib.ExitStack) -> list[int]:
     return handles
 
 
+def _kill_tree(pid: int) -> None:
+    """Kills a process and its descendants. Each is stopped first, so that it can neither start nor reap any more."""
+    with contextlib.suppress(OSError):
+        os.kill(pid, signal.SIGSTOP)
+        for child in _children(pid):
+            if not _ignores_sigterm(child):
+                _kill_tree(child)
+        os.kill(pid, signal.SIGKILL)
+
+
 def main() -> None:
-    """Waits for the process of the first pidfd to end, and then kills those of the others."""
+    """Waits for the process of the first pidfd to end, and then kills those of the others and their descendants."""
     command, *others = map(int, sys.argv[1:])
     ended = select.poll()
     ended.register(command)
     ended.poll()
     for handle in others:
         with contextlib.suppress(OSError):
-            signal.pidfd_send_signal(handle, signal.SIGKILL)
+            signal.pidfd_send_signal(handle, signal.SIGSTOP)
+            if (pid := read_status(f"/proc/self/fdinfo/{handle}", "Pid")) > 0:
+                _kill_tree(pid)
 
 
 if __name__ == "__main__":
