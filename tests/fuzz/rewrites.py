@@ -20,6 +20,8 @@ from meshcut.passes import (
     Pass,
     PassDoesNotApply,
     PipelineStages,
+    RematerializeBranches,
+    RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
     RollUp,
@@ -28,6 +30,8 @@ from meshcut.passes import (
 from meshcut.passes.keep_activations import find_recomputations
 from meshcut.passes.loop_over_pieces import Temporary
 from meshcut.passes.pieces import cuts
+from meshcut.passes.remat_branches import find_branch_pairs
+from meshcut.passes.remat_groups import find_stacks
 from meshcut.passes.remat_scans import find_scan_pairs
 from meshcut.passes.rollup import find_tables
 
@@ -102,8 +106,20 @@ def _stages(graph: Region, rng: random.Random) -> Pass | None:
 
 
 def _remat_scans(graph: Region, rng: random.Random) -> Pass | None:
-    chosen = _some(rng, len(list(find_scan_pairs(graph))))
+    chosen = _some(rng, len(find_scan_pairs(graph)))
     return RematerializeScans(chosen) if chosen else None
+
+
+def _remat_branches(graph: Region, rng: random.Random) -> Pass | None:
+    chosen = _some(rng, len(find_branch_pairs(graph)))
+    return RematerializeBranches(chosen) if chosen else None
+
+
+def _remat_groups(graph: Region, rng: random.Random) -> Pass | None:
+    if not (stacks := find_stacks(graph)):
+        return None
+    position = rng.randrange(len(stacks))
+    return RematerializeGroups(position, rng.randint(2, stacks[position][1].forward.length // 2))
 
 
 def _remat_segments(graph: Region, rng: random.Random) -> Pass | None:
@@ -128,5 +144,6 @@ def _merge_row_slices(graph: Region, rng: random.Random) -> Pass | None:
     return MergeRowSlices() if MergeRowSlices.applies_to(graph) else None
 
 
-DRAWERS = (_loop, _microbatch, _roll_up, _merge_row_slices, *[_remat_scans, _remat_segments, _keep, _stages] * 2)
+_SELDOM = (_remat_scans, _remat_branches, _remat_groups, _remat_segments, _keep, _stages)
+DRAWERS = (_loop, _microbatch, _roll_up, _merge_row_slices, *_SELDOM, *_SELDOM)
 """Each draws one kind of rewrite for a graph, or returns None. Those that seldom apply are listed twice."""

@@ -15,12 +15,15 @@ from meshcut.passes import (
     LoopOverPieces,
     Microbatch,
     PipelineStages,
+    RematerializeBranches,
+    RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
     run_passes,
 )
 from meshcut.passes.keep_activations import find_recomputations
 from meshcut.passes.loop_over_pieces import Temporary
+from meshcut.passes.remat_branches import find_branch_pairs
 from meshcut.passes.remat_scans import find_scan_pairs
 from meshcut.passes.segment_cuts import choose_segments
 from tests.passes.support import as_written, assert_unchanged, draw
@@ -49,12 +52,28 @@ def checkpointed(layer, x, weights):
     return scanned(jax.checkpoint(layer), x, weights)
 
 
+def with_one_left_over(layer, x, weights):
+    return scanned(layer, x, jnp.concatenate([weights, -weights[:1]]))
+
+
+def branching(layer, x, weights):
+    return scanned(lambda x, w: lax.cond(w[0, 0] > -0.1, layer, lambda x, w: x, x, w), x, weights)
+
+
 def recomputing_scans(variant):
     return variant.then(RematerializeScans(tuple(range(len(list(find_scan_pairs(variant.graph)))))))
 
 
 def recomputing_segments(variant):
     return variant.then(RematerializeSegments(0, choose_segments(variant.graph).segments))
+
+
+def recomputing_groups(variant):
+    return variant.then(RematerializeGroups(0, 2))
+
+
+def recomputing_branches(variant):
+    return variant.then(RematerializeBranches(tuple(range(len(find_branch_pairs(variant.graph))))))
 
 
 def keeping_the_last(variant):
@@ -73,6 +92,9 @@ REWRITES = {
     "as written": (scanned, []),
     "checkpoint": (checkpointed, []),
     "scans": (scanned, [recomputing_scans]),
+    "groups": (with_one_left_over, [recomputing_scans, recomputing_groups]),
+    "branches": (branching, [recomputing_scans, recomputing_branches]),
+    "microbatches in branches": (branching, [in_microbatches]),
     "segments": (unrolled, [recomputing_segments]),
     "kept": (checkpointed, [keeping_the_last]),
     "microbatches": (scanned, [in_microbatches]),

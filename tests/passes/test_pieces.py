@@ -221,7 +221,7 @@ def test_microbatches_that_cannot_be_exact_are_refused_with_the_reason():
     "rewrite",
     [
         *(LoopOverPieces((Temporary(*each),)) for each in [(1, 0, 0, 2), (0, -1, 0, 2), (0, 0, 2, 2), (0, 0, 0, 0)]),
-        *(Microbatch(2, batch) for batch in [(), ((2, 0),), ((0, -1),)]),
+        *(Microbatch(2, batch) for batch in [(), ((9, 0),), ((0, -1),)]),
     ],
 )
 def test_choices_from_another_program_are_refused(rewrite):

@@ -197,8 +197,11 @@ def batch_norm(w, x):
     return lax.scan(lambda x, w: (layer(x - x.mean(0), w), None), x, w)[0]
 
 
-def branching(w, x):
-    return lax.scan(lambda x, w: (layer(x, lax.cond(w[0, 0] > 0, jnp.sin, jnp.cos, w)), None), x, w)[0]
+def iterating(w, x):
+    def shrunk(w):
+        return lax.while_loop(lambda scale: scale > 0.1, lambda scale: scale / 2, lax.stop_gradient(w).max()) * w
+
+    return lax.scan(lambda x, w: (layer(x, shrunk(w)), None), x, w)[0]
 
 
 @pytest.mark.parametrize(
@@ -210,7 +213,7 @@ def branching(w, x):
         (plain, 0, None, "--stages is 0"),
         (lambda w, x: layer(x, w.sum(0)), 2, None, "no scan over layers"),
         (batch_norm, 2, None, r"test_stages.py:\d+ is needed whole"),
-        (branching, 2, None, r'"cond" at test_stages.py:\d+ depends on the layer'),
+        (iterating, 2, None, r"while loop at test_stages.py:\d+ runs inside the layers"),
     ],
 )
 def test_a_step_that_allows_no_pipeline_is_told_why(model, stages, microbatches, reason):

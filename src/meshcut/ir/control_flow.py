@@ -9,6 +9,7 @@ divides those lists into groups, as `jax.lax.scan` does:
     results                   final carries     stacked outputs
 
 Use `Scan.consts`, `carries`, `inputs` and `outputs` to read a scan by group, and `Scan.rewire` to change it.
+`ScanBuilder`, in build.py, makes a new one.
 """
 
 from collections.abc import Sequence
@@ -89,24 +90,6 @@ class Scan(Loop):
     reverse: bool = False
     """Whether the trips go from the last row to the first."""
 
-    @staticmethod
-    def build(
-        length: int,
-        ops: list[Op],
-        source: Source,
-        *,
-        consts: Sequence[Const] = (),
-        carries: Sequence[Carry] = (),
-        inputs: Sequence[Input] = (),
-        outputs: Sequence[Output] = (),
-        reverse: bool = False,
-    ) -> "Scan":
-        """Makes a scan whose body is `ops`."""
-        body = Region([], ops, [])
-        scan = Scan([], [], source=source, regions=(body,), num_consts=0, num_carry=0, length=length, reverse=reverse)
-        scan.rewire(consts=consts, carries=carries, inputs=inputs, outputs=outputs)
-        return scan
-
     @property
     def trips(self) -> int:
         return self.length
@@ -183,6 +166,12 @@ class Cond(Op):
     """A branch, like `jax.lax.switch`. The first operand picks a region, which takes the other operands."""
 
     name: str = field(default="cond", init=False)
+
+    def add_operand(self, operand: Value) -> None:
+        """Passes one more value to every branch, as its last parameter."""
+        self.operands.append(operand)
+        for branch in self.regions:
+            branch.params.append(Value(operand.type))
 
 
 @dataclass(eq=False, slots=True)

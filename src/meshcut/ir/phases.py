@@ -16,6 +16,7 @@ steer rewrites and reports, so a wrong guess can cost time or memory, but never 
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
 from meshcut.ir.control_flow import Scan
@@ -73,11 +74,30 @@ def _backward_passes(region: Region, waits: list[_Wait]) -> list[range]:
     backward = range(round(nest[-1].stop), round(nest[0].stop) + 1)
     if not _reads_weights_again(region, forward, backward):
         return []
+    backward = _at_whole_layers(region, nest, backward)
     earlier = _backward_passes(region, [wait for wait in waits if wait.stop < backward.start])
     # Gradients wait for the optimizer in a nest of their own, which begins inside the true backward pass.
     is_optimizer = bool(earlier) and earlier[-1].stop > forward.start + len(forward) / 2
     later = _backward_passes(region, [wait for wait in waits if wait.start >= backward.stop])
     return [*earlier, *([] if is_optimizer else [backward]), *later]
+
+
+def _at_whole_layers(region: Region, nest: list[_Wait], backward: range) -> range:
+    """Moves the ends of a backward pass, which a nest gives only to within a layer, out of any repeating code."""
+    kinds = [(op.name, [result.type for result in op.results]) for op in region.ops]
+
+    def repeats(position: int, step: int, periods: set[int]) -> int:
+        """Counts the operations from `position` on, in one direction, that repeat those a period behind them."""
+        ahead = range(position, len(kinds) if step > 0 else -1, step)
+        matches = ((kinds[at] == kinds[at - step * period] for at in ahead) for period in periods if period > 0)
+        return max((len(list(takewhile(bool, each))) for each in matches), default=0)
+
+    middle = nest[len(nest) // 2]
+    forward_periods = {round(middle.start - wait.start) for wait in nest}
+    periods = {round(wait.stop - middle.stop) for wait in nest}
+    start = min(backward.start + repeats(backward.start, 1, forward_periods), backward.stop - 1)
+    start -= repeats(start - 1, -1, {period for period in periods if start + period <= backward.stop})
+    return range(start, backward.stop + repeats(backward.stop, 1, periods))
 
 
 def _deepest_nest(waits: list[_Wait]) -> list[_Wait]:

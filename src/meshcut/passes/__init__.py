@@ -14,6 +14,8 @@ from meshcut.passes.decide_once import DecideOnce
 from meshcut.passes.keep_activations import KeepActivations
 from meshcut.passes.loop_over_pieces import LoopOverPieces
 from meshcut.passes.microbatches import Microbatch
+from meshcut.passes.remat_branches import RematerializeBranches
+from meshcut.passes.remat_groups import RematerializeGroups
 from meshcut.passes.remat_scans import RematerializeScans
 from meshcut.passes.remat_segments import RematerializeSegments
 from meshcut.passes.reshard_points import AddReshardPoints
@@ -27,6 +29,8 @@ Rewrite = (
     | MergeRowSlices
     | Microbatch
     | PipelineStages
+    | RematerializeBranches
+    | RematerializeGroups
     | RematerializeScans
     | RematerializeSegments
     | RollUp
@@ -43,6 +47,8 @@ __all__ = [
     "Pass",
     "PassDoesNotApply",
     "PipelineStages",
+    "RematerializeBranches",
+    "RematerializeGroups",
     "RematerializeScans",
     "RematerializeSegments",
     "Rewrite",

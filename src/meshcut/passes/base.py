@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from typing import ClassVar
+from typing import ClassVar, TypeVar
 
 import msgspec
 
@@ -13,6 +13,8 @@ from meshcut.ir.verify import verify_graph
 from meshcut.passes.decisions import mark_originals, verify_decisions
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 class PassDoesNotApply(BadInput):
@@ -40,6 +42,13 @@ class Pass(msgspec.Struct, frozen=True, tag=True, tag_field="pass"):
     @property
     def name(self) -> str:
         return type(self).__name__
+
+
+def chosen_from(found: Sequence[T], positions: Sequence[int], what: str) -> list[T]:
+    """Returns the items at the positions that a pass stores, or refuses positions that were meant for another graph."""
+    if len(set(positions) & set(range(len(found)))) < len(positions):
+        raise PassDoesNotApply(f"The program does not have {what}.")
+    return [found[position] for position in positions]
 
 
 def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:

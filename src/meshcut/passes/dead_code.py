@@ -16,8 +16,7 @@ def remove_dead_code(region: Region) -> None:
             _remove_unused_results(op, live)
             for inner in op.regions:
                 remove_dead_code(inner)
-            if isinstance(op, Loop):
-                _remove_unused_operands(op)
+            _remove_unused_operands(op)
         live.update(op.operands)
         kept.append(op)
     region.ops = kept[::-1]
@@ -41,12 +40,14 @@ def _remove_unused_results(op: Op, live: set[Value]) -> None:
                 del inner.results[position]
 
 
-def _remove_unused_operands(loop: Loop) -> None:
-    used = {value for inner in loop.regions for value in inner.users()}
-    consts, _, inputs = loop.split_operands(range(len(loop.operands)))
+def _remove_unused_operands(op: Op) -> None:
+    used = {value for inner in op.regions for value in inner.users()}
+    positions = range(len(op.regions[0].params))
+    consts, _, inputs = op.split_operands(positions) if isinstance(op, Loop) else (positions, [], [])
     for position in reversed([*consts, *inputs]):
-        if used.isdisjoint(inner.params[position] for inner in loop.regions):
-            del loop.operands[position]
-            for inner in loop.regions:
+        if used.isdisjoint(inner.params[position] for inner in op.regions):
+            del op.operands[position if isinstance(op, Loop) else position + 1]  # A branch's index comes first.
+            for inner in op.regions:
                 del inner.params[position]
-            loop.num_consts -= position < loop.num_consts
+            if isinstance(op, Loop):
+                op.num_consts -= position < op.num_consts

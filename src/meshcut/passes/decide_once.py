@@ -176,11 +176,10 @@ def _carry_out(value: Value, producer: Op, region: Region, nest: Nest) -> Value:
 
 def _carry_in(value: Value, op: Op, region: Region, is_stacked: bool) -> Value:
     """Hands a value to a scan or a conditional, and returns its name inside `region`."""
-    if not isinstance(op, Scan):
-        op.operands.append(value)
-        for branch in op.regions:
-            branch.params.append(Value(value.type))
+    if isinstance(op, Cond):
+        op.add_operand(value)
         return region.params[-1]
+    assert isinstance(op, Scan)
     param = Value(value.type._replace(shape=value.shape[1:]) if is_stacked else value.type)
     if is_stacked:
         op.rewire(inputs=[*op.inputs, Input(value, param)])

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
 from meshcut.ir.fingerprint import constant_key, signature
-from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decide_once import decide_once
@@ -42,10 +42,7 @@ class KeepActivations(Pass, frozen=True):
         return f"keep, and do not recompute, the costliest activations of {', '.join(places)}"
 
     def _chosen_in(self, graph: Region) -> list["Recomputation"]:
-        found = find_recomputations(graph)
-        if len(set(self.chosen) & set(range(len(found)))) < len(self.chosen):
-            raise PassDoesNotApply("The program does not recompute the activations that the plan keeps.")
-        return [found[position] for position in self.chosen]
+        return chosen_from(find_recomputations(graph), self.chosen, "the recomputed activations that the plan keeps")
 
 
 class Place(NamedTuple):

@@ -10,6 +10,9 @@ first one's body:
 
 That is the graph which `jax.checkpoint` around the layer would have given, so `KeepActivations` can afterwards undo as
 much of it as memory allows. It is correct for any two scans, because a row depends only on what its own trip was given.
+
+If layers are scanned in groups, the two scans over a group's layers are in different regions: one in the body of each
+scan over groups. They are a pair all the same, and recomputing only there repeats each layer once and not twice.
 """
 
 from collections.abc import Iterator
@@ -18,7 +21,7 @@ from dataclasses import dataclass
 from meshcut.ir import Barrier, Region, Scan, Value
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
-from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.decide_once import decide_once, is_settled
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
@@ -39,7 +42,7 @@ class RematerializeScans(Pass, frozen=True):
 
     def apply(self, graph: Region) -> None:
         for pair in self._chosen_in(graph):
-            _rematerialize(pair)
+            rematerialize(pair)
         decide_once(graph)
         Simplify().apply(graph)  # This drops the old stacks, and lets both scans share one narrow copy of the weights.
 
@@ -51,15 +54,12 @@ class RematerializeScans(Pass, frozen=True):
         return f"recompute in the backward pass the activations of {', and of '.join(dict.fromkeys(loops))}"
 
     def _chosen_in(self, graph: Region) -> list["ScanPair"]:
-        pairs = list(find_scan_pairs(graph))
-        if len(set(self.chosen) & set(range(len(pairs)))) < len(self.chosen):
-            raise PassDoesNotApply("The program does not have the loops whose activations the plan recomputes.")
-        return [pairs[position] for position in self.chosen]
+        return chosen_from(find_scan_pairs(graph), self.chosen, "the loops whose activations the plan recomputes")
 
 
 @dataclass(frozen=True)
 class ScanPair:
-    """Two scans in one region, of which the first stacks values that the second reads row by row."""
+    """Two scans, of which the first stacks values that the second reads row by row."""
 
     forward: Scan
     backward: Scan
@@ -67,6 +67,13 @@ class ScanPair:
     """Maps each row that the backward body would recompute, instead of reading, to the forward value that it holds."""
     kept: dict[Value, Value]
     """Maps each forward value that stays saved to the backward body's row of it."""
+    outer: "ScanPair | None" = None
+    """The pair whose bodies hold these two scans, if they are not in one region."""
+
+    @property
+    def rows(self) -> int:
+        """The number of rows that are saved at once."""
+        return self.forward.length * (self.outer.rows if self.outer else 1)
 
     @property
     def saved_bytes(self) -> int:
@@ -74,28 +81,39 @@ class ScanPair:
         ops = slice_for(self.forward.body.ops, self.dropped.values(), self.kept)
         read = {operand for op in ops for operand in op.operands} - self.kept.keys()
         carries = [carry.param for carry in self.forward.carries if carry.param in read]
-        return self.forward.length * (_bytes(set(self.dropped.values())) - _bytes(carries))
+        return self.rows * (_bytes(set(self.dropped.values())) - _bytes(carries))
 
 
-def find_scan_pairs(graph: Region) -> Iterator[ScanPair]:
-    """Yields the pairs of scans that have something to recompute, in every region and outermost first."""
+def find_scan_pairs(graph: Region) -> list[ScanPair]:
+    """Returns the pairs of scans that have something to recompute: first those in one region, outermost first."""
     decisions = Decisions(graph)
-    for region in graph.walk_regions():
-        scans = [op for op in region.ops if isinstance(op, Scan)]
-        stacked_by = {stack: (scan, row) for scan in scans for row, stack in scan.outputs}
-        for backward in scans:
-            saved: dict[Scan, Renaming] = {}
-            for stack, row in backward.inputs:
-                if stack in stacked_by:
-                    forward, value = stacked_by[stack]
-                    saved.setdefault(forward, {})[row] = value
-            # Gradients that flow on into an optimizer's loop are not activations.
-            sources = [each for each in saved if backward.source.is_backward or not each.source.is_backward]
-            pairs = (_pair(forward, backward, saved[forward], decisions) for forward in sources)
-            yield from (pair for pair in pairs if pair.dropped)
+    pairs = [pair for region in graph.walk_regions() for pair in pairs_in(region, decisions)]
+    for outer in pairs:
+        pairs += _pairs_between(outer.forward.body, outer.backward.body, outer, decisions)
+    return [pair for pair in pairs if pair.dropped]
 
 
-def _pair(forward: Scan, backward: Scan, rows: Renaming, decisions: Decisions) -> ScanPair:
+def pairs_in(region: Region, decisions: Decisions) -> Iterator[ScanPair]:
+    """Yields the pairs among a region's own scans, even if the first stacks nothing but its carries."""
+    return _pairs_between(region, region, None, decisions)
+
+
+def _pairs_between(first: Region, second: Region, outer: ScanPair | None, decisions: Decisions) -> Iterator[ScanPair]:
+    stacked_by = {stack: (op, row) for op in first.ops if isinstance(op, Scan) for row, stack in op.outputs}
+    if outer:
+        stacked_by = {row: stacked_by[stack] for row, stack in outer.dropped.items() if stack in stacked_by}
+    for backward in (op for op in second.ops if isinstance(op, Scan)):
+        saved: dict[Scan, Renaming] = {}
+        for stack, row in backward.inputs:
+            if stack in stacked_by:
+                forward, value = stacked_by[stack]
+                saved.setdefault(forward, {})[row] = value
+        # Gradients that flow on into an optimizer's loop are not activations.
+        sources = [each for each in saved if backward.source.is_backward or not each.source.is_backward]
+        yield from (_pair(forward, backward, saved[forward], outer, decisions) for forward in sources)
+
+
+def _pair(forward: Scan, backward: Scan, rows: Renaming, outer: ScanPair | None, decisions: Decisions) -> ScanPair:
     small_bytes = SMALL_FRACTION * _bytes([carry.param for carry in forward.carries])
     computed, activations = forward.body.producers(), {carry.param for carry in forward.carries}
     for op in forward.body.ops:
@@ -104,7 +122,7 @@ def _pair(forward: Scan, backward: Scan, rows: Renaming, decisions: Decisions) -
     saved = _still_saved(forward, set(rows.values()), small, decisions)
     dropped = {row: value for row, value in rows.items() if value in computed and value not in saved}
     kept = {value: row for row, value in rows.items() if row not in dropped and value.constant is None}
-    return ScanPair(forward, backward, dropped, kept)
+    return ScanPair(forward, backward, dropped, kept, outer)
 
 
 def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: Decisions) -> set[Value]:
@@ -125,8 +143,11 @@ def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: 
     return settled | (small - behind_others - decisions.in_cones)
 
 
-def _rematerialize(pair: ScanPair) -> None:
-    body, given = pair.backward.body, _pass_arguments_on(pair) | pair.kept
+def rematerialize(pair: ScanPair) -> None:
+    """Makes the backward scan recompute what the pair drops. It leaves dead code."""
+    body, (consts, carries, rows) = pair.backward.body, pair.forward.split_operands(pair.forward.body.params)
+    given = {param: _in_backward(pair, param) for param in (*consts, *rows, *carries) if param not in pair.kept}
+    given |= pair.kept
     # All the parameters go through the barrier, so that recomputation and gradients can share each gathered weight.
     barrier = Barrier.over(body.params, pair.backward.source)
     behind = dict(zip(barrier.operands, barrier.results, strict=True))
@@ -136,27 +157,24 @@ def _rematerialize(pair: ScanPair) -> None:
     body.ops[:0] = [barrier, *repeated]
 
 
-def _pass_arguments_on(pair: ScanPair) -> Renaming:
-    """Gives the backward body all that the forward one was given, and maps the one's parameters to the other's.
-
-    Dead code removal later trims what the recomputation does not read.
-    """
+def _in_backward(pair: ScanPair | None, value: Value) -> Value:
+    """Returns the backward body's parameter that holds a value of the forward body, and adds one if there is none."""
+    if pair is None or value.constant is not None:
+        return value
     forward, backward = pair.forward, pair.backward
-    unsaved = [carry.param for carry in forward.carries if carry.param not in pair.kept]
-    carry_stacks = [Output(param, Value(param.type.stacked(forward.length))) for param in unsaved]
-    forward.rewire(outputs=[*forward.outputs, *carry_stacks])
-    consts, inputs = backward.consts, backward.inputs
-    const_params, rows, given = dict(consts), dict(inputs), Renaming()
-    for operand, param in forward.consts:
-        if operand not in const_params:
-            consts.append(Const(operand, const_params.setdefault(operand, Value(param.type))))
-        given[param] = const_params[operand]
-    for stack, param in [*forward.inputs, *((stack, param) for param, stack in carry_stacks)]:
-        if stack not in rows:
-            inputs.append(Input(stack, rows.setdefault(stack, Value(param.type))))
-        given[param] = rows[stack]
-    backward.rewire(consts=consts, inputs=inputs)
-    return given
+    if operand := next((operand for operand, param in forward.consts if param is value), None):
+        operand = _in_backward(pair.outer, operand)
+        if operand not in dict(backward.consts):
+            backward.rewire(consts=[*backward.consts, Const(operand, Value(value.type))])
+        return dict(backward.consts)[operand]
+    stacks = {row: stack for row, stack in forward.outputs} | {row: stack for stack, row in forward.inputs}
+    if (stack := stacks.get(value)) is None:
+        stack = Value(value.type.stacked(forward.length))
+        forward.rewire(outputs=[*forward.outputs, Output(value, stack)])
+    stack = _in_backward(pair.outer, stack)
+    if stack not in dict(backward.inputs):
+        backward.rewire(inputs=[*backward.inputs, Input(stack, Value(value.type))])
+    return dict(backward.inputs)[stack]
 
 
 def _bytes(values: list[Value] | set[Value]) -> int:

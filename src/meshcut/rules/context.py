@@ -62,9 +62,12 @@ class ShardInfo:
         """Returns the position along `dim` of the whole array at which this device's block begins."""
         return self.index(dim) * self.block_shape[dim]
 
-    def positions(self, dim: int) -> jax.Array:
-        """Returns each element's position along `dim` of the whole array, in the shape of the block."""
-        return lax.broadcasted_iota(np.int32, self.block_shape, dim) + self.start(dim)
+    def positions(self, dim: int, shape: Sequence[int] | None = None) -> jax.Array:
+        """Returns each element's position along `dim` of the whole array, in the shape of the block.
+
+        Another `shape` may be given that has the block's size along `dim`, such as one that is 1 everywhere else.
+        """
+        return lax.broadcasted_iota(np.int32, shape or self.block_shape, dim) + self.start(dim)
 
     def mask(self, block: jax.Array, dims: Iterable[int], fill: Any) -> jax.Array:
         """Overwrites the padding along `dims` with `fill`. It selects, because multiplying by zero would keep a NaN."""

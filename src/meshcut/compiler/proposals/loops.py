@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from meshcut.compiler.proposals.remat import in_branches
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Value
 from meshcut.passes import LoopOverPieces
@@ -45,8 +46,10 @@ class _Loop:
 
 def propose_loops(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     """Yields a variant that loops over the largest temporaries, until what is left would fit with room to spare."""
-    if temporaries := _Chooser(variant, budget_bytes).choose():
-        yield variant.then(LoopOverPieces(temporaries))
+    # A loop cannot span two branches, so an activation that passes between them must first be recomputed in the second.
+    for each in (variant, *in_branches(variant)):
+        if temporaries := _Chooser(each, budget_bytes).choose():
+            yield each.then(LoopOverPieces(temporaries))
 
 
 class _Chooser:

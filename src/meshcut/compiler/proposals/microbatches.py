@@ -2,11 +2,14 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
 from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply
+from meshcut.passes.microbatches import microbatch_choices
 
 LEAST_GAIN = 0.9
 """Twice the microbatches must bring the memory down to this fraction, to be worth sending the gradients again."""
@@ -31,21 +34,23 @@ def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Vari
     """
     if not variant.may_microbatch or any(isinstance(each, Microbatch) for each in variant.rewrites):
         return
-    base, count, best = variant, 2, variant
+    base = variant
     while base.parent and isinstance(base.rewrites[-1], LoopOverPieces):
         base = base.parent
-    while not best.fits(budget_bytes):
-        try:
-            other = base.then(Microbatch(count, batch_of(variant.function)))
-        except PassDoesNotApply:
-            break
-        if base is not variant and not other.fits(budget_bytes):
-            other = next(propose_loops(other, budget_bytes), other)
-        if other.least_bytes > LEAST_GAIN * best.least_bytes:
-            break
-        count, best = 2 * count, other
-    if best is not variant:
-        yield best
+    for choice in microbatch_choices(base.graph, batch_of(variant.function)):
+        count, best = 2, variant
+        while not best.fits(budget_bytes):
+            try:
+                other = base.then(replace(choice, count=count))
+            except PassDoesNotApply:
+                break
+            if base is not variant and not other.fits(budget_bytes):
+                other = next(propose_loops(other, budget_bytes), other)
+            if other.least_bytes > LEAST_GAIN * best.least_bytes:
+                break
+            count, best = 2 * count, other
+        if best is not variant:
+            yield best
 
 
 def batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 
 from meshcut.compiler.variant import Variant
-from meshcut.passes import RematerializeScans, RematerializeSegments
+from meshcut.passes import RematerializeBranches, RematerializeGroups, RematerializeScans, RematerializeSegments
+from meshcut.passes.remat_branches import find_branch_pairs
+from meshcut.passes.remat_groups import best_group, find_stacks
 from meshcut.passes.remat_scans import find_scan_pairs
 from meshcut.passes.segment_cuts import choose_segments
 
@@ -12,16 +14,52 @@ LEAST_SAVING = 0.02
 
 
 def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
-    """Yields a variant that recomputes inside the loops over layers, and one that recomputes straight-line code.
+    """Yields variants that recompute in loops over layers, in branches, in straight-line code, or in two levels.
 
     Each recomputes all that it can. `propose_keeping_activations` then undoes as much of that as the budget allows.
     """
-    least_bytes = LEAST_SAVING * variant.least_bytes * variant.mesh.size
-    pairs = enumerate(find_scan_pairs(variant.graph))
-    if chosen := tuple(position for position, pair in pairs if pair.saved_bytes > least_bytes):
-        yield variant.then(RematerializeScans(chosen))
+    for propose in (_in_scans, in_branches, _in_segments, _in_groups):
+        yield from propose(variant)
+
+
+def in_branches(variant: Variant) -> Iterator[Variant]:
+    """Yields a variant in which no large activation passes from one branch to another."""
+    pairs = enumerate(find_branch_pairs(variant.graph))
+    found = {position: pair.saved_bytes for position, pair in pairs}
+    if sum(found.values()) > _least_bytes(variant):
+        yield variant.then(RematerializeBranches(tuple(found)))
+
+
+def _in_scans(variant: Variant) -> Iterator[Variant]:
+    """Where scans are nested, either the outermost or the innermost may recompute."""
+    pairs = {
+        n: pair for n, pair in enumerate(find_scan_pairs(variant.graph)) if pair.saved_bytes > _least_bytes(variant)
+    }
+    outermost = tuple(n for n, pair in pairs.items() if pair.outer is None)
+    innermost = tuple(n for n, pair in pairs.items() if all(other.outer is not pair for other in pairs.values()))
+    yield from (variant.then(RematerializeScans(chosen)) for chosen in dict.fromkeys([outermost, innermost]) if chosen)
+
+
+def _in_segments(variant: Variant) -> Iterator[Variant]:
     done = {each.region for each in variant.rewrites if isinstance(each, RematerializeSegments)}
     found = {n: choose_segments(region) for n, region in enumerate(variant.graph.walk_regions()) if n not in done}
     best = max(found, key=lambda region: found[region].saved_bytes, default=None)
-    if best is not None and found[best].saved_bytes > least_bytes:
+    if best is not None and found[best].saved_bytes > _least_bytes(variant):
         yield variant.then(RematerializeSegments(best, found[best].segments))
+
+
+def _in_groups(variant: Variant) -> Iterator[Variant]:
+    """Groups are offered only where they would hold less than recomputing the layers one by one."""
+    groups = {
+        position: (group, saved_bytes)
+        for position, (_, pair) in enumerate(find_stacks(variant.graph))
+        for group, saved_bytes in [best_group(pair)]
+        if saved_bytes > max(_least_bytes(variant), pair.saved_bytes)
+    }
+    if groups:
+        best = max(groups, key=lambda position: groups[position][1])
+        yield variant.then(RematerializeGroups(best, groups[best][0]))
+
+
+def _least_bytes(variant: Variant) -> float:
+    return LEAST_SAVING * variant.least_bytes * variant.mesh.size

@@ -12,7 +12,7 @@ from meshcut.errors import BadInput
 from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
-from meshcut.passes.stages.layers import NoLayers, flowing
+from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors
 from meshcut.target import Target
@@ -34,20 +34,39 @@ def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Vari
             raise BadInput(f"{flag} is {count!r}. Give a whole number that is at least 1.")
     reason = f"they do not divide the number of devices, which is {variant.mesh.size}"
     if variant.mesh.size % stages == 0:
-        reason = "it has no scan over layers that the batch passes through, and no run of identical layers"
-        for each in chain([variant], rolled_up_at_any_cost(variant)):
-            try:
-                formula = _Formula.of(each, stages, microbatches)
-                # Two like operations in a row can be rolled up too, but they are no layers.
-                if each is variant or any(scan.work_s for scan in formula.scans):
-                    return _pipelined(each, formula.ranked(stages, microbatches))
-            except NoLayers:
-                continue
-            except PassDoesNotApply as error:
-                reason = str(error)
-                break
+        try:
+            formula = _best_layers(variant, stages, microbatches)
+            return _pipelined(formula.variant, formula.ranked(stages, microbatches))
+        except PassDoesNotApply as error:
+            reason = str(error)
     flags = "--stages or --microbatches" if microbatches else "--stages"
     raise BadInput(f"The step cannot run in {stages} stages: {reason}.\nChange {flags}, or leave it out.")
+
+
+def _best_layers(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
+    """Finds the layers, in the program as it is or once rolled up. Raises PassDoesNotApply if there are too few.
+
+    A loop that is there already may be only a part of each unrolled layer. So scans with their own weights for each
+    trip are preferred, and then those that hold more of the arithmetic.
+    """
+    found, reasons = [], []
+    for each in chain([variant], rolled_up_at_any_cost(variant)):
+        try:
+            formula = _Formula.of(each, stages, microbatches)
+        except PassDoesNotApply as error:
+            reasons.append(error)
+            continue
+        has_weights = any(scan.has_weights for scan in formula.scans)
+        work_s = sum(scan.work_s for scan in formula.scans)
+        if has_weights and 2 * work_s >= _work_s(each.graph, each.target):
+            return formula
+        if work_s or each is variant:  # Two like operations in a row can be rolled up too, but they are no layers.
+            found.append(((has_weights, work_s), formula))
+    if found:
+        return max(found, key=lambda pair: pair[0])[1]
+    # The second reason is that of the program with all its long runs of layers rolled up.
+    unexplained = NoLayers("it has no scan over layers that the batch passes through, and no run of identical layers")
+    raise next((error for error in reasons[1::-1] if not isinstance(error, NoLayers)), unexplained)
 
 
 def _pipelined(variant: Variant, ranked: list[PipelineStages]) -> Variant:
@@ -70,6 +89,8 @@ class _Scan:
     flowing_bytes: int
     """The size of the carries."""
     weight_bytes: int
+    has_weights: bool
+    """Whether each trip has weights of its own."""
 
 
 @dataclass(frozen=True)
@@ -92,9 +113,8 @@ class _Formula:
             weights = [each for each in (*scan.consts, *scan.inputs) if each[1] not in split.made]
             weight_bytes = scan.length * sum(param.type.bytes for _, param in weights)
             flowing_bytes = sum(value.type.bytes for value in flowing(scan, split))
-            scans.append(
-                _Scan(scan.length, scan.length * _work_s(scan.body, variant.target), flowing_bytes, weight_bytes)
-            )
+            work_s, has_weights = scan.length * _work_s(scan.body, variant.target), bool(stacked_weights(scan, split))
+            scans.append(_Scan(scan.length, work_s, flowing_bytes, weight_bytes, has_weights))
         return _Formula(variant, scans, batch, examples)
 
     def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:

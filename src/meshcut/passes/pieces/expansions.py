@@ -1,7 +1,7 @@
 """Lets a loop make its own piece of an array that light work expands from much smaller ones, such as a causal mask.
 
 Other code may need the same array whole, so the loop gets a copy of that work. And JAX hoists such arrays out of a scan
-when it differentiates it, so the copy may have to be brought in through scans and barriers:
+when it differentiates it, so the copy may have to be brought in through scans, branches and barriers:
 
     mask = iota >= iota                                 scan(x) {
     scan(mask, x) {                           ->            mask = iota >= iota
@@ -9,7 +9,7 @@ when it differentiates it, so the copy may have to be brought in through scans a
     }                                                   }
 """
 
-from meshcut.ir import Barrier, Op, Region, Scan, Value
+from meshcut.ir import Barrier, Cond, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Const
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.decisions import Decisions
@@ -30,7 +30,8 @@ def copy_expansions(graph: Region, region: Region, members: set[Op]) -> set[Op]:
 
     def copies_in(inner: Region, skipped: set[Op]) -> _Copies:
         outer, op = parents.get(inner, (graph, None))
-        return _Copies(inner, _bring_in(op, copies_in(outer, set())) if isinstance(op, Scan) else {}, skipped | unique)
+        brought_in = _bring_in(op, inner, copies_in(outer, set())) if isinstance(op, Scan | Cond) else {}
+        return _Copies(inner, brought_in, skipped | unique)
 
     copies = copies_in(region, members)
     for op in members:
@@ -76,16 +77,22 @@ class _Copies:
         return is_larger and op.primitive is not None and (rule := rule_for(op)) is not None and not rule.is_heavy
 
 
-def _bring_in(scan: Scan, outside: _Copies) -> dict[Value, list[Op]]:
-    """Returns, for each const of a scan that is an expansion, operations that make it again from smaller consts."""
-    consts, found = scan.consts, {}
-    for operand, param in scan.consts:
+def _bring_in(op: Scan | Cond, inner: Region, outside: _Copies) -> dict[Value, list[Op]]:
+    """Returns, for each parameter of a region that is an expansion, operations that make it from smaller new ones."""
+    entering = op.consts if isinstance(op, Scan) else list(zip(op.operands[1:], inner.params, strict=True))
+    added, found = list[Const](), {}
+    for operand, param in entering:
         if operand in outside.of:
             ops = slice_for(outside.ops, [outside.of[operand]])
-            made = {op.results[0] for op in ops}
-            sources = (each for op in ops for each in op.operands if each not in made and each.constant is None)
+            made = {each.results[0] for each in ops}
+            sources = (value for each in ops for value in each.operands if value not in made and value.constant is None)
             renaming = {source: Value(source.type) for source in sources}
-            consts += map(Const._make, renaming.items())
-            found[param] = [op.clone(renaming) for op in ops]
-    scan.rewire(consts=consts)
+            added += map(Const._make, renaming.items())
+            found[param] = [each.clone(renaming) for each in ops]
+    if isinstance(op, Scan):
+        op.rewire(consts=[*op.consts, *added])
+    else:
+        for operand, param in added:
+            op.add_operand(operand)
+            inner.params[-1] = param
     return found

@@ -2,7 +2,8 @@
 
 Operations that no cut reaches stay where they are. Each loop is a scan over the trips. It takes whole arrays
 as consts, stacks the pieces that it closes, and carries the sums. A value that closes inside an opened scan leaves the
-loop as a stack, with a row for each iteration of that scan, and enters later code in the same way.
+loop as a stack, with a row for each iteration of that scan, and enters later code in the same way. One that closes
+inside a branch becomes another result of the `cond`, for which the other branches return zeros that nothing reads.
 """
 
 from collections import defaultdict
@@ -12,18 +13,18 @@ from functools import partial
 from typing import Any
 
 import jax
-import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import ArrayType, Identity, Op, Region, Scan, Source, Value
-from meshcut.ir.control_flow import Carry, Const, Input, Output
-from meshcut.ir.graph import Renaming
+from meshcut.ir import ArrayType, Cond, Op, Region, Scan, Source, Value, While
+from meshcut.ir.build import ScanBuilder, constant, in_dependency_order
+from meshcut.ir.graph import Renaming, is_narrow_float
+from meshcut.ir.keys import from_stored, stored_type
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.operation import TRIP, piece_type
 from meshcut.passes.pieces.sites import Site
 from meshcut.passes.pieces.split import Split
-from meshcut.passes.pieces.tracing import call, constant, inline
+from meshcut.passes.pieces.tracing import call, instantiate
 from meshcut.rules import identity
 from meshcut.rules.context import COMBINE
 from meshcut.rules.ops.elementwise import ROUND_TERMS
@@ -46,44 +47,35 @@ def write_loops(split: Split) -> None:
         added[op] += write_uncut_results(split, op, wholes)
     region.ops = [each for op in region.ops for each in (added[op] if op in replaced else [op])]
     region.substitute(wholes)
-    region.ops = _in_dependency_order(region.ops)
+    region.ops = in_dependency_order(region.ops)
 
 
 def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> list[Op]:
     """Returns one loop with the operations around it, and adds the values that it closes to `wholes`."""
-    closed, consts = split.closed_by(level), list[Const]()
-
-    def from_outside(value: Value) -> Value:
-        outer = wholes.get(value, value)
-        consts.append(Const(outer, Value(outer.type)))
-        return consts[-1].param
-
-    body = Writer(split, split.sites_for(closed, level), closed, from_outside)
+    closed, loop = split.closed_by(level), ScanBuilder(split.trips, source)
+    body = Writer(split, split.sites_for(closed, level), closed, lambda value: loop.const(wholes.get(value, value)))
+    loop.input(constant(np.arange(split.trips, dtype=TRIP.dtype)), body.trip)
+    loop.ops, before, after = body.ops, list[Op](), list[Op]()
     body.add_all(split.sites.region.ops)
-    before, after, carries, outputs = list[Op](), list[Op](), list[Carry](), list[Output]()
     for value in closed:
         site, piece = split.sites.producers[value], body.pieces[value]
         if cut := split.made[value]:
-            outputs.append(Output(piece, Value(piece.type.stacked(split.trips))))
             join = partial(cut.shifted(piece.rank - value.rank).join, size=value.shape[cut.dim])
-            wholes[value] = call(join, [outputs[-1].stack], site.op.source, after)
+            wholes[value] = call(join, [loop.output(piece)], site.op.source, after)
         else:
             reduce_op = split.piecewise[site].reduce_op or ReduceOp.SUM
             total = accumulator_type(piece.type, reduce_op)
             fill = partial(lax.full, total.shape, identity(reduce_op, total.dtype), total.dtype)
             initial, param = call(fill, [], site.op.source, before), Value(total)
             update = call(partial(_accumulate, reduce_op), [param, piece], site.op.source, body.ops)
-            carries.append(Carry(initial, param, update, Value(total)))
-            wholes[value] = rounded(carries[-1].final, value.dtype, site.op.source, after)
-    trips = [Input(constant(np.arange(split.trips, dtype=TRIP.dtype)), body.trip)]
-    loop = Scan.build(split.trips, body.ops, source, consts=consts, carries=carries, inputs=trips, outputs=outputs)
-    return [*before, loop, *after]
+            wholes[value] = rounded(loop.carry(initial, param, update), value.dtype, site.op.source, after)
+    return [*before, loop.build(), *after]
 
 
 def accumulator_type(term: ArrayType, reduce_op: ReduceOp) -> ArrayType:
     """Narrow floats are added up in float32, so that the error does not grow with the number of trips."""
-    is_narrow = jnp.issubdtype(term.dtype, jnp.floating) and term.dtype.itemsize < 4
-    return term._replace(dtype=np.dtype(np.float32)) if is_narrow and reduce_op is ReduceOp.SUM else term
+    is_widened = is_narrow_float(term.dtype) and reduce_op is ReduceOp.SUM
+    return term._replace(dtype=np.dtype(np.float32)) if is_widened else term
 
 
 def _accumulate(reduce_op: ReduceOp, total: jax.Array, term: jax.Array) -> jax.Array:
@@ -105,7 +97,7 @@ def rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
 
 
 def write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
-    """Returns code for the results of an opened scan or barrier that are not cut, such as gradients of weights.
+    """Returns code for the results of an opened operation that are not cut, such as gradients of weights.
 
     Results that different loops wait for are computed apart, since one may need a loop that needs the other.
     """
@@ -141,12 +133,12 @@ class Writer:
         needed = {op for site in self.sites for op in (site.op, *site.within)}
         for op in filter(needed.__contains__, ops):
             site = self.split.sites.producers[op.results[0]]
-            if isinstance(op, Scan):
-                self._add_scan(op)
-            elif isinstance(op, Identity):
-                self._add_identity(op)
+            if site.link:
+                self._add_opened(op)
             elif (piecewise := self.split.piecewise.get(site)) and piecewise.code:
-                results = inline(piecewise.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin)
+                results = instantiate(
+                    piecewise.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin
+                )
                 self.pieces.update(zip(op.results, results, strict=True))
             else:
                 self.ops.append(op.clone(dict(zip(op.operands, self._operands(site), strict=True))))
@@ -186,55 +178,91 @@ class Writer:
         return new
 
     def links(self, results: Sequence[Value]) -> list[Site]:
-        """Returns those of the links that define these values which this code needs."""
+        """Returns the links that define `results`, leaving out those that this copy of the code does not use."""
         return [site for result in results if (site := self.split.sites.producers[result]) in self.sites]
 
-    def _add_identity(self, op: Identity) -> None:
-        links = self.links(op.results)
-        operands = [self.operand(link, 0) for link in links]
-        self.ops.append(replace(op, operands=operands, results=[self.define(link.results[0]) for link in links]))
+    def _add_opened(self, op: Op) -> None:
+        match op:
+            case Scan():
+                self._add_scan(op)
+            case While():
+                self._add_while(op)
+            case Cond():
+                self._add_cond(op)
+            case _:
+                links = self.links(op.results)
+                operands = [self.operand(link, 0) for link in links]
+                self.ops.append(
+                    replace(op, operands=operands, results=[self.define(link.results[0]) for link in links])
+                )
+
+    def _nested(self, fetch: Callable[[Value], Value]) -> "Writer":
+        return Writer(self.split, self.sites, self.closed, fetch)
 
     def _add_scan(self, scan: Scan) -> None:
-        inputs: list[Input] = []
-
-        def row_of(value: Value) -> Value:
-            stack = self.whole(value)
-            inputs.append(Input(stack, Value(ArrayType(stack.shape[1:], stack.dtype))))
-            return inputs[-1].row
-
-        body = Writer(self.split, self.sites, self.closed, row_of)
-        const_links, carry_links, input_links = map(self.links, scan.split_operands(scan.body.params))
-        consts = [Const(self.operand(link, 0), body.define(link.results[0])) for link in const_links]
-        inputs += [Input(self.operand(link, 0), body.define(link.results[0])) for link in input_links]
-        entering = [(self.operand(link, 0), body.define(link.results[0])) for link in carry_links]
+        loop = ScanBuilder(scan.length, scan.source, scan.reverse)
+        body = self._nested(lambda value: loop.input(self.whole(value)))
+        loop.ops = body.ops
+        consts, carries, inputs = map(self.links, scan.split_operands(scan.body.params))
+        for links, add in ((consts, loop.const), (inputs, loop.input)):
+            for link in links:
+                add(self.operand(link, 0), body.define(link.results[0]))
+        entering = [(self.operand(link, 0), body.define(link.results[0])) for link in carries]
         body.add_all(scan.body.ops)
-        carries = [
-            Carry(initial, param, body.operand(link, 1), self.define(link.results[1]))
-            for (initial, param), link in zip(entering, carry_links, strict=True)
-        ]
-        output_links = self.links(scan.split_results(scan.results)[1])
-        outputs = [Output(body.operand(link, 0), self.define(link.results[0])) for link in output_links]
+        for (initial, param), link in zip(entering, carries, strict=True):
+            loop.carry(initial, param, body.operand(link, 1), self.define(link.results[1]))
+        for link in self.links(scan.split_results(scan.results)[1]):
+            loop.output(body.operand(link, 0), self.define(link.results[0]))
         for value in filter(body.pieces.__contains__, self.closed):
-            self.pieces[value] = Value(body.pieces[value].type.stacked(scan.length))
-            outputs.append(Output(body.pieces[value], self.pieces[value]))
-        consts.append(Const(self.trip, body.trip))
-        groups: dict[str, Any] = {"consts": consts, "carries": carries, "inputs": inputs, "outputs": outputs}
-        self.ops.append(Scan.build(scan.length, body.ops, scan.source, reverse=scan.reverse, **groups))
+            self.pieces[value] = loop.output(body.pieces[value])
+        loop.const(self.trip, body.trip)
+        self.ops.append(loop.build())
+
+    def _add_while(self, loop: While) -> None:
+        """Nothing closes inside an opened `while`, so its regions need nothing from outside but their parameters."""
+        test, body = self._nested(self.whole), self._nested(self.whole)
+        consts, carries, _ = map(self.links, loop.split_operands(loop.body.params))
+        links = [*consts, *carries]
+        operands = [self.trip, *(self.operand(link, 0) for link in links)]
+        test_params = [test.trip, *(test.define(link.results[-1]) for link in links)]
+        body_params = [body.trip, *(body.define(link.results[0]) for link in links)]
+        test.add_all(loop.test.ops)
+        body.add_all(loop.body.ops)
+        regions = (
+            Region(test_params, test.ops, [test.whole(loop.test.results[0])]),
+            Region(body_params, body.ops, [body.operand(link, 1) for link in carries]),
+        )
+        results = [self.define(link.results[1]) for link in carries]
+        copy = replace(loop, operands=operands, results=results, regions=regions)
+        copy.num_consts, copy.num_carry = 1 + len(consts), len(carries)
+        self.ops.append(copy)
+
+    def _add_cond(self, cond: Cond) -> None:
+        entries, exits = self.links(cond.regions[0].params), self.links(cond.results)
+        operands = [self.trip, *(self.operand(link, 0) for link in entries)]
+        fetched: Renaming = {}
+
+        def fetch(value: Value) -> Value:
+            return fetched.setdefault(value, Value(self.whole(value).type))
+
+        writers, regions = [self._nested(fetch) for _ in cond.regions], []
+        for number, (writer, old) in enumerate(zip(writers, cond.regions, strict=True)):
+            params = [writer.trip, *(writer.define(link.results[number]) for link in entries)]
+            writer.add_all(old.ops)
+            regions.append(Region(params, writer.ops, [writer.operand(link, number) for link in exits]))
+        closed = {value: each.pieces[value] for each in writers for value in self.closed if value in each.pieces}
+        for writer, region in zip(writers, regions, strict=True):
+            region.params += [writer.wholes.get(value) or Value(param.type) for value, param in fetched.items()]
+            region.results += [
+                writer.pieces.get(value) or call(partial(_zeros, piece.type), [], cond.source, region.ops)
+                for value, piece in closed.items()
+            ]
+        self.pieces.update((value, Value(piece.type)) for value, piece in closed.items())
+        results = [*(self.define(link.results[0]) for link in exits), *(self.pieces[value] for value in closed)]
+        operands = [self.whole(cond.operands[0]), *operands, *map(self.whole, fetched)]
+        self.ops.append(Cond(operands, results, source=cond.source, regions=tuple(regions)))
 
 
-def _in_dependency_order(ops: list[Op]) -> list[Op]:
-    """Keeps the order, except that an operation moves ahead of the first one that needs it.
-
-    It ends even if there is a cycle, which the verifier then reports.
-    """
-    producers = Region([], ops, []).producers()
-    ordered: dict[Op, None] = {}
-    waiting, visited = ops[::-1], set[Op]()
-    while waiting:
-        needs = (producers[value] for value in reversed(waiting[-1].operands) if value in producers)
-        if waiting[-1] not in visited and (missing := [op for op in needs if op not in ordered]):
-            visited.add(waiting[-1])
-            waiting += missing
-        else:
-            ordered[waiting.pop()] = None
-    return list(ordered)
+def _zeros(array: ArrayType) -> jax.Array:
+    stored = stored_type(array)
+    return from_stored(lax.full(stored.shape, 0, stored.dtype), array)

@@ -140,8 +140,8 @@ class _PieceInfo(ShardInfo):
     def index(self, dim: int) -> Any:
         return _needs_a_mesh() if self.num_shards(dim) > 1 else 0
 
-    def positions(self, dim: int) -> jax.Array:
-        in_piece = lax.broadcasted_iota(jnp.int32, self.block_shape, dim)
+    def positions(self, dim: int, shape: Sequence[int] | None = None) -> jax.Array:
+        in_piece = lax.broadcasted_iota(jnp.int32, shape or self.block_shape, dim)
         trips = self.num_shards(dim)
         return Cut(dim, trips, self.run).positions(in_piece, self.device) if trips > 1 else in_piece
 

@@ -1,19 +1,32 @@
 """Flattens a region's data flow into sites, each of which is computed either piece by piece or all at once.
 
-Most sites are operations. A scan or a barrier can be *opened*, so that some of what passes through it is cut and the
-rest is not. It then has a *link*, which only hands a value on, for each of a scan's consts, carries, inputs and
-outputs, or each of a barrier's operands.
+Most sites are operations. A loop, a branch or a barrier can be *opened*, so that some of what passes through it is cut
+and the rest is not. It then has a *link*, which only hands a value on, for each array that enters or leaves it:
+
+                  operands                          results
+    ENTRY         the operand                       its parameter in each region
+    CARRY         the initial value, the update     the body's parameter, the final value, and the test's parameter
+    EXIT          the result of each region         the result
 """
 
+import enum
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 from dataclasses import dataclass
 
-from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
+from meshcut.ir import Barrier, Cond, Identity, Loop, Op, Region, Value, While
 from meshcut.ir.fingerprint import signature
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.operation import Piecewise, cut_operation
 from meshcut.rules import Rule, rule_for
+
+
+class Link(enum.Enum):
+    """The way in which a link hands a value on."""
+
+    ENTRY = "into a loop or a branch"
+    CARRY = "from each iteration to the next"
+    EXIT = "out of a scan, a branch or an identity"
 
 
 @dataclass(eq=False, slots=True)
@@ -23,9 +36,20 @@ class Site:
     op: Op
     operands: list[Value]
     results: list[Value]
-    within: tuple[Scan, ...]
-    """The opened scans around `op`, outermost first."""
-    is_link: bool = False
+    within: tuple[Op, ...]
+    """The opened loops and branches around `op`, outermost first."""
+    link: Link | None = None
+
+    @property
+    def is_link(self) -> bool:
+        return self.link is not None
+
+    @property
+    def controls(self) -> list[Value]:
+        """The branch indices and loop tests that decide whether the site runs. All trips must agree on them."""
+        ops = (*self.within, self.op) if self.link else self.within
+        indices = [op.operands[0] for op in ops if isinstance(op, Cond)]
+        return [*indices, *(op.test.results[0] for op in ops if isinstance(op, While))]
 
     @property
     def values(self) -> list[Value]:
@@ -41,11 +65,11 @@ class Site:
 class Sites:
     """The sites of one region, in program order.
 
-    With `opens`, scans and barriers are opened. Microbatching needs that, and `LoopOverPieces` does not use it.
+    With `opens`, all loops, branches and barriers but those in `sealed` are opened, as microbatches need.
     """
 
-    def __init__(self, region: Region, opens: bool):
-        self.region, self._opens = region, opens
+    def __init__(self, region: Region, opens: bool, sealed: Collection[Op] = ()):
+        self.region, self._opens, self.sealed = region, opens, sealed
         self.all: list[Site] = []
         self._add_region(region, ())
         self.producers = {result: site for site in self.all for result in site.results}
@@ -77,20 +101,32 @@ class Sites:
             self._piecewise[key] = cut_operation(site.op, rule, port, cut)
         return self._piecewise[key]
 
-    def _add_region(self, region: Region, within: tuple[Scan, ...]) -> None:
+    def _add_region(self, region: Region, within: tuple[Op, ...]) -> None:
         for op in region.ops:
-            if isinstance(op, Scan) and self._opens:
-                self._add_scan(op, within)
+            if op.regions and self._opens and op not in self.sealed:
+                self._open(op, within)
             elif isinstance(op, Identity) and (self._opens or not isinstance(op, Barrier)):
                 pairs = zip(op.operands, op.results, strict=True)
-                self.all += [Site(op, [operand], [result], within, is_link=True) for operand, result in pairs]
+                self.all += [Site(op, [operand], [result], within, Link.EXIT) for operand, result in pairs]
             else:
                 self.all.append(Site(op, op.operands, op.results, within))
 
-    def _add_scan(self, scan: Scan, within: tuple[Scan, ...]) -> None:
-        for outer, inner in (*scan.consts, *scan.inputs):
-            self.all.append(Site(scan, [outer], [inner], within, is_link=True))
-        for initial, param, update, final in scan.carries:
-            self.all.append(Site(scan, [initial, update], [param, final], within, is_link=True))
-        self._add_region(scan.body, (*within, scan))
-        self.all += [Site(scan, [row], [stack], within, is_link=True) for row, stack in scan.outputs]
+    def _open(self, op: Op, within: tuple[Op, ...]) -> None:
+        def link(kind: Link, operands: list[Value], results: list[Value]) -> None:
+            self.all.append(Site(op, operands, results, within, kind))
+
+        if isinstance(op, Loop):
+            consts, carries, inputs = op.split_operands(range(len(op.operands)))
+            tests = op.regions[:-1]
+            for position in (*consts, *inputs):
+                link(Link.ENTRY, [op.operands[position]], [each.params[position] for each in (op.body, *tests)])
+            for position, update, final in zip(carries, op.body.results, op.results, strict=False):
+                params = [op.body.params[position], final, *(test.params[position] for test in tests)]
+                link(Link.CARRY, [op.operands[position], update], params)
+        else:
+            for position, operand in enumerate(op.operands[1:]):
+                link(Link.ENTRY, [operand], [branch.params[position] for branch in op.regions])
+        for region in op.regions:
+            self._add_region(region, (*within, op))
+        for position in range(op.num_carry if isinstance(op, Loop) else 0, len(op.results)):
+            link(Link.EXIT, [region.results[position] for region in op.regions], [op.results[position]])

@@ -9,17 +9,29 @@ loop has ended, so closings that depend on each other need a loop each. Cutting 
 
 gives a cheap loop that counts the tokens, and then the usual one. Only closed values pass from one loop to the next.
 Each loop recomputes any other piece that it needs, so each value closes in the last loop that it can.
+
+A branch's index and a loop's test are needed whole. A `while` cannot hand on a value from each of its iterations, since
+their number is unknown, so if anything would close inside one, it is *sealed*: it runs once, on whole arrays.
 """
 
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Sequence
+from typing import NamedTuple
 
-from meshcut.ir import Value
+from meshcut.ir import Cond, Loop, Op, Value, While
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.pieces.cuts import Cut
 from meshcut.passes.pieces.operation import Piecewise, resized
-from meshcut.passes.pieces.sites import Site, Sites
+from meshcut.passes.pieces.sites import Link, Site, Sites
 from meshcut.sharding import ReduceOp
+
+
+class _Use(NamedTuple):
+    """A use of a value by a site, or as a result of the region."""
+
+    site: Site | None
+    value: Value
+    closes: bool
 
 
 class Split:
@@ -40,10 +52,14 @@ class Split:
         """The level of the loop that closes each value."""
         self.needed_at = Counter[Value]()
         """The level of the first loop that needs each value, directly or not."""
-        self._spread([(value, cut if isinstance(cut, Cut) else Cut(cut, trips)) for value, cut in seeds], members)
-        for site in reversed(sites.all):
-            if site.is_link and len(site.operands) == 2 and site not in self.piecewise:
-                self.sum_in_carry(site)
+        cuts = [(value, cut if isinstance(cut, Cut) else Cut(cut, trips)) for value, cut in seeds]
+        self._spread(cuts, members)
+        while loops := self._whiles_with_closings():
+            # The cut goes on from a sealed loop's results, as if it had passed through.
+            cuts += [(final, cut) for loop in loops for final in loop.results if (cut := self.made.get(final))]
+            self.sites = Sites(sites.region, opens=True, sealed={*self.sites.sealed, *loops})
+            self.piecewise, self.made = {}, {}
+            self._spread(cuts, members)
         self._find_levels()
 
     @property
@@ -63,13 +79,14 @@ class Split:
     def sites_for(self, wanted: Iterable[Value], level: int) -> set[Site]:
         """Returns the sites that must run to compute `wanted` at a level.
 
-        What earlier loops have closed is known by then, and so is every uncut value that is not inside a scan.
+        What earlier loops have closed is known by then, and so is every uncut value outside loops and branches.
         """
         producers = self.sites.producers
         waiting = [producers[value] for value in wanted]
         found = set(waiting)
         while waiting:
-            for value in waiting.pop().operands:
+            user = waiting.pop()
+            for value in (*user.operands, *user.controls):
                 site = producers.get(value)
                 if site and site not in found and not self._is_known(value, site, level):
                     found.add(site)
@@ -96,15 +113,18 @@ class Split:
                         if its_cut and other.constant is None and (other, its_cut) not in seen:
                             seen.add((other, its_cut))
                             waiting.append((other, its_cut))
+        for site in reversed(self.sites.all):
+            if site.link is Link.CARRY and site not in self.piecewise:
+                self.sum_in_carry(site)
 
     def sum_in_carry(self, carry: Site) -> None:
-        """Lets a scan's carry add up each trip's terms, if adding things up is all that it does.
+        """Lets a loop's carry add up each trip's terms, if adding things up is all that it does.
 
         It is then, for example, the gradient of weights that all iterations share. Without this, the terms would close
-        inside the scan, and the loop would hold a copy of that gradient for each iteration.
+        inside that loop, and there would be a copy of that gradient for each iteration.
         """
         param = carry.results[0]
-        path = self._linear_path(carry.operands[1], param) or {}
+        path = self._linear_path(carry)
         summed = [site.operands[port] for site, linear in path.items() for port in linear]
         if param not in summed or len(self.sites.ports[param]) != 2 or not any(map(self.is_term, summed)):
             return
@@ -113,20 +133,34 @@ class Split:
             self.piecewise[site] = Piecewise([None] * len(site.values), ReduceOp.SUM, code, linear)
             self.made.update(dict.fromkeys(site.results))
 
-    def _linear_path(self, value: Value, param: Value) -> dict[Site, Sequence[int]] | None:
-        """Returns the sites through which `param` or terms reach only `value`, each with its linear operands."""
-        if value is param or self.is_term(value):
-            return {}
-        site = self.sites.producers.get(value)
-        if site is None or site in self.piecewise or len(self.sites.ports[value]) != 2:
-            return None
-        rule = self.sites.rule(site)
-        passes_out = site.is_link and len(site.operands) == 1 and value in site.op.results
-        for group in [[0]] if passes_out else rule.linear if rule else ():
-            paths = [path for port in group if (path := self._linear_path(site.operands[port], param)) is not None]
-            if paths:
-                return {site: group} | {other: ports for path in paths for other, ports in path.items()}
-        return None
+    def _linear_path(self, carry: Site) -> dict[Site, Sequence[int]]:
+        """Returns the sites through which a carry or terms reach only its update, each with its linear operands."""
+        path: dict[Site, Sequence[int]] = {}
+        is_reached = {carry.results[0]: True}
+
+        def visit(value: Value) -> bool:
+            if value in is_reached:
+                return is_reached[value]
+            is_reached[value] = self.is_term(value)
+            if (site := self.sites.producers.get(value)) and site.op is not carry.op:
+                for group in self._linear_groups(site, value):
+                    if sum(visit(site.operands[port]) for port in group):
+                        path[site], is_reached[value] = group, True
+                        break
+            return is_reached[value]
+
+        visit(carry.operands[1])
+        return path
+
+    def _linear_groups(self, site: Site, value: Value) -> Sequence[Sequence[int]]:
+        """Returns the groups of operands in which a site is linear, if its result `value` may become a term."""
+        if piecewise := self.piecewise.get(site):
+            return [piecewise.linear]
+        if len(self.sites.ports[value]) != 2 or (site.link is Link.ENTRY and not isinstance(site.op, Cond)):
+            return []
+        if site.link:
+            return [range(len(site.operands))]
+        return rule.linear if (rule := self.sites.rule(site)) else []
 
     def _closes(self, site: Site, port: int) -> bool:
         """Returns whether a site needs more of an operand than one trip makes."""
@@ -137,31 +171,60 @@ class Split:
             return not self.is_term(value)
         return piecewise.cuts[port] is None or piecewise.cuts[port] != self.made[value]
 
+    def _uses(self) -> list[_Use]:
+        uses = []
+        for site in self.sites.all:
+            uses += [_Use(site, value, self._closes(site, port)) for port, value in enumerate(site.operands)]
+            uses += [_Use(site, value, value in self.made) for value in site.controls]
+        return uses + [_Use(None, result, result in self.made) for result in self.sites.region.results]
+
+    def _whiles_with_closings(self) -> list[Op]:
+        """Returns, for each value that closes inside a `while`, the innermost one."""
+        if not any(site.link and isinstance(site.op, While) for site in self.sites.all):
+            return []
+        found: list[Op] = []
+        for value in (use.value for use in self._uses() if use.closes):
+            site = self.sites.producers[value]
+            around = site.within if value in site.op.results else (*site.within, site.op)
+            found += [op for op in around if isinstance(op, While)][-1:]
+        return list(dict.fromkeys(found))
+
     def _find_levels(self) -> None:
         """Sweeps backward, counting the closings that follow each value. Carries may take several sweeps to settle."""
-        uses = [
-            (site.results, value, self._closes(site, port))
-            for site in self.sites.all
-            for port, value in enumerate(site.operands)
-        ]
-        uses += [([], result, result in self.made) for result in self.sites.region.results]
-        closed = {value for _, value, is_closed in uses if is_closed}
+        uses = self._uses()
+        closed = {use.value for use in uses if use.closes}
         self.closing = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in closed}
+        raised_by: dict[Value, tuple[_Use, Value | None]] = {}
         has_changed = True
         while has_changed:
             has_changed = False
-            for results, value, is_closed in reversed(uses):
-                level = max([self.needed_at[result] for result in results], default=0) + is_closed
-                if is_closed:
-                    self.closing[value] = max(self.closing[value], level)
-                if level > self.needed_at[value]:
-                    self.needed_at[value], has_changed = level, True
-                if is_closed and level > len(closed):
-                    raise self._circular(value)
+            for use in reversed(uses):
+                result = max(use.site.results, key=self.needed_at.__getitem__) if use.site else None
+                level = (self.needed_at[result] if result else 0) + use.closes
+                if use.closes:
+                    self.closing[use.value] = max(self.closing[use.value], level)
+                if level > self.needed_at[use.value]:
+                    self.needed_at[use.value], raised_by[use.value], has_changed = level, (use, result), True
+                    if level > len(closed):
+                        raise self._circular(_cycle_from(use.value, raised_by))
 
-    def _circular(self, value: Value) -> PassDoesNotApply:
-        site = self.sites.producers[value]
+    def _circular(self, cycle: list[_Use]) -> PassDoesNotApply:
+        user, value, _ = next(use for use in cycle if use.closes)
+        carries = [use.site for use in cycle if use.site and isinstance(use.site.op, Loop) and use.site.link]
+        loop, made_at = min(carries, key=lambda site: len(site.within)).op, self.sites.producers[value].op.source
+        if self.is_term(value) or not user:
+            why = "as with batch normalization in a scan over layers"
+        else:
+            why = f'because the "{user.op.name}" at {user.op.source} cannot work on a part of it'
         return PassDoesNotApply(
-            f"the {value.type} from {site.op.source} is needed whole inside the loop at {site.outermost.source}, whose "
-            "next iteration depends on it, as with batch normalization in a scan over layers"
+            f"the {value.type} from {made_at} is needed whole inside the loop at {loop.source}, whose next "
+            f"iteration depends on it, {why}"
         )
+
+
+def _cycle_from(value: Value | None, raised_by: dict[Value, tuple[_Use, Value | None]]) -> list[_Use]:
+    """Follows the uses that set each value's level until they come round, as Bellman-Ford finds a negative cycle."""
+    path: dict[Value, _Use] = {}
+    while value is not None and value not in path:
+        path[value], value = raised_by[value]
+    return list(path.values())[list(path).index(value) :] if value else []

@@ -8,7 +8,7 @@ import numpy as np
 from jax.extend.core import ClosedJaxpr, Literal
 
 from meshcut.ir import ArrayType, Op, Region, Source, Value
-from meshcut.ir.graph import renamed
+from meshcut.ir.build import constant, inline
 from meshcut.ir.settings import Settings, applied, context_of
 from meshcut.jax_compat import to_plain_jaxpr
 from meshcut.rules import decomposition_for
@@ -22,29 +22,20 @@ def trace(function: Callable[..., Any], types: Sequence[ArrayType]) -> Region:
     return region
 
 
-def inline(
+def instantiate(
     code: Region, operands: Sequence[Value], source: Source, ops: list[Op], origin: Hashable = None
 ) -> list[Value]:
-    """Appends to `ops` a copy of `code` that reads `operands` and is attributed to `source`. Returns its results.
-
-    If the code stands in for an operation, `origin` is that operation's.
-    """
-    renaming = dict(zip(code.params, operands, strict=True))
-    for position, op in enumerate(code.ops):
-        ops.append(op.clone(renaming))
-        ops[-1].source, ops[-1].origin = source, None if origin is None else (origin, position)
-    return renamed(code.results, renaming)
+    """Inlines traced code, and attributes it to `source`. If it stands in for an operation, `origin` is that one's."""
+    first = len(ops)
+    results = inline(code, operands, ops)
+    for position, op in enumerate(ops[first:]):
+        op.source, op.origin = source, None if origin is None else (origin, position)
+    return results
 
 
 def call(function: Callable[..., Any], operands: Sequence[Value], source: Source, ops: list[Op]) -> Value:
     """Appends to `ops` the code of a JAX function that has one result."""
-    return inline(trace(function, [operand.type for operand in operands]), operands, source, ops)[0]
-
-
-def constant(array: Any) -> Value:
-    """Returns a value that holds a NumPy array or scalar."""
-    array = np.asarray(array)
-    return Value(ArrayType(array.shape, array.dtype), constant=array)
+    return instantiate(trace(function, [operand.type for operand in operands]), operands, source, ops)[0]
 
 
 def _add_call(

@@ -17,8 +17,8 @@ import msgspec
 import numpy as np
 from jax import lax
 
-from meshcut.ir import Op, Region, Scan, Value
-from meshcut.ir.control_flow import Carry, Const, Input, Output
+from meshcut.ir import Op, Region, Value
+from meshcut.ir.build import DependencyCycle, ScanBuilder, in_dependency_order
 from meshcut.ir.fingerprint import operation_key
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.describe import describe_code
@@ -51,16 +51,20 @@ class RollUp(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         region = self._region_in(graph)
         stacks, loops = _Stacks(), self._without_invariants(region)
-        scans = [_ScanBuilder(region.ops, loop, stacks) for loop in loops]
-        for scan in scans:
-            scan.build_body()
+        writers = [_LoopWriter(region.ops, loop, stacks) for loop in loops]
+        for writer in writers:
+            writer.write_body()
         rolled = {position for loop in loops for column in loop.columns for position in column}
         places = {position: op for position, op in enumerate(region.ops) if position not in rolled}
         used = {operand for op in (*places.values(), *stacks.ops) for operand in op.operands}
-        used.update(region.results, *(scan.single_operands for scan in scans))
-        unstacks = [op for scan in scans for op in scan.unstack(used)]
-        places |= {scan.last_position: scan.finish() for scan in scans}
-        region.ops = _in_dependency_order([places[key] for key in sorted(places)], [*stacks.ops, *unstacks], region)
+        used.update(region.results, *(writer.single_operands for writer in writers))
+        unstacks = [op for writer in writers for op in writer.unstack(used)]
+        places |= {writer.last_position: writer.scan.build() for writer in writers}
+        try:
+            in_place = [places[position] for position in sorted(places)]
+            region.ops = in_dependency_order(in_place, [*stacks.ops, *unstacks], region.results)
+        except DependencyCycle:
+            raise PassDoesNotApply(_DOES_NOT_APPLY) from None
         bypass_restacking(region)
         sum_whole_stacks(region)
         Simplify().apply(graph)
@@ -98,7 +102,7 @@ class _Stacks:
 
     def __init__(self) -> None:
         self.ops: list[Op] = []
-        self.offered: dict[Series, tuple[_ScanBuilder, Value]] = {}
+        self.offered: dict[Series, tuple[ScanBuilder, Value]] = {}
         """The series that a scan can stack as it runs, with the value that holds them in its body."""
         self._made: dict[Series, Value] = {}
 
@@ -107,7 +111,7 @@ class _Stacks:
             stack = self._made[series] = Value(series[0].type.stacked(len(series)))
             if series in self.offered:
                 scan, row = self.offered[series]
-                scan.outputs.append(Output(row, stack))
+                scan.output(row, stack)
             elif not stack.type.is_key and all(value.constant is not None for value in series):
                 stack.constant = np.stack([value.constant for value in series])
             else:
@@ -115,7 +119,7 @@ class _Stacks:
         return self._made[series]
 
 
-class _ScanBuilder:
+class _LoopWriter:
     """Builds one scan. Its own series are in the order of its trips, while stacks are in the order of the rows."""
 
     def __init__(self, ops: Sequence[Op], loop: RolledLoop, stacks: _Stacks):
@@ -123,11 +127,9 @@ class _ScanBuilder:
         self.last_position = max(map(max, loop.columns))
         self.columns = [[ops[position] for position in self._flipped(column)] for column in loop.columns]
         self.trips = Trips(self.columns)
-        self.body: list[Op] = []
-        self.consts: list[Const] = []
-        self.carries: list[Carry] = []
-        self.inputs: list[Input] = []
-        self.outputs: list[Output] = []
+        sources = [column[0].source for column in self.columns]
+        source = next((each for each in sources if each.file), sources[0])
+        self.scan = ScanBuilder(len(self.columns[0]), source, loop.reverse)
         self.inner = {series: Value(series[0].type) for column in self.columns for series in result_series(column)}
         """The body's value for each series."""
         self.finals: set[Value] = set()
@@ -136,13 +138,13 @@ class _ScanBuilder:
             for series in operand_series(column):
                 if series not in self.inner and self.trips.route(series) is Route.CARRIED:
                     self._add_carry(series)
-        stacks.offered |= {self._flipped(series): (self, value) for series, value in self.inner.items()}
+        stacks.offered |= {self._flipped(series): (self.scan, value) for series, value in self.inner.items()}
 
     @property
     def single_operands(self) -> list[Value]:
-        return [*(const.operand for const in self.consts), *(carry.initial for carry in self.carries)]
+        return [*(const.operand for const in self.scan.consts), *(carry.initial for carry in self.scan.carries)]
 
-    def build_body(self) -> None:
+    def write_body(self) -> None:
         undefined = {self.inner[series] for column in self.columns for series in result_series(column)}
         for column in self.columns:
             op = column[0].clone({})
@@ -150,7 +152,7 @@ class _ScanBuilder:
             op.results = [self.inner[series] for series in result_series(column)]
             _require(undefined.isdisjoint(op.operands))
             undefined.difference_update(op.results)
-            self.body.append(op)
+            self.scan.ops.append(op)
 
     def unstack(self, used: set[Value]) -> list[Op]:
         """Returns operations that define again those values of the trips which are used outside the scan."""
@@ -163,18 +165,6 @@ class _ScanBuilder:
                     ops.append(Op("unstack", [stack], rows, {"axis": 0}, column[0].source, lax.unstack_p))
         return ops
 
-    def finish(self) -> Scan:
-        return Scan.build(
-            len(self.columns[0]),
-            self.body,
-            next((op.source for op in self.body if op.source.file), self.body[0].source),
-            consts=self.consts,
-            carries=self.carries,
-            inputs=self.inputs,
-            outputs=self.outputs,
-            reverse=self.reverse,
-        )
-
     def _flipped(self, items: tuple) -> tuple:
         """Converts between the order of the trips and that of the rows."""
         return items[::-1] if self.reverse else items
@@ -184,7 +174,7 @@ class _ScanBuilder:
         final = Value(updates[-1].type) if updates[-1] in self.finals else updates[-1]
         self.finals.add(final)
         self.inner[series] = Value(final.type)
-        self.carries.append(Carry(series[0], self.inner[series], self.inner[updates], final))
+        self.scan.carry(series[0], self.inner[series], self.inner[updates], final)
 
     def _operand(self, series: Series, user: Op) -> Value:
         if series in self.inner:
@@ -194,27 +184,8 @@ class _ScanBuilder:
         route, param = self.trips.route(series), Value(series[0].type)
         _require(route is not None)
         if route is Route.INVARIANT:
-            self.consts.append(Const(series[0], param))
+            self.scan.const(series[0], param)
         else:
-            self.inputs.append(Input(self.stacks.of(self._flipped(series), user), param))
+            self.scan.input(self.stacks.of(self._flipped(series), user), param)
         self.inner[series] = param
         return param
-
-
-def _in_dependency_order(ops: list[Op], on_demand: list[Op], region: Region) -> list[Op]:
-    """Keeps `ops` in order as far as their operands allow, and puts each of `on_demand` just before its first user."""
-    producers = {result: op for op in (*ops, *on_demand) for result in op.results}
-    end = Op("end", region.results, [])
-    ordered: dict[Op, None] = {}
-    for root in (*ops, end):
-        path = {} if root in ordered else {root: iter(root.operands)}
-        while path:
-            op, operands = next(reversed(path.items()))
-            awaited = (producers[each] for each in operands if each in producers and producers[each] not in ordered)
-            if (producer := next(awaited, None)) is None:
-                del path[op]
-                ordered[op] = None
-            else:
-                _require(producer not in path)
-                path[producer] = iter(producer.operands)
-    return list(ordered)[:-1]

@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 import jax.numpy as jnp
 
-from meshcut.ir import Identity, Region, Scan, Value
+from meshcut.ir import Cond, Identity, Region, Scan, Value
 from meshcut.passes.base import PassDoesNotApply
-from meshcut.passes.pieces import Site, Sites, Split
+from meshcut.passes.pieces import Link, Site, Sites, Split
 
 
 class NoLayers(PassDoesNotApply):
@@ -71,10 +71,25 @@ class LayerSplit(Split):
 
     def sum_in_carry(self, carry: Site) -> None:
         """Stages add up their terms apart, so the carry must do nothing to its earlier total but add to it."""
-        value, update = carry.results[0], carry.operands[1]
-        while not carry.within and value is not update:
-            users = [site for site, port in self.sites.ports[value] if port < len(site.operands)]
-            if len(users) != 1 or not (users[0].op.name in ("add", "add_any") or isinstance(users[0].op, Identity)):
-                return
-            value = users[0].results[0]
-        super().sum_in_carry(carry)
+        if carry.within or self._after_additions(carry.results[0]) == (carry, 1):
+            super().sum_in_carry(carry)
+
+    def _after_additions(self, value: Value) -> tuple[Site, int] | None:
+        """Follows a value while it is only added to, even in inner loops and branches. Returns the port it ends at."""
+        while True:
+            uses = [(site, port) for site, port in self.sites.ports[value] if port < len(site.operands)]
+            if len(uses) != 1:
+                return None
+            site, port = uses[0]
+            is_copy = site.op.name == "convert_element_type" and value.type == site.results[0].type
+            if is_copy or site.op.name in ("add", "add_any") or isinstance(site.op, Identity):
+                value = site.results[0]
+            elif site.link is Link.CARRY and port == 0 and self._after_additions(site.results[0]) == (site, 1):
+                value = site.results[1]
+            elif site.link is Link.ENTRY and isinstance(site.op, Cond):
+                exits = {end and end[0] for end in map(self._after_additions, site.results)}
+                if len(exits) > 1 or not (merge := exits.pop()) or merge.op is not site.op:
+                    return None
+                value = merge.results[0]
+            else:
+                return site, port

@@ -13,7 +13,8 @@ import jax.numpy as jnp
 from jax import lax
 from jax.extend.core import Primitive
 
-from meshcut.ir import ArrayType, Constrain, Identity, Op, Region, Scan, Source, Value
+from meshcut.ir import ArrayType, Cond, Constrain, Identity, Op, Region, Scan, Source, Value, While
+from meshcut.ir.build import inline
 from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.pieces.tracing import call
@@ -35,6 +36,15 @@ def has_stages(graph: Region) -> bool:
     return any(op.name == "per_stage" or op.name in _OWN_PRIMITIVES for op in graph.walk())
 
 
+def _as_selects(cond: Cond) -> list[Op]:
+    """Returns code that runs every branch and selects one's results, since stages may not take different paths."""
+    ops: list[Op] = []
+    branches = [inline(branch, cond.operands[1:], ops) for branch in cond.regions]
+    for result, *cases in zip(cond.results, *branches, strict=True):
+        ops.append(Op("select_n", [cond.operands[0], *cases], [result], {}, cond.source, lax.select_n_p))
+    return ops
+
+
 class Lifter:
     """Adds stage dimensions to code in place, and remembers where each value has one."""
 
@@ -52,6 +62,9 @@ class Lifter:
         ops: list[Op] = []
         for op in old_ops:
             if any(operand in self.stage_dims for operand in op.operands):
+                if isinstance(op, Cond) and not any(isinstance(each, While) for each in Region([], [op], []).walk()):
+                    ops += self.lift(_as_selects(op))
+                    continue
                 self._lift(op, ops)
             ops.append(op)
         return ops
@@ -66,8 +79,9 @@ class Lifter:
             for operand, result in zip(op.operands, op.results, strict=True):
                 self._add_dim(result, self.stage_dims.get(operand))
         elif op.regions:
+            loop = next(each for each in Region([], [op], []).walk() if isinstance(each, While))
             raise PassDoesNotApply(
-                f'the "{op.name}" at {op.source} depends on the layer, but all stages must take the same path'
+                f"the while loop at {loop.source} runs inside the layers, but all stages must make the same trips"
             )
         else:
             if op.name not in _OWN_PRIMITIVES:

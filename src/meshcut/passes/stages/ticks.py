@@ -23,12 +23,12 @@ import numpy as np
 from jax import lax
 
 from meshcut.ir import ArrayType, Op, Scan, Value
-from meshcut.ir.control_flow import Carry, Const, Input, Output
+from meshcut.ir.build import ScanBuilder, constant
 from meshcut.ir.graph import Renaming
 from meshcut.passes.pieces import Cut, Site, Split
 from meshcut.passes.pieces.loops import Writer, accumulator_type, rounded
 from meshcut.passes.pieces.operation import piece_type
-from meshcut.passes.pieces.tracing import call, constant
+from meshcut.passes.pieces.tracing import call
 from meshcut.passes.stages.lifting import Lifter, stage_op
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.rules import identity
@@ -41,42 +41,11 @@ class Shared:
 
     lifter: Lifter
     wholes: Renaming = field(default_factory=dict)
-    """The new value for each that a pipeline has computed. One from inside the scan has a row for each layer."""
+    """Maps each result of the old scan to its replacement. A value from the scan's body maps to a stack over layers."""
     weights: Renaming = field(default_factory=dict)
     """For each stack with a row for each layer, the array in which each stage has its own rows."""
     saved: dict[tuple[Value, Cut | None], Value] = field(default_factory=dict)
     """For each stacked output of a scan, and its cut into microbatches, the same data stacked by tick."""
-
-
-@dataclass
-class _Loop:
-    """The parts of a scan that is being written."""
-
-    ops: list[Op] = field(default_factory=list)
-    consts: list[Const] = field(default_factory=list)
-    carries: list[Carry] = field(default_factory=list)
-    inputs: list[Input] = field(default_factory=list)
-    outputs: list[Output] = field(default_factory=list)
-
-    def const(self, outer: Value, inside: ArrayType) -> Value:
-        self.consts.append(Const(outer, Value(inside)))
-        return self.consts[-1].param
-
-    def input(self, stack: Value, row: ArrayType) -> Value:
-        self.inputs.append(Input(stack, Value(row)))
-        return self.inputs[-1].row
-
-    def carry(self, initial: Value, param: Value, update: Value) -> Value:
-        self.carries.append(Carry(initial, param, update, Value(param.type)))
-        return self.carries[-1].final
-
-    def output(self, row: Value, length: int) -> Value:
-        self.outputs.append(Output(row, Value(row.type.stacked(length))))
-        return self.outputs[-1].stack
-
-    def build(self, length: int, like: Scan) -> Scan:
-        groups = {name: getattr(self, name) for name in ("consts", "carries", "inputs", "outputs")}
-        return Scan.build(length, self.ops, like.source, reverse=like.reverse, **groups)
 
 
 @dataclass
@@ -97,10 +66,11 @@ class PipelineWriter:
         self.closed = split.closed_by(level)
         self.before: list[Op] = []
         self.after: list[Op] = []
-        self.ticks, self.layers = _Loop(), _Loop()
+        self.ticks = ScanBuilder(schedule.ticks, scan.source, scan.reverse)
+        self.layers = ScanBuilder(schedule.depth, scan.source, scan.reverse)
         self.body = Writer(split, split.sites_for(self.closed, level), self.closed, self._closed_earlier)
         self.layers.ops = self.body.ops
-        self.body.trip = self.layers.const(self._per_tick(schedule.microbatch), self.body.trip.type)
+        self.layers.const(self._per_tick(schedule.microbatch), self.body.trip)
         self.row, self.is_real = self._per_layer(schedule.row), self._per_layer(schedule.is_real)
 
     def write(self) -> list[Op]:
@@ -112,7 +82,7 @@ class PipelineWriter:
             self._collect(value) for value in self.closed if all(value not in f.link.results[1:] for f in flows)
         ]
         queues = self._add_flows(flows, updates)
-        loop = self.ticks.build(self.schedule.ticks, self.scan)
+        loop = self.ticks.build()
         self.before += self.shared.lifter.lift([loop])
         for flow, queue in zip(flows, queues, strict=True):
             self._empty_queue(flow.link.results[1], queue)
@@ -129,13 +99,13 @@ class PipelineWriter:
     def _per_tick(self, table: np.ndarray) -> Value:
         """Returns one stage's entry of a schedule's table in the present tick."""
         staged = self.shared.lifter.declare(constant(table), table.ndim - 1)
-        return self.ticks.input(staged, ArrayType(table.shape[1:-1], table.dtype))
+        return self.ticks.input(staged, Value(ArrayType(table.shape[1:-1], table.dtype)))
 
     def _per_layer(self, table: np.ndarray) -> Value:
-        return self.layers.input(self._per_tick(table), ArrayType((), table.dtype))
+        return self.layers.input(self._per_tick(table))
 
     def _everywhere(self, outer: Value, inside: ArrayType) -> Value:
-        return self.layers.const(self.ticks.const(outer, inside), inside)
+        return self.layers.const(self.ticks.const(outer, Value(inside)))
 
     def _row_of(self, stack: Value) -> Value:
         """Returns the present layer's row of a whole stack, which each stage holds its part of throughout."""
@@ -155,10 +125,8 @@ class PipelineWriter:
         for link in (*consts, *inputs):
             (outer,), (param,) = link.operands, link.results
             if link in inputs and (saved := self.shared.saved.get((outer, made.get(param)))):
-                piece = piece_type(param, made[param])
-                body.pieces[param] = self.layers.input(
-                    self.ticks.input(saved, piece.stacked(self.schedule.depth)), piece
-                )
+                in_slot = Value(piece_type(param, made[param]).stacked(self.schedule.depth))
+                body.pieces[param] = self.layers.input(self.ticks.input(saved, in_slot))
                 continue
             whole = self._row_of(outer) if link in inputs else self._everywhere(outer, param.type)
             if cut := made.get(param):
@@ -217,7 +185,7 @@ class PipelineWriter:
             )
             self.ticks.carry(self.shared.lifter.declare(anything), held, x)
             queues.append(self.ticks.carry(flow.queue, queue, filled))
-        ops += [self.layers.build(self.schedule.depth, self.scan), *after_layers]
+        ops += [self.layers.build(), *after_layers]
         return queues
 
     def _collect(self, value: Value) -> Callable[[], None]:
@@ -226,7 +194,7 @@ class PipelineWriter:
         is_result = value in self.scan.results
         piece = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.pieces[value]
         if cut:
-            by_tick = self.ticks.output(self.layers.output(piece, self.schedule.depth), self.schedule.ticks)
+            by_tick = self.ticks.output(self.layers.output(piece))
             if is_result:
                 self.shared.saved[value, cut.shifted(-1)] = by_tick
             in_piece = cut.shifted(piece.rank - value.rank)

@@ -6,6 +6,7 @@ elementwise.
 """
 
 import math
+import operator
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -168,16 +169,21 @@ def row_major_positions(op: Op) -> Rule:
 
     def lower(context: ShardContext) -> WordPair:
         shard = context.result()
-        high = low = jnp.zeros(shard.block_shape, np.uint32)
-        for dim in range(len(shape)):
-            stride_high, stride_low = map(np.uint32, divmod(math.prod(shape[dim + 1 :]), 1 << 32))
-            position = shard.positions(dim).astype(np.uint32)
-            if math.prod(shape) <= 1 << 32:
-                low += position * stride_low
-            else:
-                product_high = position * stride_high + multiply_high(position, jnp.uint32(stride_low))
-                high, low = _add((high, low), (product_high, position * stride_low))
-        return high, low
+        strides = [math.prod(shape[dim + 1 :]) for dim in range(len(shape))]
+        zeros = jnp.zeros(shard.block_shape, np.uint32)
+        if math.prod(shape) <= 1 << 32:
+            positions = (shard.positions(dim).astype(np.uint32) for dim in range(len(shape)))
+            return zeros, sum(map(operator.mul, positions, np.array(strides).astype(np.uint32)), zeros)
+        # Long multiplication takes dozens of steps, so it is done on vectors. Only the last sum has the block's size,
+        # which matters where a loop over tiles inlines this code, and every step is counted as an array.
+        total: WordPair = (np.uint32(0), np.uint32(0))
+        for dim in sorted(range(len(shape)), key=shard.block_shape.__getitem__):
+            along = [size if other == dim else 1 for other, size in enumerate(shard.block_shape)]
+            position = shard.positions(dim, along).astype(np.uint32)
+            stride_high, stride_low = map(np.uint32, divmod(strides[dim], 1 << 32))
+            high, low = position * stride_high + multiply_high(position, jnp.uint32(stride_low)), position * stride_low
+            total = total[0] + high + (total[1] > ~low).astype(np.uint32), total[1] + low
+        return total
 
     return Rule([], [dims, dims], lower=lower)
 

@@ -14,6 +14,7 @@ from jax import lax
 from jax.extend.core import jaxpr_as_fun
 
 from meshcut.ir import Op
+from meshcut.ir.graph import is_narrow_float
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import AnyOf, Dim, Factor, Rule
 from meshcut.rules.helpers.groups import DeviceGroup, blocks_sent_in_stages
@@ -183,7 +184,7 @@ def _comparable(dtype: Any) -> np.dtype:
 
     `_lowest` has no equivalent in those: some have no negative NaN, and XLA changes the bits of a NaN in others.
     """
-    return np.dtype(np.float32) if jnp.issubdtype(dtype, jnp.floating) and dtype.itemsize < 4 else dtype
+    return np.dtype(np.float32) if is_narrow_float(dtype) else dtype
 
 
 def _lowest(dtype: Any) -> np.ndarray:
