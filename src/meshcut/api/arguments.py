@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from dataclasses import replace
 from typing import Any
 
-from meshcut.compiler import Options, choose_mesh
+from meshcut.compiler import Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
 from meshcut.sharding import Mesh
@@ -18,7 +18,7 @@ from meshcut.sharding import Mesh
 def resolve_job(job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options) -> Job:
     """Returns the job, after building it if it is a file."""
     sizes = resolve_mesh(job, mesh, devices, settings, options)
-    return load_job(_spec(job, settings), sizes) if is_file(job) else Job.like(job, sizes)
+    return load_job(_spec(job, settings, options), sizes) if is_file(job) else Job.like(job, sizes)
 
 
 def resolve_mesh(
@@ -30,7 +30,7 @@ def resolve_mesh(
             raise BadInput('Say where to run with one of mesh={"data": 4, "model": 2} and devices=8.')
         if devices is None:
             return axis_sizes(mesh)
-        return choose_mesh(_spec(job, settings), devices, replace(options, replay=None))
+        return choose_mesh(_spec(job, settings, options), devices, replace(options, replay=None))
     if not hasattr(job, "step"):
         raise BadInput(f"The job is a {type(job).__name__}. Give a meshcut.Job, or the path of a job file.")
     if devices is not None or settings:
@@ -51,5 +51,5 @@ def axis_sizes(mesh: Any) -> dict[str, int]:
     return Mesh.of(sizes).sizes
 
 
-def _spec(path: Any, settings: Mapping[str, str] | None) -> JobSpec:
-    return JobSpec(os.fspath(path), dict(settings or {}))
+def _spec(path: Any, settings: Mapping[str, str] | None, options: Options) -> JobSpec:
+    return JobSpec(os.fspath(path), dict(settings or {}), accelerator=accelerator_of(options))

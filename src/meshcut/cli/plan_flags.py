@@ -80,9 +80,11 @@ class PlanFlags:
         return load_job(self._job_spec(), mesh or self.mesh_sizes())
 
     def _job_spec(self) -> "JobSpec":
+        from meshcut.compiler import accelerator_of
         from meshcut.frontend import JobSpec
 
-        return JobSpec(str(self.job.absolute()), parse_settings(self.settings))
+        accelerator = accelerator_of(self.options())
+        return JobSpec(str(self.job.absolute()), parse_settings(self.settings), accelerator=accelerator)
 
     def _plan_options(self) -> PlanOptions:
         return PlanOptions(

@@ -30,11 +30,12 @@ from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend import Job
+from meshcut.frontend import Job, as_target
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.ir.settings import own_settings
 from meshcut.sharding import Mesh
+from meshcut.target import Accelerator
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +56,8 @@ def _without_garbage_collection() -> Iterator[None]:
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
     options = _settled(options)
-    functions = trace_job(job, options.ignore_constraints, options.target.platform)
+    with as_target(options.target.accelerator):
+        functions = trace_job(job, options.ignore_constraints, options.target.platform)
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
@@ -70,7 +72,8 @@ def compile_function(
     """Compiles a plain function for the shapes of `arguments`. In the bundle it is named "call"."""
     options = _settled(options)
     shardings, platform = (in_shardings, out_shardings), options.target.platform
-    traced = trace_function(function, arguments, mesh, *shardings, options.ignore_constraints, platform)
+    with as_target(options.target.accelerator):
+        traced = trace_function(function, arguments, mesh, *shardings, options.ignore_constraints, platform)
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 
@@ -81,6 +84,11 @@ def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options,
         with own_settings(traced.settings):
             traced = with_named_boundary(traced, mesh, options)
     return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
+
+
+def accelerator_of(options: Options) -> Accelerator | None:
+    """Returns the kind of device that the options compile for, which a stored plan may decide."""
+    return _settled(options).target.accelerator
 
 
 def _settled(options: Options) -> Options:

@@ -14,6 +14,7 @@ Only the job and its loading are exported here, because batch loaders need them 
 
 from meshcut.frontend.job import Job, named_leaves
 from meshcut.frontend.load import JobSpec, load_job
+from meshcut.frontend.target_devices import as_target
 from meshcut.frontend.user_code import user_code
 
-__all__ = ["Job", "JobSpec", "load_job", "named_leaves", "user_code"]
+__all__ = ["Job", "JobSpec", "as_target", "load_job", "named_leaves", "user_code"]

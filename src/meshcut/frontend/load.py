@@ -11,7 +11,9 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.frontend.job import Job
+from meshcut.frontend.target_devices import as_target
 from meshcut.frontend.user_code import user_code
+from meshcut.target import Accelerator
 
 
 @dataclass(frozen=True)
@@ -23,15 +25,19 @@ class JobSpec:
     """The keyword arguments of `build` other than `mesh`, as --set gives them."""
     source: bytes | None = None
     """Text to run in place of the file's. A run passes the text that it started with, so edits cannot affect it."""
+    accelerator: Accelerator | None = None
+    """The device that the file and its `build` see when they ask JAX about the platform."""
 
 
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way."""
     path = Path(spec.path).resolve()
-    build = _build_function(path, read_job_file(spec.path) if spec.source is None else spec.source)
-    _check_settings(build, spec)
-    with user_code(f"running build() of {path.name}"):
-        return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
+    source = read_job_file(spec.path) if spec.source is None else spec.source
+    with as_target(spec.accelerator):
+        build = _build_function(path, source, spec.accelerator)
+        _check_settings(build, spec)
+        with user_code(f"running build() of {path.name}"):
+            return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
 
 
 def read_job_file(path: str) -> bytes:
@@ -45,8 +51,8 @@ def read_job_file(path: str) -> bytes:
 
 
 @cache
-def _build_function(path: Path, source: bytes) -> Callable[..., Any]:
-    """Runs the file and returns its `build`. It runs once for each text, however many meshes are tried."""
+def _build_function(path: Path, source: bytes, accelerator: Accelerator | None) -> Callable[..., Any]:
+    """Runs the file and returns its `build`. It runs once for each text and device, however many meshes are tried."""
     module_spec = importlib.util.spec_from_file_location(path.stem, path)
     if not module_spec or not module_spec.loader:
         raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")

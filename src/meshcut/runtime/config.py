@@ -8,6 +8,7 @@ from meshcut.rpc import LOOPBACK, Address, Secret
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.messages import Message, Timing
+from meshcut.target import Accelerator
 
 ADMISSION = "meshcut train"
 """The name under which a command writes to the commit log, when it records a run before any coordinator starts."""
@@ -21,6 +22,8 @@ class JobSource(msgspec.Struct, frozen=True):
     mesh: dict[str, int]
     served_at: Address | None = None
     """For a job that has no file, the address of the process that makes its batches."""
+    accelerator: Accelerator | None = None
+    """The device that the job's code sees, which must be the one that it saw when it was compiled."""
 
 
 class Program(Message, frozen=True):

@@ -18,7 +18,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job
 from meshcut.errors import BadInput
-from meshcut.frontend import Job
+from meshcut.frontend import Job, as_target
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 
@@ -62,7 +62,8 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
         options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
     compiled = compile_job(job, options)
     _require_enough_memory(compiled.bundle)
-    with (_on_virtual_devices if virtual else _on_workers)(compiled) as call:
+    on_mesh = _on_virtual_devices if virtual else _on_workers
+    with on_mesh(compiled) as call, as_target(compiled.bundle.target.accelerator):
         return CheckResult(compiled.bundle, compare_run(job, compiled.bundle, call, steps, seed), _warnings(compiled))
 
 

@@ -22,7 +22,7 @@ from meshcut.backends.executable import Leaf
 from meshcut.checkpoint.retries import with_retries
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.frontend import JobSpec, load_job, named_leaves, user_code
+from meshcut.frontend import JobSpec, as_target, load_job, named_leaves, user_code
 from meshcut.frontend.load import read_job_file
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
@@ -63,8 +63,9 @@ class BatchLoader:
             self._channel.send(CannotLoad(f"This machine cannot build the job: {error}", exit_code=2))
             while True:
                 signal.pause()
-        while isinstance(request := self._requests.next(), MakeBatches):
-            self._make_batches(program, request)
+        with as_target(program.job.accelerator):
+            while isinstance(request := self._requests.next(), MakeBatches):
+                self._make_batches(program, request)
 
     def _send_heartbeats(self) -> None:
         """Shows only that the process is not paused, because loading data may block for as long as it likes."""
@@ -104,7 +105,9 @@ class BatchLoader:
                 return None
             text = read_job_file(source.path)
             with recording_imports():
-                self._job = with_checked_batches(load_job(JobSpec(source.path, source.settings, text), source.mesh))
+                self._job = with_checked_batches(
+                    load_job(JobSpec(source.path, source.settings, text, source.accelerator), source.mesh)
+                )
             return JobCode.capture(source.path, text)
         return None
 
@@ -113,7 +116,7 @@ class BatchLoader:
             return RemoteJob(source.served_at, self._setup.secret)
         if code:
             code.install()
-        spec = JobSpec(source.path, source.settings, code.job_file.text if code else None)
+        spec = JobSpec(source.path, source.settings, code.job_file.text if code else None, source.accelerator)
         return with_checked_batches(load_job(spec, source.mesh))
 
     def _make_batches(self, program: Program, request: MakeBatches) -> None:

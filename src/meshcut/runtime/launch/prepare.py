@@ -17,7 +17,7 @@ from meshcut.backends.accelerator.drivers import require_trainable
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput
-from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.frontend import Job, JobSpec, as_target, load_job
 from meshcut.frontend.load import read_job_file
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input.data_sample import sample_first_batch
@@ -36,7 +36,10 @@ def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Ca
     policy, inherited_flags = choose_policy(training, cluster, log)
     if training.from_step:
         verify_commit(training, cluster, log.checkpoint(training.from_step))
-    with orphans.ended_with_this_process(), recording_imports():
+    if not source.accelerator:  # A stored plan brings its own target.
+        replayed = compiler.accelerator_of(compiler.Options(**training.compiler_options))
+        source = replace(source, accelerator=log.run.target.accelerator if log.run and not replayed else replayed)
+    with orphans.ended_with_this_process(), recording_imports(), as_target(source.accelerator):
         job, text = _build_job(training, source, policy)
         data_sample = sample_first_batch(job)
     code = None if text is None else JobCode.capture(source.path, text)
@@ -84,7 +87,7 @@ def _build_job(training: Training, source: JobSource, policy: Policy) -> tuple[J
     """Returns the job, and the text of its file if it has one. The file is read once, since it may be being edited."""
     text = read_job_file(source.path) if training.job_file else None
     if text is not None:
-        job = load_job(JobSpec(source.path, source.settings, text), source.mesh)
+        job = load_job(JobSpec(source.path, source.settings, text, source.accelerator), source.mesh)
     else:
         job = Job.like(training.job, source.mesh)
     if policy.eval_every and not job.evaluate:

@@ -16,6 +16,7 @@ from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
+from meshcut.target import Target
 
 if TYPE_CHECKING:
     from meshcut.frontend import Job
@@ -74,7 +75,8 @@ class Training:
     @property
     def job_source(self) -> JobSource:
         """What another process needs in order to build the job."""
-        return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes)
+        accelerator = self.compiler_options.get("target", Target()).accelerator
+        return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes, accelerator=accelerator)
 
     def __post_init__(self) -> None:
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
