@@ -64,7 +64,7 @@ def _conclude(verdict: Verdict) -> int:
 def _system(args: argparse.Namespace) -> System:
     command = tuple(shlex.split(args.meshcut)) if args.meshcut else System.command
     source = args.source and str(args.source.resolve())
-    return System(command, source, str(args.out.resolve() / "cache"), args.engine)
+    return System(command, source, str(args.out.resolve() / "cache"), args.engine, args.stand_in)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -73,6 +73,9 @@ def _parser() -> argparse.ArgumentParser:
     tested.add_argument("--meshcut", help="the command under test; by default the one beside this Python")
     tested.add_argument("--source", type=Path, help="a directory with a built meshcut package, to test instead")
     tested.add_argument("--engine", default="native")
+    tested.add_argument(
+        "--stand-in", metavar="TARGET", help="run this accelerator's workers on CPUs; with --engine jax"
+    )
     parser = argparse.ArgumentParser(prog="python -m checker")
     commands = parser.add_subparsers(required=True)
 

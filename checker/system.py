@@ -17,6 +17,11 @@ class System:
     """A directory that holds a built `meshcut` package, to be used instead of the installed one."""
     cache: str | None = None
     engine: str = "native"
+    stand_in: str | None = None
+    """The accelerator, such as "h100", for which CPU workers stand in."""
+
+    def train_flags(self) -> list[str]:
+        return [f"--target={self.stand_in}", "--stand-in"] if self.stand_in else []
 
     def environment(self) -> dict[str, str]:
         settings = {"PYTHONPATH": self.source, "XDG_CACHE_HOME": self.cache, "JAX_PLATFORMS": "cpu"}
