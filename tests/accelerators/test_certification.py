@@ -100,3 +100,14 @@ def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel():
     options = Options(target=TARGETS["tpu-v4"])
     compiled = compile_function(function, [jnp.zeros((1024, 128))], {"x": 4}, P("x"), P("x"), options)
     assert compiled.sent_bytes == 0 and "tpu_custom_call" in compiled.stablehlo()
+
+
+@pytest.mark.processes
+def test_complex_constants_are_certified_and_stand_ins_can_call_lapack():
+    def step(w, x):
+        turned = (x * jnp.exp(1j * jnp.arange(8.0)) * jnp.array([1j, 2] * 4)).real
+        return w + jnp.linalg.cholesky(turned.T @ turned + jnp.eye(8)), {}
+
+    batch = lambda n: jnp.sin(jnp.arange(128.0)).reshape(16, 8)  # noqa: E731
+    job = meshcut.Job({"data": 2}, lambda key: jnp.eye(8), batch, step, batch_rules={"": P("data")})
+    assert meshcut.check(job, target="h100")

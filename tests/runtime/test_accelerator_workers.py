@@ -52,13 +52,22 @@ def test_without_the_devices_it_is_refused_and_nothing_is_written(tmp_path, targ
     assert not files_of(tmp_path)
 
 
-def test_a_kill_a_pause_and_a_deadlock_each_abort_in_time_and_change_no_bit(tmp_path, slowly, hurry, rehearsed):
-    """In the deadlock, a signal's handler puts XLA's threads to sleep. Only the clock can show that."""
-    (tmp_path / "sitecustomize.py").write_text(
+def blocking_on_signal(folder):
+    """Returns a command's prefix under which a thread that gets SIGUSR1 sleeps for ever."""
+    (folder / "sitecustomize.py").write_text(
         "import ctypes, signal\nlibc = ctypes.CDLL(None)\nlibc.signal(signal.SIGUSR1, libc.pause)\n"
     )
-    with_handler = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
-    with rehearse(tmp_path / "run", *slowly, prefix=with_handler) as run:
+    return "env", f"PYTHONPATH={os.pathsep.join([str(folder), *sys.path])}"
+
+
+def block_xla_threads(pid):
+    in_xla = [thread.id for thread in thread_states(pid) if thread.name.startswith("tf_XLA")]
+    assert in_xla and not any(ctypes.CDLL(None).tgkill(pid, thread, signal.SIGUSR1) for thread in in_xla)
+
+
+def test_a_kill_a_pause_and_a_deadlock_each_abort_in_time_and_change_no_bit(tmp_path, slowly, hurry, rehearsed):
+    """In the deadlock, a signal's handler puts XLA's threads to sleep. Only the module's reports can show that."""
+    with rehearse(tmp_path / "run", *slowly, prefix=blocking_on_signal(tmp_path)) as run:
         run.await_event("commit")
         for rank, number in ((2, signal.SIGKILL), (0, signal.SIGSTOP)):
             struck_at = strike(run.pid("worker_started", rank=rank), number)
@@ -67,8 +76,7 @@ def test_a_kill_a_pause_and_a_deadlock_each_abort_in_time_and_change_no_bit(tmp_
         # The new workers must have timed a step, and the run must be past the one at which it was last aborted.
         run.await_event("commit", run.events("commit")[-1]["time"] + 0.01)
         pid, struck_at = run.pid("worker_started", rank=1), time.time()
-        in_xla = [thread.id for thread in thread_states(pid) if thread.name.startswith("tf_XLA")]
-        assert in_xla and not any(ctypes.CDLL(None).tgkill(pid, thread, signal.SIGUSR1) for thread in in_xla)
+        block_xla_threads(pid)
         run.await_aborts(RANKS, struck_at)
         run.await_recovery(struck_at)
         hurry.touch()
@@ -93,6 +101,32 @@ def test_a_step_that_is_only_far_longer_than_the_others_is_given_more_time(tmp_p
     with rehearse(tmp_path / "run", "--commit-every", 100, prefix=with_sleep, steps=8, mesh="data=2,model=1") as run:
         assert run.result()["failures"] == 1
         assert "no worker can go on" in run.events("abort")[0]["reason"]
+
+
+LOOPING_JOB = """
+import jax, jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+
+def build(mesh):
+    def step(x, trips):
+        x = jnp.roll(x, len(x) // 2)
+        return jax.lax.fori_loop(0, trips, lambda _, x: jnp.sin(x) + 1, x), {}
+
+    batch = lambda n: np.int32(2**31 - 1 if n == 3 else 1)
+    return meshcut.Job(mesh, lambda key: jnp.ones(8192), batch, step, {"": P("data")})
+"""
+
+
+def test_an_endless_step_is_left_alone_until_it_hangs(tmp_path):
+    (job := tmp_path / "job.py").write_text(LOOPING_JOB)
+    with rehearse(tmp_path / "run", prefix=blocking_on_signal(tmp_path), job=job, mesh="data=2") as run:
+        run.await_event("step")
+        time.sleep(12)
+        assert len(run.events("step")) == 3 and not run.events("abort")
+        struck_at = time.time()
+        for rank in (0, 1):
+            block_xla_threads(run.pid("worker_started", rank=rank))
+        run.await_aborts({0, 1}, struck_at)
 
 
 def test_nans_are_counted_on_the_device_without_those_in_padding(tmp_path):

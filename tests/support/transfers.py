@@ -93,13 +93,13 @@ def check_routes_on_jax(
             for step in steps:
                 token, (block,) = backend.transfer(token, [(step, block)])
             arrived.append(block)
-        return [*arrived, token.intact]
+        return [*arrived, backend.compare(token).status]
 
     sharding = axes.stacked(mesh, jax.devices()[: mesh.size])
     stacks = [source_blocks(transfer, term, mesh) for (transfer, _, _), term in zip(routes, terms, strict=True)]
     function = jax.jit(axes.on_stacks(follow_all, sharding), compiler_options=QUICK_COMPILE)
-    *results, intact = jax.device_get(function(*jax.device_put(stacks, sharding)))
-    assert intact.all()
+    *results, status = jax.device_get(function(*jax.device_put(stacks, sharding)))
+    assert not status.any()
     for (transfer, _, _), term, got in zip(routes, terms, results, strict=True):
         assert_delivered(transfer, term, got, mesh)
 

@@ -1,6 +1,6 @@
 """Turns a per-device program into a JAX function of one device's blocks, which either backend can then compile."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -36,6 +36,7 @@ from meshcut.spmd import (
     Stream,
     WhileLoop,
 )
+from meshcut.spmd.program import communicates
 
 Block = jax.Array
 Observer = Callable[[Array, Block], Block]
@@ -52,7 +53,8 @@ def emit(program: Program, collectives: Collectives, observe: Observer | None = 
     def function(*blocks: Block) -> list[Block]:
         typed = [from_stored(block, param.type) for block, param in zip(blocks, program.main.params, strict=True)]
         disturbance = None if (seed := disturb.seed()) is None else disturb.Disturbance(program, seed)
-        emitter = _Emitter(collectives, observe, disturbance, collectives.rank(), collectives.start())
+        points = collectives.reports.points(program) if collectives.reports else {}
+        emitter = _Emitter(collectives, observe, disturbance, points, collectives.rank(), collectives.start())
         token, results = emitter.run(program.main, typed)
         return [*map(to_stored, results), *collectives.final_checks(token, _may_diverge(program))]
 
@@ -61,10 +63,7 @@ def emit(program: Program, collectives: Collectives, observe: Observer | None = 
 
 def _may_diverge(program: Program) -> bool:
     """Returns whether data decides which collectives are issued, so that devices could disagree about them."""
-    choices = (each for each in program.main.walk() if isinstance(each, WhileLoop | Branch))
-    inside = (each for choice in choices for body in choice.bodies for each in body.walk())
-    transfers = (transfer for each in inside if isinstance(each, Compute | Reshard) for transfer, _ in each.transfers)
-    return any(transfer.kind is not Kind.SLICE for transfer in transfers)
+    return any(communicates(each) for each in program.main.walk() if isinstance(each, WhileLoop | Branch))
 
 
 class _InFlight(NamedTuple):
@@ -81,12 +80,14 @@ class _Emitter:
         collectives: Collectives,
         observe: Observer | None,
         disturbance: disturb.Disturbance | None,
+        points: Mapping[Instruction, Any],
         rank: jax.Array,
         token: Any,
     ):
         self.collectives = collectives
         self.observe = observe
         self.disturbance = disturbance
+        self.points = points
         self.rank = rank
         self.token = token
         self.latest_heavy_result: list[Block] = []
@@ -101,6 +102,8 @@ class _Emitter:
 
     def step(self, instruction: Instruction, blocks: dict[Array, Any], when: Block | bool = True) -> None:
         """Emits one instruction, and adds its results to `blocks`. Its transfers are needed only if `when` holds."""
+        if instruction in self.points:
+            self.report(instruction, blocks)
         operands = [blocks[operand] for operand in instruction.operands]
         if self.disturbance:
             operands = self.disturbance.read(instruction, operands)
@@ -118,6 +121,15 @@ class _Emitter:
         for array, block in zip(instruction.results, results, strict=True):
             blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Streamed) else block
 
+    def report(self, instruction: Instruction, blocks: dict[Array, Any]) -> None:
+        """Reports between an instruction and the one that made the latest of its operands."""
+        assert self.collectives.reports
+        plain = {each for each in instruction.operands if not (each.type.is_key or each.type.is_packed)}
+        latest = [each for each, block in blocks.items() if each in plain and isinstance(block, jax.Array)][-1:]
+        point = self.points[instruction]
+        self.token, held = self.collectives.reports.report(self.token, point, [blocks[each] for each in latest])
+        blocks.update(zip(latest, held, strict=True))
+
     def stream(self, stream: Stream, blocks: list[Any]) -> Sequence[Any]:
         """Opens an incoming stream, or moves the arrays in one transfer if the backend has no streams."""
         if not (streams := self.collectives.streams):
@@ -129,7 +141,9 @@ class _Emitter:
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         """Emits the body of a loop or a branch, with an emitter of its own."""
-        return _Emitter(self.collectives, self.observe, self.disturbance, self.rank, token).run(body, operands)
+        return _Emitter(self.collectives, self.observe, self.disturbance, self.points, self.rank, token).run(
+            body, operands
+        )
 
     def execute(self, instruction: Instruction, blocks: list[Block], when: Block | bool) -> Sequence[Block]:
         match instruction:
@@ -246,7 +260,7 @@ class _Emitter:
         return [*carried, *stacks]
 
     def pipelined_scan(self, loop: PipelinedScan, blocks: list[Block]) -> list[Block]:
-        new_emitter = partial(_Emitter, self.collectives, self.observe, self.disturbance, self.rank)
+        new_emitter = partial(_Emitter, self.collectives, self.observe, self.disturbance, self.points, self.rank)
         self.token, results = emit_pipelined_scan(loop, blocks, self.token, new_emitter)
         return results
 
@@ -262,7 +276,9 @@ class _Emitter:
         def step(state: Any) -> Any:
             return tested(*self.nested(body, state[1], [*consts, *state[2]]))
 
-        _, self.token, results = lax.while_loop(lambda state: state[0], step, tested(self.token, initial))
+        first = tested(self.token, initial)
+        with jax.named_scope(f"trips={loop.trips}"):  # accelerator/traffic.py reads this.
+            _, self.token, results = lax.while_loop(lambda state: state[0], step, first)
         return results
 
     def branch(self, branch: Control, blocks: list[Block]) -> list[Block]:

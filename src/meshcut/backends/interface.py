@@ -27,7 +27,7 @@ if TYPE_CHECKING:
     import jax
     from jax.extend.mlir import ir
 
-    from meshcut.spmd import Stream
+    from meshcut.spmd import Instruction, Program, Stream
 
 Numerics = Mapping[str, str]
 """Everything besides the program that decides a run's bits, such as the instruction set and library versions."""
@@ -85,6 +85,10 @@ class Collectives(Protocol):
     def streams(self) -> Streams | None:
         """The backend's support for streams. Without it, a stream's arrays move in one ordinary transfer."""
 
+    @property
+    def reports(self) -> Reporting | None:
+        """The backend's way of reporting to the worker during a call, if the program has to do that itself."""
+
     def start(self) -> Any:
         """Returns the first token."""
 
@@ -125,6 +129,16 @@ class Streams(Protocol):
 
     def close_stream(self, token: Any, opened: Any) -> tuple[Any, list[jax.Array]]:
         """Waits for the whole stream, and returns its destination blocks."""
+
+
+class Reporting(Protocol):
+    """Reports that a program makes to its worker while it runs."""
+
+    def points(self, program: Program) -> Mapping[Instruction, Any]:
+        """Returns the instructions before which the program reports, each with a description for `report`."""
+
+    def report(self, token: Any, point: Any, blocks: Sequence[jax.Array]) -> tuple[Any, list[jax.Array]]:
+        """Reports once `blocks` are computed, and returns them for use after the report."""
 
 
 class Lowered(NamedTuple):

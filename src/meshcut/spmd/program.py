@@ -242,6 +242,13 @@ def bodies_of(instruction: Instruction) -> list[Body]:
     return instruction.bodies if isinstance(instruction, Control) else []
 
 
+def communicates(instruction: Instruction) -> bool:
+    """Returns whether an instruction, or one that is nested inside it, moves data between devices."""
+    if isinstance(instruction, Compute | Reshard):
+        return any(transfer.kind is not Kind.SLICE for transfer, _ in instruction.transfers)
+    return any(communicates(each) for body in bodies_of(instruction) for each in body.instructions)
+
+
 def is_light(instruction: Instruction) -> bool:
     """Returns whether an instruction can be moved without moving heavy arithmetic, control flow or a rule's halos."""
     if isinstance(instruction, Compute):

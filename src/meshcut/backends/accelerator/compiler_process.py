@@ -16,6 +16,8 @@ from jax.extend.mlir import ir
 from jax.interpreters import mlir
 from jaxlib import xla_client
 
+from meshcut.backends.xla.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
+
 
 def described_devices(topology: dict[str, Any], count: int) -> list[Any]:
     """Returns devices that exist only as a description. A TPU's come in row-major order, with x the fastest axis."""

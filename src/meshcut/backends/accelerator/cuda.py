@@ -1,6 +1,9 @@
 """Asks NVIDIA's driver about this machine's GPUs. XLA says nothing about a GPU until it has taken its memory."""
 
 import ctypes
+import mmap
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -32,16 +35,40 @@ def visible_gpus() -> list[VisibleGpu]:
 
 def free_bytes(index: int) -> int:
     """Returns a GPU's free memory, once this process has a context on it. XLA later uses the same context."""
-    context, total = ctypes.c_void_p(), ctypes.c_size_t()
+    if (context := _primary_context(index)) is None:
+        return 0
+    with _current(context):
+        return _read("cuMemGetInfo_v2", ctypes.c_size_t, ctypes.byref(ctypes.c_size_t()))
+
+
+def pinned_page(index: int) -> int:
+    """Returns the address of a page of the host's memory, to which a GPU can copy without the host's help."""
+    with _current(_primary_context(index)):
+        return _read("cuMemAllocHost_v2", ctypes.c_void_p, ctypes.c_size_t(mmap.PAGESIZE))
+
+
+def copy_to_host_address() -> int:
+    """Returns the address of the driver's function that queues a copy to the host on a stream."""
+    return ctypes.cast(_driver().cuMemcpyDtoHAsync_v2, ctypes.c_void_p).value or 0
+
+
+def _primary_context(index: int) -> ctypes.c_void_p | None:
+    """Returns a GPU's context, or None if the GPU has no room for it yet."""
+    context = ctypes.c_void_p()
     status = _driver().cuDevicePrimaryCtxRetain(ctypes.byref(context), _read("cuDeviceGet", ctypes.c_int, index))
     if status == _OUT_OF_MEMORY:
-        return 0
+        return None
     _check(status, "cuDevicePrimaryCtxRetain")
+    return context
+
+
+@contextmanager
+def _current(context: ctypes.c_void_p | None) -> Iterator[None]:
     _check(_driver().cuCtxPushCurrent_v2(context), "cuCtxPushCurrent")
     try:
-        return _read("cuMemGetInfo_v2", ctypes.c_size_t, ctypes.byref(total))
+        yield
     finally:
-        _driver().cuCtxPopCurrent_v2(ctypes.byref(context))
+        _driver().cuCtxPopCurrent_v2(ctypes.byref(ctypes.c_void_p()))
 
 
 @cache

@@ -6,14 +6,16 @@ tests run all the rest on CPUs.
 
 import os
 import time
-from typing import Any, NamedTuple, Protocol
 
-from meshcut import jax_compat
+from meshcut import _progress, jax_compat
 from meshcut.backends.accelerator import cuda, topology
+from meshcut.backends.accelerator.loaded import AcceleratorFunctions
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
+from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.xla.coordination import Group
 from meshcut.backends.xla.gloo_client import GlooClient
+from meshcut.backends.xla.runner import Driver
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.units import describe_bytes
 
@@ -21,41 +23,23 @@ SHARING_VARIABLE = "MESHCUT_SHARE_GPUS"
 """Set to 1, it lets a machine run more workers than it has GPUs. That is slow, and meant for trying things out."""
 
 NCCL_SETTINGS = {
-    "NCCL_ALGO": "Ring",
-    "NCCL_PROTO": "Simple",
-    "NCCL_MIN_NCHANNELS": "16",
-    "NCCL_MAX_NCHANNELS": "16",
+    # Connections are made before a module first reports, and idle ones stay silent, so that a hang moves no bytes.
+    "NCCL_RUNTIME_CONNECT": "0",
+    "NCCL_RAS_ENABLE": "0",
+    # These buffers would come out of the reserve for nothing, because NCCL only moves floats and never adds them.
     "NCCL_NVLS_ENABLE": "0",
-    "NCCL_COLLNET_ENABLE": "0",
+    "NCCL_MAX_NCHANNELS": "16",
 }
-"""These fix the order in which NCCL adds, on machines that are wired alike. The user's own values take precedence."""
+"""The user's own values take precedence."""
 
 MEMORY_WAIT_S = 90.0
 """How long a worker waits for its GPU's memory. The paused worker that it replaces may hold that for a minute."""
 
 
-class OpenDevice(NamedTuple):
-    """A PJRT client whose one local device is this worker's, and how to compile for it."""
-
-    client: Any
-    platform_name: str
-    compiler_options: dict[str, Any]
-
-
-class Driver(Protocol):
-    """One kind of device, for one bundle."""
-
-    def check(self, workers: int) -> None:
-        """Raises BadInput unless this machine can run this many of the bundle's workers. It claims no device."""
-
-    def open(self, group: Group, slot: int) -> OpenDevice:
-        """Claims the machine's device number `slot`. It returns when every rank of the group has claimed its own."""
-
-
 def driver_for(bundle: Bundle) -> Driver:
     """Returns the driver that runs an accelerator's bundle."""
     if bundle.has_stand_ins:
-        return StandInDriver()
+        return StandInDriver(bundle)
     require_trainable(bundle)
     return CudaDriver(bundle)
 
@@ -72,11 +56,18 @@ def require_trainable(bundle: Bundle) -> None:
 class StandInDriver:
     """Gives each worker a CPU device, and runs the collectives over Gloo."""
 
+    def __init__(self, bundle: Bundle) -> None:
+        self._bundle = bundle
+
     def check(self, workers: int) -> None:
         """Accepts any machine."""
 
-    def open(self, group: Group, slot: int) -> OpenDevice:
-        return OpenDevice(GlooClient(group).pjrt, "cpu", jax_compat.KEEPS_NANS)
+    def open(self, group: Group, slot: int) -> GlooClient:
+        return GlooClient(group)
+
+    def load(self, client: GlooClient) -> AcceleratorFunctions:
+        client.load_libraries(self._bundle)
+        return AcceleratorFunctions(self._bundle, client, "cpu", jax_compat.KEEPS_NANS)
 
 
 class CudaDriver:
@@ -106,7 +97,7 @@ class CudaDriver:
                 )
         AcceleratorPlatform(self._bundle.target).check_machine(self._bundle)
 
-    def open(self, group: Group, slot: int) -> OpenDevice:
+    def open(self, group: Group, slot: int) -> LocalDevice:
         gpus = cuda.visible_gpus()
         index = slot % len(gpus)
         self._wait_for_memory(index)
@@ -123,8 +114,11 @@ class CudaDriver:
             "node_id": group.rank,
             "num_nodes": group.size,
         }
-        client = jax_compat.plugin_client("cuda", options, group.client)
-        return OpenDevice(client, "cuda", topology.compiler_options(self._bundle.target))
+        _progress.use_cuda(cuda.pinned_page(index), cuda.copy_to_host_address())
+        return LocalDevice(jax_compat.plugin_client("cuda", options, group.client))
+
+    def load(self, client: LocalDevice) -> AcceleratorFunctions:
+        return AcceleratorFunctions(self._bundle, client, "cuda", topology.compiler_options(self._bundle.target))
 
     def _wait_for_memory(self, index: int) -> None:
         deadline = time.monotonic() + MEMORY_WAIT_S

@@ -11,7 +11,6 @@ from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
 from meshcut.backends import lowering
-from meshcut.backends.accelerator.drivers import OpenDevice
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex
@@ -21,9 +20,9 @@ from meshcut.jax_compat import xla_client
 class AcceleratorFunctions:
     """Compiles and calls a bundle's functions. Blocks stay on the device, and reach the host only through `view`."""
 
-    def __init__(self, bundle: Bundle, opened: OpenDevice) -> None:
-        self._opened, self._device = opened, LocalDevice(opened.client)
-        ranks = sorted(opened.client.devices(), key=lambda device: device.process_index)
+    def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str, options: dict[str, Any]) -> None:
+        self._device, self._platform_name, self._compiler_options = device, platform_name, options
+        ranks = sorted(device.pjrt.devices(), key=lambda each: each.process_index)
         self._executables = {name: self._compile(each.code.decode(), ranks) for name, each in bundle.functions.items()}
         self._nan_counter: tuple[Sequence[BlockIndex], Any] | None = None
 
@@ -53,12 +52,12 @@ class AcceleratorFunctions:
         with jax.enable_x64(True):  # A block may have over 2**31 elements.
             shapes = [jax.ShapeDtypeStruct(block.shape, block.dtype) for block in blocks]
             traced = jax.jit(count, keep_unused=True).trace(*shapes)
-            module = lowering.to_stablehlo(traced, self._opened.platform_name)
-        return self._compile(str(module), self._opened.client.local_devices())
+            module = lowering.to_stablehlo(traced, self._platform_name)
+        return self._compile(str(module), self._device.pjrt.local_devices())
 
     def _compile(self, text: str, devices: Sequence[Any]) -> Any:
-        overrides = self._opened.compiler_options
+        overrides = self._compiler_options
         options = jax.extend.backend.get_compile_options(1, len(devices), np.array([devices]), overrides)
         with mlir.make_ir_context():
             module = ir.Module.parse(text)
-            return self._opened.client.compile_and_load(module, xla_client.DeviceList(tuple(devices)), options)
+            return self._device.pjrt.compile_and_load(module, xla_client.DeviceList(tuple(devices)), options)

@@ -124,5 +124,11 @@ class AcceleratorPlatform:
 def _constant_bytes(module: ir.Module) -> int:
     """Returns the size of the arrays in the code, which XLA's memory analysis leaves out on GPUs."""
     constants = mlir.operations(module, "stablehlo.constant")
-    stored = (op for op in constants if not ir.DenseElementsAttr(op.attributes["value"]).is_splat)
-    return sum(mlir.size_bytes(op.result) for op in stored)
+    return sum(mlir.size_bytes(op.result) for op in constants if not _is_splat(op))
+
+
+def _is_splat(constant: ir.Operation) -> bool:
+    """Returns whether a constant is stored as one element. MLIR's bindings can only print a complex one."""
+    if isinstance(mlir.element(constant.result), ir.ComplexType):
+        return "dense<(" in str(constant.get_asm(large_elements_limit=1, use_local_scope=True))
+    return ir.DenseElementsAttr(constant.attributes["value"]).is_splat

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import DeviceFunction
@@ -18,8 +19,8 @@ def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> B
     """Returns the bundle with modules for CPUs. Its numerics say so, so that real devices cannot resume the run."""
     platform = AcceleratorPlatform(bundle.target)
     platform.name = "cpu"
-    executables = {
-        name: replace(executable, code=str(lower(functions[name], platform).module).encode())
-        for name, executable in bundle.functions.items()
-    }
+    executables = {}
+    for name, executable in bundle.functions.items():
+        module = lower(functions[name], platform).module
+        executables[name] = replace(executable, code=str(module).encode(), call_targets=mlir.call_targets(module))
     return replace(bundle, functions=executables, numerics=bundle.numerics | {"device": "cpu"})

@@ -4,6 +4,8 @@ Each collective counts as the least that any algorithm must send. In a group of 
 larger of its operand and its result, and twice as much for an all-reduce.
 """
 
+import re
+
 import numpy as np
 from jax.extend.mlir import ir
 
@@ -23,7 +25,7 @@ _PASSES_OVER_DATA = {
 def sent_bytes(module: ir.Module, mesh: Mesh) -> int:
     """Returns what the busiest device sends in one call. The module's calls must have been inlined.
 
-    A branch counts as its costliest case, and a loop whose length depends on the data counts as one trip.
+    A branch counts as its costliest case, and a `while` as the trips that the plan assumes for it.
     """
     axis_sizes = axes.stacked(mesh).mesh.shape
 
@@ -55,7 +57,12 @@ def _pairs(permute: ir.Operation) -> np.ndarray:
 
 
 def _trips(loop: ir.Operation) -> int:
-    """Returns the length of a scan, whose test is `counter < length` with a counter that starts at a constant."""
+    """Returns the trips that `emit` wrote in a `while`'s name, or the length of a scan.
+
+    A scan's test is `counter < length`, with a counter that starts at a constant.
+    """
+    if named := re.search(r'trips=(\d+)/while"', str(loop.location)):
+        return int(named[1])
     test = loop.regions[0].blocks[0]
     comparison = mlir.producer(mlir.returned(test)[0], "stablehlo.compare")
     if comparison is None or "LT" not in str(comparison.attributes["comparison_direction"]):

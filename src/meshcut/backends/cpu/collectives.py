@@ -19,6 +19,8 @@ class TransportCollectives(Collectives):
     is ignored, because hlo/ordering.py makes each collective wait for every matmul before it.
     """
 
+    reports = None
+
     def __init__(self, mesh: Mesh, target: Target, token: jax.Array, rank: jax.Array) -> None:
         super().__init__(mesh, target)
         self._first_token = token

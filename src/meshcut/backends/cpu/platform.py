@@ -47,7 +47,7 @@ class PinnedCpuPlatform(HostPlatform):
         return determinism.compiler_environment(numerics)
 
     def handler_tables(self, lowered: Lowered) -> list[str]:
-        return ["meshcut._kernels:handlers", "meshcut._transport:ffi_targets"]
+        return [*super().handler_tables(lowered), "meshcut._kernels:handlers", "meshcut._transport:ffi_targets"]
 
     def count_kernels(self, code: Code) -> int:
         return len(extensions.object_files(code.serialized)) or super().count_kernels(code)

@@ -5,6 +5,7 @@ from typing import Any
 import jax
 import numpy as np
 
+from meshcut.backends.executable import Bundle
 from meshcut.jax_compat import lapack, xla_client
 
 
@@ -49,9 +50,10 @@ class CpuClient(LocalDevice):
         return self.pjrt.deserialize_executable(code, [self._device])
 
     @staticmethod
-    def load_lapack() -> None:
-        """Loads SciPy's LAPACK for XLA's custom calls. JAX does that while it lowers, which a worker never does."""
-        lapack._lapack.initialize()
+    def load_libraries(bundle: Bundle) -> None:
+        """Loads SciPy's LAPACK if the bundle calls it. JAX does that while it lowers, which a worker never does."""
+        if any(executable.uses_lapack for executable in bundle.functions.values()):
+            lapack._lapack.initialize()
 
     @staticmethod
     def view(array: jax.Array) -> np.ndarray:

@@ -33,8 +33,7 @@ class LoadedFunctions:
         self._constants: dict[str, jax.Array] = {}
         self._functions: dict[str, _Function] = {}
         platform.release_free_memory()  # What an earlier bundle left behind is not part of this one's bound.
-        if any(executable.uses_lapack for executable in bundle.functions.values()):
-            client.load_lapack()
+        client.load_libraries(bundle)
         for name, executable in bundle.functions.items():
             self._functions[name] = self._load(executable)
             platform.release_free_memory()

@@ -156,7 +156,7 @@ class HostPlatform:
 
     def handler_tables(self, lowered: Lowered) -> list[str]:
         """Returns the functions that give the compiler the module's FFI handlers, each as "module:function"."""
-        return []
+        return ["meshcut._progress:cpu_handlers"]
 
     def count_kernels(self, code: Code) -> int:
         """Returns the number of kernels that XLA generated. Counting fusions overstates it if some are equal."""

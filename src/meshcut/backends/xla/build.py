@@ -13,6 +13,7 @@ from meshcut.backends import lowering, mlir
 from meshcut.backends.assumptions import expect
 from meshcut.backends.interface import DeviceFunction, Lowered, Platform
 from meshcut.backends.xla import axes
+from meshcut.backends.xla.reports import Reports
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.backends.xla.transfers import ShardMapCollectives
 from meshcut.sharding import Mesh
@@ -23,17 +24,21 @@ GLOO_COPIES = 2
 COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "collective_permute", "reduce_scatter")
 
 
-def collectives_for(mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> ShardMapCollectives:
+def collectives_for(
+    mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False, checksums: bool = False
+) -> ShardMapCollectives:
     """Returns the lowering of transfers. A plan for accelerators keeps theirs when CPUs stand in for them."""
     if target.accelerator or platform_name != "cpu":
-        return TiledCollectives(mesh, target, platform_name, over_gloo)
-    return ShardMapCollectives(mesh, platform_name, checksums=over_gloo)
+        return TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
+    return ShardMapCollectives(mesh, platform_name, checksums)
 
 
 def lower(function: DeviceFunction, platform: Platform) -> Lowered:
-    """Returns the module that workers on this platform run."""
+    """Returns the module that workers on this platform run. TPUs have no workers, so theirs has no checks."""
     mesh, uses_gloo = function.mesh, platform.name == "cpu"
-    collectives = collectives_for(mesh, function.target, platform.name, uses_gloo)
+    has_workers = platform.name != "tpu"
+    collectives = collectives_for(mesh, function.target, platform.name, uses_gloo, checksums=has_workers)
+    collectives.reports = Reports(collectives, function.target, platform.name) if has_workers else None
     with lowering.settings_for(function):
         on_stacks = _on_stacks(function, collectives)
         lowered = platform.lower(on_stacks, _stacked_inputs(function), function.donated, axes.stacked(mesh))
@@ -67,6 +72,5 @@ def _stacked_inputs(function: DeviceFunction) -> list[jax.ShapeDtypeStruct]:
 def _gloo_scratch_bytes(module: ir.Module, collectives: ShardMapCollectives) -> int:
     """Estimates what Gloo allocates for the module's largest collective."""
     found = mlir.operations(module, *(f"stablehlo.{name}" for name in COLLECTIVES))
-    may_have_none = collectives.mesh.size == 1 or isinstance(collectives, TiledCollectives)
-    expect(found or may_have_none, "the collective that compares checksums can be found in the module")
+    expect(found or collectives.mesh.size == 1, "the collective that compares checksums can be found in the module")
     return GLOO_COPIES * max((mlir.size_bytes(op.operands[0]) for op in found), default=0)

@@ -50,7 +50,7 @@ def reduce_scatter(primitives: Primitives, transfer: Transfer, block: jax.Array)
 def all_reduce(primitives: Primitives, block: jax.Array, sub_axes: SubAxes, reduce_op: ReduceOp) -> jax.Array:
     """Reduces partial values over `sub_axes`, and gives every device the whole result."""
     if reduce_op is ReduceOp.SUM and block.dtype != np.bool_ and not primitives.is_checked:
-        return lax.psum(_widened(block), axes.names(sub_axes)).astype(block.dtype)
+        return lax.psum(widened(block), axes.names(sub_axes)).astype(block.dtype)
     padded = jnp.pad(block.ravel(), (0, -block.size % num_shards(sub_axes)))
     share = _combine_pieces(primitives, padded.reshape(num_shards(sub_axes), -1), sub_axes, reduce_op)
     whole = primitives.all_gather(share, sub_axes).ravel()
@@ -89,7 +89,7 @@ def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes
         return _sum_pieces(primitives, pieces, sub_axes)
     terms = primitives.all_to_all(pieces, sub_axes)
     if reduce_op in _ARITHMETIC:
-        return functools.reduce(_ARITHMETIC[reduce_op], _widened(terms)).astype(dtype)
+        return functools.reduce(_ARITHMETIC[reduce_op], widened(terms)).astype(dtype)
     return _combine_bits(terms, _BITWISE[reduce_op])
 
 
@@ -97,10 +97,10 @@ def _sum_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes) ->
     """Sums the pieces. CPUs avoid Gloo's reduce-scatter, which overwrites data that it is sending (JAX issue 40830)."""
 
     def add_locally() -> jax.Array:
-        return _widened(primitives.all_to_all(pieces, sub_axes)).sum(0, promote_integers=False)
+        return widened(primitives.all_to_all(pieces, sub_axes)).sum(0, promote_integers=False)
 
     def add_on_the_way() -> jax.Array:
-        return lax.psum_scatter(_widened(pieces), axes.names(sub_axes))
+        return lax.psum_scatter(widened(pieces), axes.names(sub_axes))
 
     total = add_locally() if primitives.is_checked else lax.platform_dependent(cpu=add_locally, default=add_on_the_way)
     return total.astype(pieces.dtype)
@@ -150,5 +150,6 @@ def _flat(dims: list[SubAxes]) -> SubAxes:
     return tuple(sub_axis for sub_axes in dims for sub_axis in sub_axes)
 
 
-def _widened(block: jax.Array) -> jax.Array:
+def widened(block: jax.Array) -> jax.Array:
+    """Returns a block in the type in which it is added, which is float32 for narrower floats."""
     return block.astype(np.float32) if is_narrow_float(block) else block

@@ -31,17 +31,18 @@ from meshcut.backends.interface import (
     Waits,
 )
 from meshcut.backends.xla.coordination import join_group, start_coordination_service, start_relay
-from meshcut.backends.xla.hardware import hardware_for
+from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
 from meshcut.backends.xla.monitors.link_monitor import LinkMonitor, listen_for_probes
-from meshcut.backends.xla.monitors.overdue import Call
 from meshcut.backends.xla.monitors.paused_threads import PausedThreads
-from meshcut.backends.xla.runner import Corrupted, Diverged, Runner
+from meshcut.backends.xla.monitors.status import Status
+from meshcut.backends.xla.runner import FailedCheck, Runner, driver_for
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
 
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_S = 120.0
+COMPILE_TIMEOUT_S = 1800.0
 DIAGNOSIS_WAIT_S = 1.0
 """How long a worker whose collective failed waits to hear from its agent, which may know which rank is at fault."""
 COMMUNICATION_CODES = ("UNKNOWN", "UNAVAILABLE", "DEADLINE_EXCEEDED")
@@ -53,6 +54,14 @@ class _Monitors(NamedTuple):
 
     links: LinkMonitor
     threads: PausedThreads
+    progress: GlooProgress
+
+
+class _Call(NamedTuple):
+    """One piece of work on the device. Its kind is the name of a function of the bundle, or says what else it is."""
+
+    number: int
+    kind: str
 
 
 class XlaDevice:
@@ -71,21 +80,23 @@ class XlaDevice:
         self._progress_counter = 0
         self._monitors: _Monitors | None = None
         self._call_numbers = itertools.count()
-        self._running_call: Call | None = None
+        self._running_call: _Call | None = None
+        self._called: set[str] = set()
         platform.prepare_worker()
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
 
     def load(self, bundle: Bundle) -> None:
-        self._bundle, self._hardware = bundle, hardware_for(bundle, self._platform)
-        self._hardware.check(self._setup.slots or 1)
+        self._bundle, self._driver = bundle, driver_for(bundle, self._platform)
+        self._driver.check(self._setup.slots or 1)
 
     def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
-        self._hardware.watch(addresses, calling_thread)
-        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads())
+        self._monitors = _Monitors(
+            LinkMonitor(rank, addresses), PausedThreads(), GlooProgress(addresses, calling_thread)
+        )
         if rank == 0:
             self._port.close()
             self._service = start_coordination_service(
@@ -95,17 +106,18 @@ class XlaDevice:
             listen_for_probes(self._port)  # Not sooner: on rank 0, the relays would take this socket for the service.
         relay = str(start_relay(service))
         membership = (relay, rank, len(endpoints), self._setup.advertised_host)
-        client = self._run("connect", lambda: self._hardware.open(join_group(*membership), slot), CONNECT_TIMEOUT_S)
-        self._runner = Runner(self._bundle, self._run("load", lambda: self._hardware.load(client)))
+        client = self._run("connect", lambda: self._driver.open(join_group(*membership), slot), CONNECT_TIMEOUT_S)
+        self._runner = Runner(self._bundle, self._run("load", lambda: self._driver.load(client), COMPILE_TIMEOUT_S))
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
+        Status.forget()
         try:
             return self._run(function, lambda: self._runner.call(function, blocks))
-        except (Diverged, Corrupted) as error:
-            self._fault = DeviceFault(
-                FaultKind.DIVERGENCE if isinstance(error, Diverged) else FaultKind.LINK, str(error)
-            )
+        except FailedCheck as failed:
+            self._fault = failed.fault
             raise
+        finally:
+            self._called.add(function)
 
     def put(self, array: np.ndarray) -> Block:
         return self._touch("put", lambda: self._runner.put(array))
@@ -117,7 +129,8 @@ class XlaDevice:
         return self._touch("count NaNs", lambda: self._runner.count_nans(blocks, indices))
 
     def sent_bytes(self) -> int:
-        return self._hardware.sent_bytes() if self._monitors else 0
+        """Returns what has left through sockets, or 0 for an accelerator, whose bytes mostly bypass them."""
+        return self._monitors.progress.sent_bytes() if self._monitors and not self._bundle.target.accelerator else 0
 
     def stalled_s(self) -> float:
         return 0.0
@@ -156,31 +169,45 @@ class XlaDevice:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
         # The last packet may have come at any time in the interval before the sample that saw it.
         silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
-        return Waits(silence_s, self._hardware.stalled_s(elapsed_s, self._running_call))
+        return Waits(silence_s, self._follow_call(self._monitors.progress, elapsed_s))
 
     def progress_counter(self) -> int:
         return self._progress_counter
 
+    def _follow_call(self, progress: GlooProgress, elapsed_s: float) -> float:
+        """Notes any fault that the running call has reported, and returns for how long that call has been stalled."""
+        call, status = self._running_call, Status.latest()
+        if call is None:
+            return progress.stalled_s(elapsed_s, None)
+        is_function = call.kind in self._bundle.functions
+        if is_function:
+            self._fault = self._fault or status.fault(call.kind)
+        if not self._bundle.target.accelerator:
+            return progress.stalled_s(elapsed_s, call.number)
+        if is_function and (status.reports or call.kind in self._called):
+            return max(progress.stalled_s(elapsed_s, call.number, status.reports) - status.quiet_s, 0.0)
+        # The host sets up NCCL before a function's first report, and drives copies, so its threads show that progress.
+        # Waiting for a GPU's memory and compiling in other processes do not show, and have timeouts of their own.
+        return progress.stalled_s(elapsed_s, None if call.kind in ("connect", "load") else call.number)
+
     def _touch(self, kind: str, work: Callable[[], T]) -> T:
         """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""
-        return self._run(kind, work) if self._hardware.has_own_memory else work()
+        return self._run(kind, work) if self._bundle.target.accelerator else work()
 
     def _run(self, kind: str, work: Callable[[], T], timeout_s: float = math.inf) -> T:
         """Runs `work` on the calling thread of XLA, and waits for it until the step is aborted."""
-        began_at = time.monotonic()
-        deadline = began_at + timeout_s
+        deadline = time.monotonic() + timeout_s
         future = self._thread.submit(work)
         future.add_done_callback(self._wake)
         with self._changed:
-            self._running_call = call = Call(next(self._call_numbers), kind)
+            self._running_call = _Call(next(self._call_numbers), kind)
             while not future.done() and self._halted is None and time.monotonic() < deadline:
                 self._progress_counter += 1
                 self._changed.wait(self._setup.wakeup_s)
             self._running_call = None
             if self._halted is None:
-                error = future.exception() if future.done() else TimeoutError("the workers did not all connect in time")
+                error = future.exception() if future.done() else TimeoutError(f"the workers did not all {kind} in time")
                 if error is None:
-                    self._hardware.finished(call, time.monotonic() - began_at)
                     return future.result()
                 if not is_communication_failure(error):
                     raise error

@@ -13,6 +13,7 @@ is made to depend on the data of the one before, through a flag that is always t
 tests/backends/test_xla_ordering.py fails if XLA ever learns to fold the flag away.
 """
 
+import functools
 from typing import Protocol
 
 import jax
@@ -29,6 +30,9 @@ class Ordering(Protocol):
     def gate(self, ready: jax.Array, block: jax.Array) -> jax.Array:
         """Returns the same block, available only once `ready` is."""
 
+    def together(self, ready: jax.Array, blocks: list[jax.Array]) -> tuple[jax.Array, list[jax.Array]]:
+        """Returns the same blocks, none of which is available before all are."""
+
 
 def ordering_for(platform_name: str) -> Ordering:
     """Returns the ordering that a platform needs."""
@@ -43,6 +47,9 @@ class StaticSchedule:
 
     def gate(self, ready: jax.Array, block: jax.Array) -> jax.Array:
         return block
+
+    def together(self, ready: jax.Array, blocks: list[jax.Array]) -> tuple[jax.Array, list[jax.Array]]:
+        return ready, lax.optimization_barrier(blocks)
 
 
 class DataDependencies:
@@ -59,6 +66,10 @@ class DataDependencies:
             return block
         first = _first_element(block)
         return lax.dynamic_update_slice(block, lax.select(ready, first, lax.full_like(first, 0)), [0] * block.ndim)
+
+    def together(self, ready: jax.Array, blocks: list[jax.Array]) -> tuple[jax.Array, list[jax.Array]]:
+        ready = functools.reduce(self.after, blocks, ready)
+        return ready, [self.gate(ready, block) for block in blocks]
 
 
 def _first_element(block: jax.Array) -> jax.Array:

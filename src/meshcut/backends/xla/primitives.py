@@ -1,11 +1,15 @@
-"""The three JAX collectives that move data between devices, with and without checksums.
+"""The JAX collectives that move data between devices, with and without checksums.
 
-Gloo trusts TCP, whose 16-bit checksum is too weak for weeks of traffic, and XLA gives no access to Gloo's bytes. So on
-Gloo the program checks its own messages: the sender appends a checksum to each, and the receiver computes it again.
-A float sum cannot be checked in that way, so checked sums are made from these three collectives and local additions.
+Gloo and NCCL trust the network, whose checksums are too weak for weeks of traffic, and XLA gives no access to their
+bytes. So the program checks its own messages: each device adds the checksum of what it sends to a *balance*, and
+subtracts that of what it receives. The balances of the whole mesh sum to zero unless something was damaged. So the
+messages themselves stay as they are, and one small collective checks any number of them.
+
+A float sum cannot be checked on its way, so checked sums are made from these collectives and local additions.
 """
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import jax
 import jax.numpy as jnp
@@ -13,12 +17,13 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.sharding import Mesh, SubAxes
+from meshcut.sharding import Mesh, SubAxes, num_shards
 
 Pairs = Sequence[tuple[int, int]]
 """The sender and the receiver of each message, as ranks."""
+Collective = Callable[[jax.Array], jax.Array]
 
-_PRIME_1, _PRIME_2, _PRIME_3 = np.uint32(0x9E3779B1), np.uint32(0x85EBCA77), np.uint32(0xC2B2AE3D)
+_PRIME_1, _PRIME_2, _PRIME_3 = 0x9E3779B1, np.uint32(0x85EBCA77), np.uint32(0xC2B2AE3D)
 """Constants of the 32-bit xxHash."""
 
 
@@ -27,65 +32,78 @@ class Primitives:
 
     is_checked = False
 
-    def __init__(self, mesh: Mesh) -> None:
-        self.mesh = mesh
-        self.intact: list[jax.Array] = []
-        """This says, for each collective so far, whether this device's messages matched their checksums."""
+    def __init__(self, mesh: Mesh, platform_name: str = "cpu") -> None:
+        self.mesh, self._is_on_cpu = mesh, platform_name == "cpu"
+        self.balance: Any = np.uint32(0)
+        """The checksums of all that this device has sent, less those of all that it has received."""
 
     def all_gather(self, block: jax.Array, sub_axes: SubAxes) -> jax.Array:
         """Returns the blocks of the whole group as a stack."""
-        return as_bits(lambda bits: lax.all_gather(bits, axes.names(sub_axes)), block)
+        return self._unwidened(lambda bits: lax.all_gather(bits, axes.names(sub_axes)), block)
 
     def all_to_all(self, pieces: jax.Array, sub_axes: SubAxes) -> jax.Array:
         """Sends piece i of a stack to device i of the group, and returns the stack of pieces that arrive."""
-        return as_bits(lambda bits: lax.all_to_all(bits, axes.names(sub_axes), 0, 0), pieces)
+        return self._unwidened(lambda bits: lax.all_to_all(bits, axes.names(sub_axes), 0, 0), pieces)
 
     def permute(self, block: jax.Array, pairs: Pairs) -> jax.Array:
         """Returns the block that is sent to this device, or zeros if there is none."""
-        return as_bits(lambda bits: lax.ppermute(bits, axes.all_names(self.mesh), pairs), block)
+        return self._unwidened(lambda bits: lax.ppermute(bits, axes.all_names(self.mesh), pairs), block)
+
+    def carry(self, move: Collective, block: jax.Array, piece: Sequence[int], copies: int = 1) -> jax.Array:
+        """Runs any other collective, which cuts a block into pieces of this shape and delivers `copies` of each."""
+        return move(block)
 
     def materialize(self, block: jax.Array) -> jax.Array:
         """Makes XLA store a block, so that all its users see the same bits.
 
-        Otherwise XLA may fuse the block's computation into each user, and round it differently in each. It does not
-        fuse through a collective, even one in which nothing leaves its device.
+        Otherwise XLA may fuse the block's computation into each user, and round it differently in each. Its compiler
+        for CPUs drops barriers before it fuses, but does not fuse through a collective, even one that sends nothing.
         """
+        if not self._is_on_cpu:
+            return lax.optimization_barrier(block)
         return Primitives.permute(self, block, [(device, device) for device in range(self.mesh.size)])
+
+    def _unwidened(self, move: Collective, block: jax.Array) -> jax.Array:
+        return move(block) if self._moves_as_it_is(block) else as_bits(move, block)
+
+    def _moves_as_it_is(self, block: jax.Array) -> bool:
+        """Returns whether the platform's collectives are sure to deliver a block's bits without converting them."""
+        return not self._is_on_cpu and block.dtype.itemsize > 1
 
 
 class CheckedPrimitives(Primitives):
-    """Moves the same blocks with a checksum on every message, and notes in `intact` whether they all matched."""
+    """Moves the same blocks, and keeps the `balance` of their checksums."""
 
     is_checked = True
 
     def all_gather(self, block: jax.Array, sub_axes: SubAxes) -> jax.Array:
-        return self._open(super().all_gather(self._seal(block[None])[0], sub_axes), block.shape, block.dtype)
+        gather = super().all_gather
+        return self.carry(lambda sent: gather(sent, sub_axes), block, block.shape, num_shards(sub_axes))
 
     def all_to_all(self, pieces: jax.Array, sub_axes: SubAxes) -> jax.Array:
-        return self._open(super().all_to_all(self._seal(pieces), sub_axes), pieces.shape[1:], pieces.dtype)
+        exchange = super().all_to_all
+        return self.carry(lambda sent: exchange(sent, sub_axes), pieces, pieces.shape[1:])
 
     def permute(self, block: jax.Array, pairs: Pairs) -> jax.Array:
-        messages = super().permute(self._seal(block[None]), pairs)
-        gets_nothing = np.isin(np.arange(self.mesh.size), [receiver for _, receiver in pairs], invert=True)
-        (received,) = self._open(messages, block.shape, block.dtype)
-        self.intact[-1] |= jnp.asarray(gets_nothing)[lax.axis_index(axes.all_names(self.mesh))]
-        return received
+        send, rank = super().permute, lax.axis_index(axes.all_names(self.mesh))
+        takes_part = np.zeros((self.mesh.size, 2), np.uint32)
+        takes_part[np.reshape(pairs, (-1, 2)).astype(int), [0, 1]] = 1
+        sends, receives = jnp.asarray(takes_part)[rank]
+        return self._summed(lambda sent: send(sent, pairs), block, block.shape, sends, receives)
 
-    def _seal(self, pieces: jax.Array) -> jax.Array:
-        """Turns a stack of pieces into a matrix with a message in each row: a piece's words, then their checksum."""
-        words = _to_words(pieces).reshape(len(pieces), -1)
-        messages = self.materialize(jnp.pad(words, ((0, 0), (0, _checksum_words(words)))))
-        checksums = _checksums(messages[:, : words.shape[1]])
-        return lax.dynamic_update_slice(messages, checksums, (0, words.shape[1]))
+    def carry(self, move: Collective, block: jax.Array, piece: Sequence[int], copies: int = 1) -> jax.Array:
+        return self._summed(move, block, piece, np.uint32(copies), np.uint32(1))
 
-    def _open(self, messages: jax.Array, shape: tuple[int, ...], dtype: np.dtype) -> jax.Array:
-        """Checks a matrix of messages, and turns it back into a stack of pieces of this shape and type."""
-        words, checksums = jnp.split(messages, [messages.shape[1] - _checksum_words(messages)], axis=1)
-        self.intact.append((_checksums(words) == checksums).all())
-        return _from_words(words, dtype).reshape(len(messages), *shape)
+    def _summed(self, move: Collective, block: jax.Array, piece: Sequence[int], sends: Any, receives: Any) -> jax.Array:
+        """Moves a block, and counts its checksum `sends` times and that of the result `receives` times."""
+        as_it_is = self._moves_as_it_is(block)
+        sent = self.materialize(block if as_it_is else _to_unsigned(block))
+        received = move(sent)
+        self.balance += sends * _checksum(sent, piece) - receives * _checksum(received, piece)
+        return received if as_it_is else _from_unsigned(received, block.dtype)
 
 
-def as_bits(move: Callable[[jax.Array], jax.Array], block: jax.Array) -> jax.Array:
+def as_bits(move: Collective, block: jax.Array) -> jax.Array:
     """Moves narrow floats as integers. XLA's CPU backend would widen them, and send twice the bytes."""
     if not is_narrow_float(block):
         return move(block)
@@ -97,43 +115,44 @@ def is_narrow_float(block: jax.Array) -> bool:
     return jnp.issubdtype(block.dtype, jnp.floating) and block.dtype.itemsize < 4
 
 
-def _checksums(words: jax.Array) -> jax.Array:
-    """Returns a 32-bit checksum of each row, in words of the rows' own type.
+def _checksum(pieces: jax.Array, piece: Sequence[int]) -> jax.Array:
+    """Returns the sum of the 32-bit checksums of all the pieces in an array, however they are stacked or tiled.
 
-    It is the sum of the words after each has been mixed with its position by xxHash's final avalanche. xxHash itself
-    is sequential, whereas XLA can vectorize this. The mixing is one-to-one, so damage to a single word is always found.
+    Each word is mixed with its position in its piece by xxHash's final avalanche, and the words are summed. xxHash
+    itself is sequential, whereas XLA can vectorize this. The mixing is one-to-one, so one damaged word always shows.
     """
-    mixed = words.astype(np.uint32) + lax.broadcasted_iota(np.uint32, words.shape, 1) * _PRIME_1
+    if jnp.issubdtype(pieces.dtype, jnp.complexfloating):
+        return _checksum(pieces.real, piece) + _PRIME_2 * _checksum(pieces.imag, piece)
+    words = _to_unsigned(pieces)
+    if words.dtype.itemsize == 8:
+        return _checksum(words.astype(np.uint32), piece) + _PRIME_2 * _checksum((words >> 32).astype(np.uint32), piece)
+    mixed, stride = words.astype(np.uint32), _PRIME_1
+    for dim, size in zip(reversed(range(words.ndim)), reversed(piece), strict=False):
+        if size > 1:
+            position = lax.broadcasted_iota(np.uint32, words.shape, dim)
+            position = position if size == words.shape[dim] else lax.rem(position, np.uint32(size))
+            mixed, stride = mixed + position * np.uint32(stride), stride * size % 2**32
     mixed = (mixed ^ (mixed >> 15)) * _PRIME_2
     mixed = (mixed ^ (mixed >> 13)) * _PRIME_3
-    return (mixed ^ (mixed >> 16)).sum(axis=1, dtype=np.uint32, keepdims=True).view(words.dtype)
+    return (mixed ^ (mixed >> 16)).sum(dtype=np.uint32)
 
 
-def _checksum_words(words: jax.Array) -> int:
-    return 4 // words.dtype.itemsize
-
-
-def _to_words(block: jax.Array) -> jax.Array:
-    """Returns a block's bits as a vector of unsigned integers of 8, 16 or 32 bits."""
-    flat = block.ravel()
-    if flat.dtype == np.bool_:
-        return flat.astype(np.uint8)
-    if jnp.issubdtype(flat.dtype, jnp.complexfloating):
-        return _to_words(jnp.stack([flat.real, flat.imag], axis=1))
-    bits = min(jax.dtypes.itemsize_bits(flat.dtype), 32)
-    words = lax.bitcast_convert_type(flat, np.dtype(f"uint{bits}")).ravel()
+def _to_unsigned(block: jax.Array) -> jax.Array:
+    """Returns a block's bits as unsigned integers of at least one byte. Complex numbers stay as they are."""
+    if jnp.issubdtype(block.dtype, jnp.complexfloating):
+        return block
+    if block.dtype == np.bool_:
+        return block.astype(np.uint8)
+    bits = jax.dtypes.itemsize_bits(block.dtype)
+    words = lax.bitcast_convert_type(block, np.dtype(f"uint{bits}"))
     return words.astype(np.uint8) if bits < 8 else words
 
 
-def _from_words(words: jax.Array, dtype: np.dtype) -> jax.Array:
-    """Undoes `_to_words`."""
-    flat = words.ravel()
+def _from_unsigned(words: jax.Array, dtype: np.dtype) -> jax.Array:
+    """Undoes `_to_unsigned`."""
+    if words.dtype == dtype:
+        return words
     if dtype == np.bool_:
-        return flat != 0
-    if jnp.issubdtype(dtype, jnp.complexfloating):
-        parts = _from_words(flat, jnp.finfo(dtype).dtype).reshape(-1, 2)
-        return lax.complex(parts[:, 0], parts[:, 1])
+        return words != 0
     bits = jax.dtypes.itemsize_bits(dtype)
-    if bits < 8:
-        flat = flat.astype(f"uint{bits}")
-    return lax.bitcast_convert_type(flat.reshape(-1, bits // 32) if bits > 32 else flat, dtype)
+    return lax.bitcast_convert_type(words.astype(f"uint{bits}") if bits < 8 else words, dtype)

@@ -1,21 +1,75 @@
 """Runs the XLA backend's executables in a worker."""
 
 from collections.abc import Sequence
+from typing import Any, Protocol
 
 import numpy as np
 
 from meshcut.backends.executable import Bundle
-from meshcut.backends.interface import Block, BlockIndex
-from meshcut.backends.xla.hardware import Functions
+from meshcut.backends.host.loaded import LoadedFunctions
+from meshcut.backends.interface import Block, BlockIndex, DeviceFault, Platform
+from meshcut.backends.xla.coordination import Group
+from meshcut.backends.xla.gloo_client import GlooClient
+from meshcut.backends.xla.monitors.status import Status
 from meshcut.errors import MeshcutError
 
 
-class Diverged(MeshcutError):
-    """The workers did not all issue the same collectives."""
+class FailedCheck(MeshcutError):
+    """The workers did not all issue the same collectives, or a message between them did not match its checksum."""
+
+    def __init__(self, fault: DeviceFault) -> None:
+        super().__init__(fault.reason)
+        self.fault = fault
 
 
-class Corrupted(MeshcutError):
-    """A message between workers did not match its checksum."""
+class Functions(Protocol):
+    """A bundle's functions, loaded on one device. Each method is that of `Device`, on stacks of one block."""
+
+    def call(self, name: str, blocks: Sequence[Block]) -> list[Block]: ...
+
+    def put(self, array: np.ndarray) -> Block: ...
+
+    def view(self, block: Block) -> np.ndarray: ...
+
+    def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]: ...
+
+
+class Driver(Protocol):
+    """The kind of device on which a worker runs one bundle."""
+
+    def check(self, workers: int) -> None:
+        """Raises BadInput unless this machine can run this many of the bundle's workers. It claims no device."""
+
+    def open(self, group: Group, slot: int) -> Any:
+        """Claims the machine's device number `slot`, and returns its client once every rank has claimed its own."""
+
+    def load(self, client: Any) -> Functions:
+        """Loads the bundle's functions."""
+
+
+def driver_for(bundle: Bundle, cpu_platform: Platform) -> Driver:
+    """Returns the driver for the device that a bundle was built for."""
+    if not bundle.target.accelerator:
+        return CpuDriver(bundle, cpu_platform)
+    from meshcut.backends.accelerator import drivers  # CPU workers' memory has no room for this.
+
+    return drivers.driver_for(bundle)
+
+
+class CpuDriver:
+    """Runs machine code that the coordinator's compiler made, with Gloo's collectives."""
+
+    def __init__(self, bundle: Bundle, platform: Platform) -> None:
+        self._bundle, self._platform = bundle, platform
+
+    def check(self, workers: int) -> None:
+        self._platform.check_machine(self._bundle)
+
+    def open(self, group: Group, slot: int) -> GlooClient:
+        return GlooClient(group)
+
+    def load(self, client: GlooClient) -> Functions:
+        return LoadedFunctions(self._bundle, client, self._platform)
 
 
 class Runner:
@@ -28,13 +82,9 @@ class Runner:
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function to its end. It cannot be interrupted."""
         results, count = self._functions.call(name, blocks), self._output_counts[name]
-        agreed, intact = [*map(self.view, results[count:])] or (True, True)  # See ShardMapCollectives.final_checks.
-        if not agreed:
-            raise Diverged(f"the workers did not all issue the same collectives in {name!r}")
-        if not intact:
-            raise Corrupted(
-                f"a message between workers was damaged on the way in {name!r}: its checksum does not match"
-            )
+        agreed, intact = map(self.view, results[count:])  # See ShardMapCollectives.final_checks.
+        if fault := Status(0, 0, not agreed, not intact).fault(name):
+            raise FailedCheck(fault)
         return results[:count]
 
     def put(self, array: np.ndarray) -> Block:

@@ -8,6 +8,9 @@
 For example, seven weights are gathered over 64 machines of 8 devices. Each device joins its seven blocks into one
 message, and gathers that with its 63 counterparts on the other machines, so the ring's long latency is paid once.
 Seven gathers inside the machine then bring in the other 7/8 of the bytes, over the fast links.
+
+With checksums, nothing is added on the way. A reduce-scatter is then an all-to-all, which sends the same bytes, and a
+local sum in float32. The module fixes that sum's order, so its bits do not depend on how the machines are wired.
 """
 
 import functools
@@ -15,6 +18,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import jax
@@ -22,10 +26,10 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.collectives import beyond
+from meshcut.backends.xla.collectives import beyond, widened
 from meshcut.backends.xla.primitives import Primitives
 from meshcut.backends.xla.tile_layout import Stage, from_tiles, in_mesh_order, to_tiles
-from meshcut.backends.xla.transfers import ShardMapCollectives, is_mostly_padding
+from meshcut.backends.xla.transfers import SPARE_ELEMENTS, ShardMapCollectives, is_mostly_padding
 from meshcut.sharding import Kind, Mesh, ReduceOp, SubAxes, Transfer, num_shards
 from meshcut.target import Target
 
@@ -42,39 +46,51 @@ class _Stages(NamedTuple):
 class TiledCollectives(ShardMapCollectives):
     """Traces transfers as accelerators run them. It must be used inside `axes.on_stacks`, or a like `shard_map`."""
 
-    def __init__(self, mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False) -> None:
+    def __init__(
+        self, mesh: Mesh, target: Target, platform_name: str, over_gloo: bool = False, checksums: bool = False
+    ) -> None:
         """The platform "cpu" lets CPUs stand in for accelerators, and also keeps the collectives in order."""
-        super().__init__(mesh, platform_name)
-        self._inside, self._over_gloo = target.inside_sub_axes(mesh), over_gloo
+        super().__init__(mesh, platform_name, checksums)
+        self._inside, self._adds_locally = target.inside_sub_axes(mesh), over_gloo or checksums
+        # Only GPU workers have checksums on real devices. CPUs that stand in for any others imitate their rounding.
+        self._add = _sum_widened if checksums and target.platform == "cuda" else _sum_as_a_ring
         # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.
         self._scatters_stacks = target.platform == "tpu"
         # Flattening a block undoes a TPU's tiles, which costs memory and compile time, and slices are few hops apart.
         self._joins_buckets = target.platform != "tpu"
-        if platform_name != "cpu":
-            self._primitives = _AcceleratorPrimitives
 
     def _move_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
         """Sorts the moves into those that can share their stage between machines, and carries out each set."""
         moved: dict[int, jax.Array] = {}
-        alike = defaultdict(list)
+        alike: dict[tuple[Kind, object], list[int]] = defaultdict(list)
         for position, (transfer, block) in enumerate(moves):
-            is_sum = transfer.kind is Kind.REDUCE_SCATTER and _adds_on_the_way(transfer, block)
-            if (is_sum or transfer.kind is Kind.ALL_GATHER) and _suits_tiles(transfer):
+            kind, is_sum = transfer.kind, _adds_on_the_way(transfer, block)
+            if (kind is Kind.ALL_GATHER or (kind is Kind.REDUCE_SCATTER and is_sum)) and _suits_tiles(transfer):
                 _, between = self._stages(transfer)
                 shared = (between and between.group, block.dtype) if self._joins_buckets else position
-                alike[is_sum, shared].append(position)
+                alike[kind, shared].append(position)
+            elif kind is Kind.ALL_REDUCE and is_sum and block.size and primitives.is_checked:
+                alike[kind, (in_mesh_order(transfer.reduced), block.dtype)].append(position)
             else:
                 moved[position] = self._move(primitives, transfer, block)
-        for (is_sum, _), positions in alike.items():
+        ways = {
+            Kind.ALL_GATHER: self._gather_all,
+            Kind.REDUCE_SCATTER: self._scatter_all,
+            Kind.ALL_REDUCE: self._sum_all,
+        }
+        for (kind, _), positions in alike.items():
             chosen = [moves[position] for position in positions]
-            moved.update(zip(positions, self._scatter_all(chosen) if is_sum else self._gather_all(chosen), strict=True))
+            moved.update(zip(positions, ways[kind](primitives, chosen), strict=True))
         return [moved[position] for position in range(len(moves))]
 
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if transfer.kind is Kind.ALL_TO_ALL and _suits_tiles(transfer):
-            return _all_to_all(transfer, block)
+            return _all_to_all(primitives, transfer, block)
         if transfer.reduced and block.size and _adds_on_the_way(transfer, block):
-            block = lax.psum(block, axes.names(in_mesh_order(transfer.reduced)))
+            if primitives.is_checked:
+                (block,) = self._sum_all(primitives, [(transfer, block)])
+            else:
+                block = lax.psum(block, axes.names(in_mesh_order(transfer.reduced)))
             rest = replace(transfer, source=replace(transfer.source, partial=transfer.destination.partial))
             return block if transfer.kind is Kind.ALL_REDUCE else self._move_all(primitives, [(rest, block)])[0]
         return super()._move(primitives, transfer, block)
@@ -90,60 +106,75 @@ class TiledCollectives(ShardMapCollectives):
         stages = [Stage(group, dim) for dim, group in enumerate(inside) if group]
         return _Stages(sorted(stages, key=lambda stage: -num_shards(stage.group)), Stage.of(between))
 
-    def _gather_all(self, moves: list[_Move]) -> list[jax.Array]:
+    def _gather_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
         transfers, blocks = zip(*moves, strict=True)
         stages = list(map(self._stages, transfers))
         crossing = [between for _, between in stages if between]
-        crossed = _gather_together(blocks, crossing) if crossing else blocks
+        crossed = _gather_together(primitives, blocks, crossing) if crossing else blocks
         gathered = []
         for transfer, block, (inside, between) in zip(transfers, crossed, stages, strict=True):
-            tiles = functools.reduce(_gather, reversed(inside), block)
+            tiles = functools.reduce(partial(_gather, primitives), reversed(inside), block)
             gathered.append(from_tiles(tiles, transfer, _splits(transfer), [*inside, between]))
         return gathered
 
-    def _scatter_all(self, moves: list[_Move]) -> list[jax.Array]:
+    def _scatter_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
         blocks, crossing = [], []
         for transfer, block in moves:
             inside, between = self._stages(transfer)
             tiles = to_tiles(block, transfer, _splits(transfer), [*inside, between])
-            blocks.append(functools.reduce(self._scatter, inside, tiles))
+            blocks.append(functools.reduce(partial(self._scatter, primitives), inside, tiles))
             crossing += [between] if between else []
-        return self._scatter_together(blocks, crossing) if crossing else blocks
+        return self._scatter_together(primitives, blocks, crossing) if crossing else blocks
 
-    def _scatter_together(self, blocks: Sequence[jax.Array], stages: Sequence[Stage]) -> list[jax.Array]:
+    def _scatter_together(
+        self, primitives: Primitives, blocks: Sequence[jax.Array], stages: Sequence[Stage]
+    ) -> list[jax.Array]:
         """Reduce-scatters blocks over one group, as a matrix with a row for each member."""
         if len(blocks) == 1:
-            return [self._scatter(blocks[0], stages[0])]
+            return [self._scatter(primitives, blocks[0], stages[0])]
         group = stages[0].group
         stacks = [_unjoined(block, stage.dim, num_shards(group)) for block, stage in zip(blocks, stages, strict=True)]
         rows = jnp.concatenate([stack.reshape(len(stack), -1) for stack in stacks], axis=1)
-        own = _columns(self._scatter(rows, Stage(group, 0)), [stack[0].size for stack in stacks])
+        own = _columns(self._scatter(primitives, rows, Stage(group, 0)), [stack[0].size for stack in stacks])
         return [piece.reshape(stack.shape[1:]) for piece, stack in zip(own, stacks, strict=True)]
 
-    def _scatter(self, tiles: jax.Array, stage: Stage) -> jax.Array:
-        if self._over_gloo:
-            return _ring_sum(tiles, stage)
+    def _scatter(self, primitives: Primitives, tiles: jax.Array, stage: Stage) -> jax.Array:
+        """Gloo's own reduce-scatter is never used, since it overwrites data that it is sending (JAX issue 40830)."""
+        if self._adds_locally:
+            return self._add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
         if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
         return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
 
+    def _sum_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
+        """All-reduces blocks over one group with checksums: by a gather if they are small, or else a scatter first."""
+        group, blocks = in_mesh_order(moves[0][0].reduced), [block for _, block in moves]
+        joined, count = jnp.concatenate([block.ravel() for block in blocks]), num_shards(group)
+        if count == 2 or count * joined.size <= SPARE_ELEMENTS:
+            total = self._add(primitives.all_gather(joined, group))
+        else:
+            levels = (tuple(each for each in group if (each in self._inside) == inside) for inside in (True, False))
+            stages = [Stage(level, 0) for level in levels if level]
+            padded = jnp.pad(joined, (0, -joined.size % count))
+            share = functools.reduce(partial(self._scatter, primitives), stages, padded)
+            total = functools.reduce(partial(_gather, primitives), reversed(stages), share)[: joined.size]
+        totals = _columns(total[None], [block.size for block in blocks])
+        return [each.reshape(block.shape) for each, block in zip(totals, blocks, strict=True)]
 
-class _AcceleratorPrimitives(Primitives):
-    def materialize(self, block: jax.Array) -> jax.Array:
-        """A barrier is enough here, because only the CPU's compiler drops barriers before it fuses."""
-        return lax.optimization_barrier(block)
+
+def _gather(primitives: Primitives, block: jax.Array, stage: Stage) -> jax.Array:
+    gather = partial(lax.all_gather, axis_name=axes.names(stage.group), axis=stage.dim, tiled=True)
+    return primitives.carry(gather, block, block.shape, num_shards(stage.group))
 
 
-def _gather(block: jax.Array, stage: Stage) -> jax.Array:
-    return lax.all_gather(block, axes.names(stage.group), axis=stage.dim, tiled=True)
-
-
-def _gather_together(blocks: Sequence[jax.Array], stages: Sequence[Stage]) -> Sequence[jax.Array]:
+def _gather_together(
+    primitives: Primitives, blocks: Sequence[jax.Array], stages: Sequence[Stage]
+) -> Sequence[jax.Array]:
     """Gathers blocks over one group, as a matrix with a row for each member."""
     if len(blocks) == 1:
-        return [_gather(blocks[0], stages[0])]
+        return [_gather(primitives, blocks[0], stages[0])]
     own = jnp.concatenate([block.reshape(1, -1) for block in blocks], axis=1)
-    rows = _columns(_gather(own, Stage(stages[0].group, 0)), [block.size for block in blocks])
+    rows = _columns(_gather(primitives, own, Stage(stages[0].group, 0)), [block.size for block in blocks])
     return [
         lax.collapse(jnp.moveaxis(pieces.reshape(-1, *block.shape), 0, stage.dim), stage.dim, stage.dim + 2)
         for pieces, block, stage in zip(rows, blocks, stages, strict=True)
@@ -159,28 +190,31 @@ def _columns(matrix: jax.Array, widths: list[int]) -> list[jax.Array]:
     return jnp.split(matrix, list(itertools.accumulate(widths[:-1])), axis=1)
 
 
-def _all_to_all(transfer: Transfer, block: jax.Array) -> jax.Array:
+def _all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
     added, removed = beyond(transfer.destination, transfer.source), beyond(transfer.source, transfer.destination)
     split, join = Stage.of(added), Stage.of(removed)
     assert split and join
     tiles = to_tiles(block, transfer, added, [split])
-    tiles = lax.all_to_all(tiles, axes.names(split.group), split.dim, join.dim, tiled=True)
+    piece = [size // num_shards(split.group) if dim == split.dim else size for dim, size in enumerate(tiles.shape)]
+    names = axes.names(split.group)
+    tiles = primitives.carry(lambda sent: lax.all_to_all(sent, names, split.dim, join.dim, tiled=True), tiles, piece)
     return from_tiles(tiles, transfer, removed, [join])
 
 
-def _ring_sum(tiles: jax.Array, stage: Stage) -> jax.Array:
-    """Stands in for a reduce-scatter on Gloo, whose own overwrites data that it is sending (JAX issue 40830).
+def _sum_widened(terms: jax.Array) -> jax.Array:
+    """Sums a stack, and rounds once."""
+    return widened(terms).sum(0, promote_integers=False).astype(terms.dtype)
 
-    It rounds after every term, as a ring of accelerators does. XLA's CPU compiler would keep more precision.
-    """
+
+def _sum_as_a_ring(terms: jax.Array) -> jax.Array:
+    """Sums a stack, and rounds after every term as a ring of accelerators does. XLA would keep more precision."""
 
     def add(total: jax.Array, term: jax.Array) -> jax.Array:
         if not jnp.issubdtype(term.dtype, jnp.floating):
             return total + term
         return lax.reduce_precision(total + term, jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
 
-    terms = lax.all_to_all(tiles, axes.names(stage.group), stage.dim, stage.dim, tiled=True)
-    return functools.reduce(add, jnp.split(terms, num_shards(stage.group), stage.dim))
+    return functools.reduce(add, terms)
 
 
 def _splits(transfer: Transfer) -> list[SubAxes]:

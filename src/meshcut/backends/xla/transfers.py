@@ -11,8 +11,10 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 
+from meshcut.backends.interface import Reporting
 from meshcut.backends.xla import axes, collectives
 from meshcut.backends.xla.exchange import exchange
+from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.ordering import ordering_for
 from meshcut.backends.xla.primitives import CheckedPrimitives, Primitives
 from meshcut.sharding import Kind, Mesh, Transfer
@@ -30,32 +32,34 @@ class Token(NamedTuple):
     """A flag that is always true, through which the platform's `Ordering` chains the collectives."""
     path: jax.Array
     """A hash of the buckets that this device has issued so far."""
-    intact: jax.Array
-    """Whether every message that this device has received so far matched its checksum."""
+    balance: jax.Array
+    """The checksums of what this device has sent since the last comparison, less those of what it has received."""
+    status: jax.Array
+    """The words of a `Status`."""
 
 
 class ShardMapCollectives:
     """Traces transfers as JAX collectives. It must be used inside `axes.on_stacks`."""
 
     streams = None
+    reports: Reporting | None = None
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", checksums: bool = False) -> None:
         """The flag `checksums` adds a checksum to every message between devices."""
-        self._primitives: type[Primitives] = CheckedPrimitives if checksums else Primitives
-        self._ordering = ordering_for(platform_name)
-        self._is_cpu = platform_name == "cpu"
-        self.mesh = mesh
+        self.mesh, self.ordering = mesh, ordering_for(platform_name)
+        self._platform_name, self._has_checksums = platform_name, checksums
         self._sites = itertools.count(1)
 
     def start(self) -> Token:
-        return Token(jnp.ones((), bool), jnp.ones((), jnp.uint32), jnp.ones((), bool))
+        status = jnp.zeros(len(Status._fields), jnp.uint32)
+        return Token(jnp.ones((), bool), jnp.ones((), jnp.uint32), jnp.zeros((), jnp.uint32), status)
 
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
 
     def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
         """XLA's own kernels serve every primitive. But on CPUs, it drops an optimization barrier before it fuses."""
-        return self._materialize if primitive == "materialize" and self._is_cpu else None
+        return self._materialize if primitive == "materialize" and self._platform_name == "cpu" else None
 
     def _materialize(self, block: jax.Array) -> jax.Array:
         """Makes XLA store a block, as the carry of a loop that makes no trips for a reason that XLA does not see."""
@@ -72,12 +76,12 @@ class ShardMapCollectives:
         after: Sequence[jax.Array] = (),
         when: jax.Array | bool = True,
     ) -> tuple[Token, list[jax.Array]]:
-        ready = functools.reduce(self._ordering.after, after, token.ready)
-        primitives = self._primitives(self.mesh)
-        moved = self._move_all(primitives, [(transfer, self._ordering.gate(ready, block)) for transfer, block in moves])
+        ready = functools.reduce(self.ordering.after, after, token.ready)
+        primitives = (CheckedPrimitives if self._has_checksums else Primitives)(self.mesh, self._platform_name)
+        moved = self._move_all(primitives, [(transfer, self.ordering.gate(ready, block)) for transfer, block in moves])
         path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
-        intact = functools.reduce(jnp.logical_and, primitives.intact, token.intact)
-        return Token(functools.reduce(self._ordering.after, moved, ready), path, intact), moved
+        balance = token.balance + primitives.balance if self._has_checksums else token.balance
+        return Token(functools.reduce(self.ordering.after, moved, ready), path, balance, token.status), moved
 
     begin = transfer
     """An ordinary transfer serves, because XLA is already free to run it beside arithmetic that does not use it."""
@@ -87,17 +91,28 @@ class ShardMapCollectives:
     ) -> tuple[Token, list[jax.Array]]:
         return token, pending
 
-    def final_checks(self, token: Token, may_diverge: bool) -> list[jax.Array]:
-        """Returns whether all devices issued the same collectives, and whether all their messages were intact.
+    def compare(self, token: Token) -> Token:
+        """Notes in the status whether all devices have issued the same collectives, and all their messages were intact.
 
         JAX's collectives pair up by their order alone, so devices that diverged would mix up their steps. Every device
-        learns of damage anywhere, since it may have been passed on. Damage to this last sum fails a check too.
+        learns of damage anywhere, since it may have been passed on. Damage to this sum itself fails a check too.
         """
-        if not (may_diverge or self._primitives.is_checked):
+        own = self.ordering.gate(token.ready, jnp.stack([token.path, token.balance]))
+        totals = lax.psum(own, axes.all_names(self.mesh))
+        status = Status(*token.status)
+        status = status._replace(
+            diverged=status.diverged | (totals[0] != token.path * self.mesh.size).astype(jnp.uint32),
+            damaged=status.damaged | (totals[1] != 0).astype(jnp.uint32),
+        )
+        ready = self.ordering.after(token.ready, totals)
+        return Token(ready, token.path, jnp.zeros_like(token.balance), jnp.stack(status))
+
+    def final_checks(self, token: Token, may_diverge: bool) -> list[jax.Array]:
+        """Returns whether all devices issued the same collectives, and whether all their messages were intact."""
+        if not (may_diverge or self._has_checksums):
             return []
-        own = jnp.stack([token.path, (~token.intact).astype(jnp.uint32)])
-        paths, damaged = lax.psum(self._ordering.gate(token.ready, own), axes.all_names(self.mesh))
-        return [paths == token.path * self.mesh.size, damaged == 0]
+        status = Status(*self.compare(token).status)
+        return [status.diverged == 0, status.damaged == 0]
 
     def _move_all(self, primitives: Primitives, moves: list[tuple[Transfer, jax.Array]]) -> list[jax.Array]:
         return [self._move(primitives, transfer, block) for transfer, block in moves]

@@ -57,7 +57,7 @@ class VirtualMesh:
     ):
         self.program, self.settings = program, settings
         self.sharding = axes.stacked(program.mesh, virtual_devices(program.mesh.size))
-        collectives = collectives_for(program.mesh, target, "cpu")
+        collectives = collectives_for(program.mesh, target, "cpu", checksums=target.platform == "cuda")
         observe = functools.partial(disturb, collectives) if disturb else None
         on_stacks = axes.on_stacks(emit(program, collectives, observe), self.sharding)
         self.lower = jax.jit(on_stacks).lower

@@ -22,7 +22,7 @@ from meshcut.backends import mlir
 _KERNELS = ("contract", "ragged_contract", "transpose", "fence")
 _COLLECTIVES = ("transfer", "begin", "finish", "open_stream", "take", "give", "close_stream")
 ORDERED = {f"meshcut_{name}" for name in (*_KERNELS, *_COLLECTIVES)}
-UNORDERED = {"meshcut_threefry", "meshcut_store", "meshcut_unstack"}
+UNORDERED = {"meshcut_threefry", "meshcut_store", "meshcut_unstack", "meshcut_report"}
 """The calls that XLA may move and merge as it likes."""
 _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 

@@ -1,4 +1,4 @@
-"""Measures for how long a worker's call has made no progress, on CPUs with Gloo. No other module depends on Gloo.
+"""Measures for how long a worker's call has made no progress.
 
 A deadlock must abort within 10 seconds, but a long kernel or a slow link must not. XLA and Gloo report no progress, so
 this module asks the kernel. The coordinator declares a deadlock when every worker has been stalled for long enough.
@@ -9,7 +9,7 @@ It makes two assumptions, and tests/runtime/test_xla_gloo_progress.py holds real
    processor time while they wait in a collective. Gloo's and gRPC's own threads do, so they are not counted.
 2. Gloo's bytes travel over TCP sockets of this process, to the peers' hosts.
 
-Neither holds on an accelerator, where `overdue` is used instead.
+The first does not hold on an accelerator, where the reports of the module itself take its place (xla/reports.py).
 """
 
 import contextlib
@@ -36,22 +36,24 @@ class GlooProgress:
         self._announced = {(ip, port) for host, port in addresses for ip in ips[host]}
         self._calling_thread = calling_thread
         self._idle_s = 0.0
-        self._counts = (-1, -1)
-        """The number of the call and the bytes moved, at the last sample."""
+        self._counts: object = None
+        """The number of the call, its reports and the bytes moved, at the last sample."""
         self._cpu_s_at_progress: dict[int, float] = {}
         """The processor time of each thread, at the last sample that found progress."""
         self._sleeps: dict[int, int] = {}
         """How often each thread had slept, of those that were waiting for a core at the last sample."""
         self._was_starved = False
 
-    def stalled_s(self, elapsed_s: float, call: int | None) -> float:
+    def stalled_s(self, elapsed_s: float, call: int | None, reports: int | None = None) -> float:
         """Takes a sample, `elapsed_s` after the last, and returns for how long the worker has made no progress.
 
         `call` is the number of the call that is running, if one is. The result is zero while a thread is starved of a
         core, since that thread may have work. If it turns out to have had none, the whole time counts after all.
+
+        If the call counts its own progress, `reports` is that count, and the threads are not looked at.
         """
-        threads = list(thread_states(os.getpid()))
-        is_idle = call is not None and not self._has_progressed(threads, call)
+        threads = list(thread_states(os.getpid())) if reports is None else []
+        is_idle = call is not None and not self._has_progressed(threads, (call, reports))
         self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
         # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.
         was_starved, self._was_starved = self._was_starved, self._is_starved(threads)
@@ -61,10 +63,10 @@ class GlooProgress:
         """Returns the bytes that Gloo has sent so far, including its headers."""
         return sum(counters.acked_bytes for counters in self._connections())
 
-    def _has_progressed(self, threads: list[ThreadState], call: int) -> bool:
-        """Returns whether the worker has begun a call, moved a byte or computed since it last did one of these."""
+    def _has_progressed(self, threads: list[ThreadState], position: object) -> bool:
+        """Returns whether the worker has begun a call, reported, moved a byte or computed since it last did so."""
         moved_bytes = sum(counters.acked_bytes + counters.received_bytes for counters in self._connections())
-        counts_before, self._counts = self._counts, (call, moved_bytes)
+        counts_before, self._counts = self._counts, (position, moved_bytes)
         computed_s = sum(self._cpu_s_since_progress(thread) for thread in threads if self._computes(thread))
         if self._counts == counts_before and computed_s < TIME_SLICE_S:
             return False

@@ -23,7 +23,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     timing: Timing = Timing()
     stall_limit_s: float = STALL_LIMIT_S
     infers_stalls: bool = False
-    """Whether workers only infer a stall, from how long steps took before, as they must on accelerators."""
+    """Whether one operation that takes far longer than predicted looks like a stall, as it does on accelerators."""
     stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""

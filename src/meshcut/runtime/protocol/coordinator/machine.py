@@ -75,6 +75,7 @@ class Coordinator:
         self._membership = Membership(config.rank_order)
         self._election = LeaderElection(now, config.index, config.timing)
         self._retries = RetryPolicy()
+        self._hung_step: int | None = None
         self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
         self._slow_machines = SlowMachines(self._membership, config.program, self._effects)
         self._log_is_slow = False
@@ -477,8 +478,11 @@ class Coordinator:
 
     @property
     def _excused_s(self) -> float:
-        """The part of a stall that is ignored, because the step seemed to hang before and may only be slow."""
-        return (self._retries.patience() - 1) * self._timing.deadlock_s if self._config.infers_stalls else 0.0
+        """The part of a stall that is ignored, because this very step seemed to hang before and may only be slow."""
+        is_second_try = self._state is not None and self._state.window.finished + 1 == self._hung_step
+        if not (self._config.infers_stalls and is_second_try):
+            return 0.0
+        return (self._retries.patience() - 1) * self._timing.deadlock_s
 
     def _tick(self) -> None:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
@@ -489,6 +493,7 @@ class Coordinator:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
+            self._hung_step = stall.step
             self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
         if self.generation:
             self._watch_stragglers()

@@ -1,0 +1,1 @@
+meshcut_module(_progress module.cc)

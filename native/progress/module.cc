@@ -1,0 +1,75 @@
+// The custom call through which a running module reports its status to the host (backends/xla/reports.py).
+//
+// The call returns its operand in place, and copies it to a mailbox that the worker's control thread reads. On a GPU
+// the copy is queued on the module's stream, so it happens when the device gets there, and neither side waits.
+
+#include <nanobind/nanobind.h>
+#include <nanobind/stl/array.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "xla/ffi/api/ffi.h"
+
+namespace ffi = xla::ffi;
+namespace nb = nanobind;
+
+namespace {
+
+using Status = std::array<uint32_t, 4>;
+using Words = ffi::BufferR1<ffi::U32>;
+// The type of cuMemcpyDtoHAsync. Python looks the function up, so that building needs no CUDA.
+using CopyToHost = int (*)(void* host, const void* device, size_t bytes, void* stream);
+
+Status ordinary_memory;
+uint32_t* mailbox = ordinary_memory.data();
+CopyToHost copy_to_host = nullptr;
+
+void post(const uint32_t* words) {
+  for (size_t i = 0; i < Status().size(); ++i) std::atomic_ref(mailbox[i]).store(words[i], std::memory_order_relaxed);
+}
+
+Status latest() {
+  Status words;
+  for (size_t i = 0; i < words.size(); ++i) words[i] = std::atomic_ref(mailbox[i]).load(std::memory_order_relaxed);
+  return words;
+}
+
+ffi::Error report_from_cpu(Words status, ffi::Result<Words>) {
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has four words.");
+  post(status.typed_data());
+  return ffi::Error::Success();
+}
+
+ffi::Error report_from_gpu(void* stream, Words status, ffi::Result<Words>) {
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has four words.");
+  if (!copy_to_host) return ffi::Error::Success();  // This process is not a worker, so nobody reads the mailbox.
+  const int code = copy_to_host(mailbox, status.typed_data(), sizeof(Status), stream);
+  return code ? ffi::Error::Internal("cuMemcpyDtoHAsync failed with error " + std::to_string(code))
+              : ffi::Error::Success();
+}
+
+XLA_FFI_DEFINE_HANDLER(kReportFromCpu, report_from_cpu, ffi::Ffi::Bind().Arg<Words>().Ret<Words>());
+XLA_FFI_DEFINE_HANDLER(kReportFromGpu, report_from_gpu,
+                       ffi::Ffi::Bind().Ctx<ffi::PlatformStream<void*>>().Arg<Words>().Ret<Words>());
+
+nb::dict table(XLA_FFI_Handler* handler) {
+  nb::dict handlers;
+  handlers["meshcut_report"] = nb::capsule(reinterpret_cast<void*>(handler));
+  return handlers;
+}
+
+}  // namespace
+
+NB_MODULE(_progress, module) {
+  module.def("cpu_handlers", [] { return table(kReportFromCpu); });
+  module.def("cuda_handlers", [] { return table(kReportFromGpu); });
+  module.def("latest", latest);
+  module.def("clear", [] { post(Status().data()); });
+  module.def("use_cuda", [](uintptr_t pinned_memory, uintptr_t copy_function) {
+    mailbox = reinterpret_cast<uint32_t*>(pinned_memory);
+    copy_to_host = reinterpret_cast<CopyToHost>(copy_function);
+  });
+}

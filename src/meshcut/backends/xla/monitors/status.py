@@ -1,0 +1,44 @@
+"""The status that a running module reports to its worker. xla/reports.py says when it does, and why."""
+
+from typing import Any, NamedTuple
+
+import jax
+
+from meshcut import _progress
+from meshcut.backends.interface import DeviceFault, FaultKind
+
+REPORT_CALL = "meshcut_report"
+
+for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progress.cuda_handlers())):
+    jax.ffi.register_ffi_target(REPORT_CALL, _handlers[REPORT_CALL], platform=_platform)
+
+
+class Status(NamedTuple):
+    """Four 32-bit words, which are traced scalars in the module and integers in the worker."""
+
+    reports: Any
+    """How many reports the current call has made."""
+    quiet_s: Any
+    """For how long the operation that comes next may keep the module from reporting."""
+    diverged: Any
+    damaged: Any
+
+    @staticmethod
+    def latest() -> "Status":
+        """Returns the latest report of this process's device. It never waits for the device."""
+        return Status(*_progress.latest())
+
+    @staticmethod
+    def forget() -> None:
+        """Clears the latest report, before a new call."""
+        _progress.clear()
+
+    def fault(self, function: str) -> DeviceFault | None:
+        """Returns the fault that the devices have found in a call of `function`, if any."""
+        if self.diverged:
+            reason = f"the workers did not all issue the same collectives in {function!r}"
+            return DeviceFault(FaultKind.DIVERGENCE, reason)
+        if self.damaged:
+            reason = f"a message between workers was damaged on the way in {function!r}: its checksum does not match"
+            return DeviceFault(FaultKind.LINK, reason)
+        return None

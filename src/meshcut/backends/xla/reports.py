@@ -1,0 +1,128 @@
+"""Makes a module report to its worker while it runs, so that a fault is found long before the call would end.
+
+The host cannot see whether a GPU is making progress: a kernel that waits in a collective spins, the host's threads are
+idle either way, and the bytes bypass its sockets. So the module counts, and copies the count to the host in every trip
+of a loop and after every `REPORT_S` of predicted work. A call is stalled for as long as that count stands still.
+
+The same report says whether the devices have found damaged messages. They learn that by comparing checksums, which
+costs a collective, so a short call does it only at its end, and a long one after every `COMPARE_S`.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.backends.xla.monitors.status import REPORT_CALL, Status
+from meshcut.backends.xla.transfers import ShardMapCollectives, Token
+from meshcut.planner.cost import transfer_seconds
+from meshcut.spmd import Body, Branch, Compute, Instruction, PipelinedScan, Program, WhileLoop
+from meshcut.spmd.memory import block_bytes
+from meshcut.spmd.program import Control, bodies_of, communicates
+from meshcut.target import Target
+
+REPORT_S = 0.25
+"""The predicted time between reports. A device may be 25 times as slow before it looks stalled."""
+COMPARE_S = 4.0
+"""The predicted time for which a message may go unchecked."""
+SLACK = 10
+"""A single operation cannot report, so it may take this many times as long as predicted."""
+UNSUSPICIOUS_S = 6.0
+"""Any operation may take this long, because the coordinator waits longer before it declares a deadlock."""
+LAUNCH_S = 2e-6
+"""The least time that an instruction takes."""
+CPU_CAUTION = 4
+"""CPUs are often shared, so their predicted times are multiplied by this."""
+
+
+class Point(NamedTuple):
+    """A report that is made before an instruction."""
+
+    compares: bool
+    """Whether the devices first compare their checksums."""
+    quiet_s: int = 0
+    """For how long the instruction may keep the device from reporting, before that counts as a stall."""
+    is_pinned: bool = True
+    """Whether XLA must keep the report in its place. At the start of a body, any place in that body will do."""
+
+
+class Reports:
+    """Chooses the places at which a program reports, and traces those reports."""
+
+    def __init__(self, collectives: ShardMapCollectives, target: Target, platform_name: str) -> None:
+        self._collectives, self._target = collectives, target
+        self._caution = CPU_CAUTION if platform_name == "cpu" else 1
+        self._rates = Target() if platform_name == "cpu" and target.accelerator else target
+        # The kernel shows whether a CPU is computing, but one that stands in for an accelerator is not asked.
+        self._counts_progress = target.accelerator is not None
+
+    def points(self, program: Program) -> dict[Instruction, Point]:
+        points: dict[Instruction, Point] = {}
+        self._place(program.main, points, compares_first=False)
+        return {each: point for each, point in points.items() if point.compares or self._counts_progress}
+
+    def report(self, token: Token, point: Point, blocks: Sequence[jax.Array]) -> tuple[Token, list[jax.Array]]:
+        ordering = self._collectives.ordering
+        token = self._collectives.compare(token) if point.compares else token
+        status = Status(*token.status)
+        words = jnp.stack(status._replace(reports=status.reports + 1, quiet_s=np.uint32(point.quiet_s)))
+        post = jax.ffi.ffi_call(REPORT_CALL, words, input_output_aliases={0: 0})
+        if not (point.is_pinned and blocks):
+            return token._replace(status=post(words)), list(blocks)
+        ready, (words, *blocks) = ordering.together(token.ready, [words, *blocks])
+        ready, (words, *blocks) = ordering.together(ready, [post(words), *blocks])
+        return token._replace(ready=ready, status=words), list(blocks)
+
+    def _place(self, body: Body, points: dict[Instruction, Point], compares_first: bool) -> None:
+        """Adds the points of a body and of those inside it. Each body begins with one."""
+        unreported_s, unchecked_s = 0.0, None
+        for position, instruction in enumerate(body.instructions):
+            whole_s = self._seconds(instruction)
+            reports_itself = _reports_itself(instruction, whole_s)
+            own_s = 0.0 if reports_itself else whole_s
+            compares = unchecked_s is not None and unchecked_s + whole_s > COMPARE_S
+            is_long_loop = reports_itself and whole_s > COMPARE_S
+            if position == 0:
+                points[instruction] = Point(compares_first, _quiet_s(instruction, own_s), own_s > REPORT_S)
+            elif compares or (unreported_s + own_s > REPORT_S and instruction.operands):
+                points[instruction] = Point(compares, _quiet_s(instruction, own_s))
+                unreported_s, unchecked_s = 0.0, None if compares else unchecked_s
+            unreported_s += own_s
+            if unchecked_s is not None or communicates(instruction):
+                unchecked_s = (unchecked_s or 0.0) + whole_s
+            if reports_itself:
+                each_trip = is_long_loop and communicates(instruction) and not isinstance(instruction, Branch)
+                bodies = bodies_of(instruction)
+                repeated = bodies[1] if isinstance(instruction, PipelinedScan) else bodies[-1]
+                for inner in bodies if isinstance(instruction, Branch) else [repeated]:
+                    self._place(inner, points, each_trip)
+                if isinstance(instruction, WhileLoop):  # Its test may hold loops too.
+                    self._place(bodies[0], points, compares_first=False)
+
+    def _seconds(self, instruction: Any) -> float:
+        """Returns a rough time for an instruction on the device that runs it. A `while` may take any time."""
+        rates = self._rates
+        if isinstance(instruction, WhileLoop):
+            return math.inf
+        if isinstance(instruction, Control):
+            bodies_s = [sum(map(self._seconds, body.instructions)) for body in instruction.bodies]
+            return max(bodies_s) if isinstance(instruction, Branch) else max(instruction.trips, 1) * sum(bodies_s)
+        seconds = LAUNCH_S + block_bytes(instruction.results) / rates.memory_bytes_per_s
+        if isinstance(instruction, Compute):
+            seconds += instruction.work_s * self._target.flops_per_s / rates.flops_per_s
+        if communicates(instruction):
+            for transfer, dtype in instruction.transfers:
+                seconds += transfer_seconds(transfer, dtype.itemsize, self._collectives.mesh, rates)
+        return self._caution * seconds
+
+
+def _reports_itself(instruction: Instruction, seconds: float) -> bool:
+    """Returns whether an instruction's bodies report. Those of a short loop need not, which keeps its trips cheap."""
+    return bool(bodies_of(instruction)) and seconds > REPORT_S
+
+
+def _quiet_s(instruction: Instruction, seconds: float) -> int:
+    return max(math.ceil(SLACK * seconds - UNSUSPICIOUS_S), 0) if isinstance(instruction, Compute) else 0

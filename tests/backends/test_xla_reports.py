@@ -1,0 +1,161 @@
+"""The module that a worker runs reports its progress and checks its messages, whatever the target."""
+
+import functools
+from dataclasses import replace
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+from jax.sharding import PartitionSpec as P
+
+from meshcut.backends import mlir
+from meshcut.backends.accelerator import compiler
+from meshcut.backends.emit import emit
+from meshcut.backends.xla import axes
+from meshcut.backends.xla.build import collectives_for
+from meshcut.backends.xla.monitors.status import Status
+from meshcut.backends.xla.reports import Reports
+from meshcut.backends.xla.tiled import TiledCollectives
+from meshcut.compiler import Options, compile_function
+from meshcut.hardware import TARGETS
+from meshcut.sharding import Kind, Mesh, Sharding, Transfer
+from meshcut.target import Target
+from tests.support.transfers import assert_delivered, draw_terms, source_blocks
+
+H100 = TARGETS["h100"]
+
+
+@pytest.fixture(autouse=True)
+def without_compiler(monkeypatch):
+    monkeypatch.setattr(compiler, "compiler_version", lambda target: "none 0")
+    monkeypatch.setattr(compiler, "compile_module", lambda *_: compiler.Report(device_bytes=1 << 20))
+
+
+def compiled_for(target, function, *arguments, specs=None):
+    return compile_function(function, arguments, {"x": 2}, specs, options=Options(target=target, cache=False))
+
+
+def points_of(function, *arguments):
+    program = compiled_for(H100, function, *arguments).program
+    return list(Reports(collectives_for(program.mesh, H100, "cuda"), H100, "cuda").points(program).values())
+
+
+def damage_on_device_1(monkeypatch, *names):
+    """Flips the lowest bit of the first element that each of these collectives delivers to device 1."""
+    for name in names:
+
+        def damaging(block, axis_name, *more, deliver=getattr(lax, name), **options):
+            arrived = deliver(block, axis_name, *more, **options)
+            stays = deliver.__name__ == "ppermute" and all(sender == receiver for sender, receiver in more[0])
+            if stays or jnp.issubdtype(arrived.dtype, jnp.floating):  # Only a module for real GPUs moves floats.
+                return arrived
+            is_first = (np.arange(arrived.size) == 0).reshape(arrived.shape)
+            rank = lax.axis_index(jax.sharding.get_abstract_mesh().axis_names)
+            return arrived ^ (is_first & (rank == 1)).astype(arrived.dtype)
+
+        monkeypatch.setattr(lax, name, damaging)
+
+
+def roll_then_loop(x, trips):
+    return lax.fori_loop(0, trips, lambda _, x: jnp.sin(x), jnp.roll(x, 4))
+
+
+def last_report(target, trips):
+    program = compiled_for(target, roll_then_loop, np.ones(8, np.float32), np.int32(0), specs=(P("x"), P())).program
+    collectives = collectives_for(program.mesh, target, "cpu", checksums=True)
+    collectives.reports = Reports(collectives, target, "cpu")
+    on_stacks = axes.on_stacks(emit(program, collectives), axes.stacked(program.mesh, jax.devices()[:2]))
+    Status.forget()
+    jax.block_until_ready(jax.jit(on_stacks)(np.ones((2, 4), np.float32), np.int32([trips] * 2)))
+    return Status.latest()
+
+
+def test_a_loop_reports_in_every_trip():
+    short, long = last_report(H100, 1), last_report(H100, 101)
+    assert long.reports >= short.reports + 100 and long.fault("step") is None
+
+
+@pytest.mark.parametrize("target", [H100, Target()], ids=["h100", "cpu"])
+def test_damage_is_reported_before_a_loop_that_may_be_long(monkeypatch, target):
+    assert not last_report(target, 0).damaged
+    damage_on_device_1(monkeypatch, "ppermute", "all_gather", "all_to_all")
+    assert "damaged" in last_report(target, 0).fault("step").reason
+
+
+def test_straight_code_reports_by_its_predicted_time():
+    def chain(length):
+        return lambda x: functools.reduce(jnp.matmul, [x] * length)
+
+    small, large = (jax.ShapeDtypeStruct((size, size), jnp.bfloat16) for size in (256, 1 << 16))
+    assert len(points_of(chain(9), small)) == 1
+    assert len(points_of(chain(9), large)) >= 8
+
+
+def test_only_an_operation_that_is_predicted_to_be_long_is_given_longer():
+    small, large = (jax.ShapeDtypeStruct((size, size), jnp.bfloat16) for size in (1 << 14, 1 << 17))
+    assert not any(point.quiet_s for point in points_of(lambda x: x @ x, small))
+    assert any(point.quiet_s for point in points_of(lambda x: x @ x, large))
+
+
+def test_no_float_is_added_on_its_way_between_gpus():
+    def sums(x, w):
+        return (x @ w).sum(0), x.T @ x
+
+    arguments = np.ones((64, 128), np.float32), np.ones((128, 8), np.float32)
+    text = compiled_for(H100, sums, *arguments, specs=(P("x"), P())).stablehlo()
+    with jax.interpreters.mlir.make_ir_context():
+        module = jax.extend.mlir.ir.Module.parse(text)
+        added = mlir.operations(module, "stablehlo.all_reduce", "stablehlo.reduce_scatter")
+        assert {str(op.results[0].type) for op in added} == {"tensor<2xui32>"}
+
+
+def test_a_while_counts_the_same_trips_for_every_target():
+    def rolls(x, trips):
+        pin = functools.partial(lax.with_sharding_constraint, shardings=P("x"))
+        return lax.fori_loop(0, trips, lambda _, x: pin(jnp.roll(pin(x), len(x) // 2)), x)
+
+    for function in (
+        rolls,
+        lambda x, _: lax.while_loop(lambda s: s[0] < 5, lambda s: (s[0] + 1, rolls(s[1], 3)), (0, x)),
+    ):
+        arguments = np.ones(1 << 16, np.float32), np.int32(0)
+        cpu, *others = (
+            compiled_for(target, function, *arguments, specs=(P("x"), P())).sent_bytes
+            for target in (Target(), H100, TARGETS["tpu-v4"])
+        )
+        assert cpu > 1e6 and others == pytest.approx([cpu] * 2, rel=0.01)
+
+
+MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
+X, Y, Z = MESH.sub_axes
+WHOLE, TERMS = Sharding.replicated(2), Sharding(((), ()), (X, Y, Z))
+TRANSFERS = [
+    Transfer((12, 7), Sharding(((Z, X), (Y,))), WHOLE),
+    Transfer((12, 7), Sharding(((X, Y), ())), Sharding(((), (X, Y)))),
+    Transfer((12, 7), Sharding(((X,), (Z,))), Sharding(((Z,), (X,)))),
+    Transfer((12, 7), TERMS, Sharding(((Z, X), (Y,)))),
+    Transfer((3, 7), TERMS, WHOLE),
+    Transfer((101, 7), TERMS, WHOLE),
+]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize("transfer", TRANSFERS, ids=lambda transfer: transfer.kind.value)
+def test_each_transfer_between_gpus_is_right_or_found_damaged(monkeypatch, transfer, is_damaged):
+    assert transfer.kind is not Kind.EXCHANGE
+    if is_damaged:
+        damage_on_device_1(monkeypatch, "ppermute", "all_gather", "all_to_all")
+    collectives = TiledCollectives(MESH, replace(H100, devices_per_machine=6), "cpu", checksums=True)
+    terms = draw_terms(transfer, jnp.dtype(jnp.bfloat16), np.random.default_rng(0))
+
+    def move(block):
+        token, moved = collectives.transfer(collectives.start(), [(transfer, block)] * 2)
+        return [*moved, *collectives.final_checks(token, may_diverge=False)]
+
+    on_stacks = axes.on_stacks(move, axes.stacked(MESH, jax.devices()[: MESH.size]))
+    *moved, agreed, intact = jax.device_get(jax.jit(on_stacks)(source_blocks(transfer, terms, MESH)))
+    assert agreed.all() and intact.tolist() == [not is_damaged] * MESH.size
+    for got in [] if is_damaged else moved:
+        assert_delivered(transfer, terms, got, MESH)
