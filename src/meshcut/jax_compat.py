@@ -127,7 +127,7 @@ def global_name(value: Any) -> str | None:
     if (name := getattr(value, "__qualname__", None)) is not None:
         return name if getattr(home, name, None) is value else None
     packages = ("jax._src.", "jax.experimental.", "meshcut.")
-    modules = [module for name, module in list(sys.modules.items()) if name.startswith(packages)]
+    modules = [module for name, module in list(sys.modules.items()) if module and name.startswith(packages)]
     return min((name for module in modules for name, each in vars(module).items() if each is value), default=None)
 
 

@@ -117,16 +117,19 @@ def build(mesh):
 """
 
 
-def test_an_endless_step_is_left_alone_until_it_hangs(tmp_path):
+@pytest.mark.parametrize("flags", [("--target", "h100", "--stand-in"), ("--engine", "jax")], ids=["h100", "cpu"])
+def test_an_endless_step_is_left_alone_until_one_worker_hangs(tmp_path, flags):
+    """The other worker never runs out of work, so no deadlock shows."""
     (job := tmp_path / "job.py").write_text(LOOPING_JOB)
-    with rehearse(tmp_path / "run", prefix=blocking_on_signal(tmp_path), job=job, mesh="data=2") as run:
+    prefix = *blocking_on_signal(tmp_path), *PREFIX
+    with train(tmp_path / "run", *flags, prefix=prefix, job=job, mesh="data=2") as run:
         run.await_event("step")
         time.sleep(12)
         assert len(run.events("step")) == 3 and not run.events("abort")
-        struck_at = time.time()
-        for rank in (0, 1):
-            block_xla_threads(run.pid("worker_started", rank=rank))
-        run.await_aborts({0, 1}, struck_at)
+        pid, struck_at = run.pid("worker_started", rank=1), time.time()
+        busiest = max(thread_states(pid), key=lambda thread: thread.cpu_s)
+        assert not ctypes.CDLL(None).tgkill(pid, busiest.id, signal.SIGUSR1)
+        assert {abort["suspect"] for abort in run.await_aborts({0, 1}, struck_at)} == {1}
 
 
 def test_nans_are_counted_on_the_device_without_those_in_padding(tmp_path):

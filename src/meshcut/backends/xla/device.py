@@ -54,7 +54,10 @@ class _Monitors(NamedTuple):
 
     links: LinkMonitor
     threads: PausedThreads
-    progress: GlooProgress
+    host: GlooProgress
+    """The progress that the host's threads and sockets show."""
+    module: GlooProgress
+    """The progress that the module's reports and the sockets show, which is all that counts on an accelerator."""
 
 
 class _Call(NamedTuple):
@@ -94,9 +97,8 @@ class XlaDevice:
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
-        self._monitors = _Monitors(
-            LinkMonitor(rank, addresses), PausedThreads(), GlooProgress(addresses, calling_thread)
-        )
+        host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, calling_thread)
+        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), host, module)
         if rank == 0:
             self._port.close()
             self._service = start_coordination_service(
@@ -130,7 +132,7 @@ class XlaDevice:
 
     def sent_bytes(self) -> int:
         """Returns what has left through sockets, or 0 for an accelerator, whose bytes mostly bypass them."""
-        return self._monitors.progress.sent_bytes() if self._monitors and not self._bundle.target.accelerator else 0
+        return self._monitors.host.sent_bytes() if self._monitors and not self._bundle.target.accelerator else 0
 
     def stalled_s(self) -> float:
         return 0.0
@@ -169,26 +171,26 @@ class XlaDevice:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
         # The last packet may have come at any time in the interval before the sample that saw it.
         silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
-        return Waits(silence_s, self._follow_call(self._monitors.progress, elapsed_s))
+        return Waits(silence_s, self._follow_call(self._monitors, elapsed_s))
 
     def progress_counter(self) -> int:
         return self._progress_counter
 
-    def _follow_call(self, progress: GlooProgress, elapsed_s: float) -> float:
-        """Notes any fault that the running call has reported, and returns for how long that call has been stalled."""
+    def _follow_call(self, monitors: _Monitors, elapsed_s: float) -> float:
+        """Notes any fault that the running call's reports show, and returns for how long that call has been stalled."""
         call, status = self._running_call, Status.latest()
-        if call is None:
-            return progress.stalled_s(elapsed_s, None)
-        is_function = call.kind in self._bundle.functions
-        if is_function:
-            self._fault = self._fault or status.fault(call.kind)
-        if not self._bundle.target.accelerator:
-            return progress.stalled_s(elapsed_s, call.number)
-        if is_function and (status.reports or call.kind in self._called):
-            return max(progress.stalled_s(elapsed_s, call.number, status.reports) - status.quiet_s, 0.0)
-        # The host sets up NCCL before a function's first report, and drives copies, so its threads show that progress.
-        # Waiting for a GPU's memory and compiling in other processes do not show, and have timeouts of their own.
-        return progress.stalled_s(elapsed_s, None if call.kind in ("connect", "load") else call.number)
+        # On an accelerator, waiting for its memory and compiling in other processes do not show, and have timeouts.
+        is_watched = call and not (self._bundle.target.accelerator and call.kind in ("connect", "load"))
+        idle_s = monitors.host.stalled_s(elapsed_s, call.number if call and is_watched else None)
+        if call is None or call.kind not in self._bundle.functions:
+            return idle_s
+        self._fault = self._fault or status.fault(call.kind)
+        if status.is_computing and idle_s > self._setup.silence_s:
+            self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is blocked", self._rank)
+        # Until a function's first report, the host is setting up NCCL, so its threads show that progress.
+        if not (self._bundle.target.accelerator and (status.reports or call.kind in self._called)):
+            return idle_s
+        return max(monitors.module.stalled_s(elapsed_s, call.number, status.reports) - status.quiet_s, 0.0)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:
         """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""

@@ -72,5 +72,11 @@ class DataDependencies:
         return ready, [self.gate(ready, block) for block in blocks]
 
 
+def available_after(block: jax.Array, other: jax.Array) -> jax.Array:
+    """Returns the same block, which a CPU cannot have before it has `other`."""
+    ordering = DataDependencies()
+    return ordering.gate(ordering.after(jnp.ones((), bool), other), block)
+
+
 def _first_element(block: jax.Array) -> jax.Array:
     return lax.slice(block, [0] * block.ndim, [1] * block.ndim)

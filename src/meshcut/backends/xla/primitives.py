@@ -8,6 +8,7 @@ messages themselves stay as they are, and one small collective checks any number
 A float sum cannot be checked on its way, so checked sums are made from these collectives and local additions.
 """
 
+import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -32,7 +33,9 @@ class Primitives:
 
     is_checked = False
 
-    def __init__(self, mesh: Mesh, platform_name: str = "cpu") -> None:
+    def __init__(self, mesh: Mesh, platform_name: str = "cpu", run: Callable[..., jax.Array] = operator.call) -> None:
+        """`run` takes each checked collective and its operand, and returns the result."""
+        self._run = run
         self.mesh, self._is_on_cpu = mesh, platform_name == "cpu"
         self.balance: Any = np.uint32(0)
         """The checksums of all that this device has sent, less those of all that it has received."""
@@ -98,7 +101,7 @@ class CheckedPrimitives(Primitives):
         """Moves a block, and counts its checksum `sends` times and that of the result `receives` times."""
         as_it_is = self._moves_as_it_is(block)
         sent = self.materialize(block if as_it_is else _to_unsigned(block))
-        received = move(sent)
+        received = self._run(move, sent)
         self.balance += sends * _checksum(sent, piece) - receives * _checksum(received, piece)
         return received if as_it_is else _from_unsigned(received, block.dtype)
 

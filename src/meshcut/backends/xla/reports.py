@@ -13,10 +13,8 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import jax
-import jax.numpy as jnp
-import numpy as np
 
-from meshcut.backends.xla.monitors.status import REPORT_CALL, Status
+from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.transfers import ShardMapCollectives, Token
 from meshcut.planner.cost import transfer_seconds
 from meshcut.spmd import Body, Branch, Compute, Instruction, PipelinedScan, Program, WhileLoop
@@ -54,26 +52,26 @@ class Reports:
 
     def __init__(self, collectives: ShardMapCollectives, target: Target, platform_name: str) -> None:
         self._collectives, self._target = collectives, target
-        self._caution = CPU_CAUTION if platform_name == "cpu" else 1
-        self._rates = Target() if platform_name == "cpu" and target.accelerator else target
-        # The kernel shows whether a CPU is computing, but one that stands in for an accelerator is not asked.
-        self._counts_progress = target.accelerator is not None
+        self._is_on_cpu = platform_name == "cpu"
+        self._rates = Target() if self._is_on_cpu and target.accelerator else target
 
     def points(self, program: Program) -> dict[Instruction, Point]:
         points: dict[Instruction, Point] = {}
         self._place(program.main, points, compares_first=False)
-        return {each: point for each, point in points.items() if point.compares or self._counts_progress}
+        if self._target.accelerator:
+            return points
+        # The kernel shows whether a CPU is computing, so its loops need not report in every trip.
+        return {each: point for each, point in points.items() if point.compares or point.is_pinned}
 
     def report(self, token: Token, point: Point, blocks: Sequence[jax.Array]) -> tuple[Token, list[jax.Array]]:
         ordering = self._collectives.ordering
         token = self._collectives.compare(token) if point.compares else token
-        status = Status(*token.status)
-        words = jnp.stack(status._replace(reports=status.reports + 1, quiet_s=np.uint32(point.quiet_s)))
-        post = jax.ffi.ffi_call(REPORT_CALL, words, input_output_aliases={0: 0})
-        if not (point.is_pinned and blocks):
-            return token._replace(status=post(words)), list(blocks)
-        ready, (words, *blocks) = ordering.together(token.ready, [words, *blocks])
-        ready, (words, *blocks) = ordering.together(ready, [post(words), *blocks])
+        is_pinned, ready, words = point.is_pinned and blocks, token.ready, token.status
+        if is_pinned:
+            ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
+        words = Status(*words)._replace(quiet_s=point.quiet_s, is_computing=self._is_on_cpu).posted()
+        if is_pinned:
+            ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
         return token._replace(ready=ready, status=words), list(blocks)
 
     def _place(self, body: Body, points: dict[Instruction, Point], compares_first: bool) -> None:
@@ -86,8 +84,8 @@ class Reports:
             compares = unchecked_s is not None and unchecked_s + whole_s > COMPARE_S
             is_long_loop = reports_itself and whole_s > COMPARE_S
             if position == 0:
-                points[instruction] = Point(compares_first, _quiet_s(instruction, own_s), own_s > REPORT_S)
-            elif compares or (unreported_s + own_s > REPORT_S and instruction.operands):
+                points[instruction] = Point(compares_first, _quiet_s(instruction, own_s), whole_s > REPORT_S)
+            elif compares or (unreported_s + whole_s > REPORT_S and instruction.operands):
                 points[instruction] = Point(compares, _quiet_s(instruction, own_s))
                 unreported_s, unchecked_s = 0.0, None if compares else unchecked_s
             unreported_s += own_s
@@ -116,7 +114,7 @@ class Reports:
         if communicates(instruction):
             for transfer, dtype in instruction.transfers:
                 seconds += transfer_seconds(transfer, dtype.itemsize, self._collectives.mesh, rates)
-        return self._caution * seconds
+        return CPU_CAUTION * seconds if self._is_on_cpu else seconds
 
 
 def _reports_itself(instruction: Instruction, seconds: float) -> bool:

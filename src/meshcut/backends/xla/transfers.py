@@ -4,7 +4,7 @@ import functools
 import itertools
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import jax
@@ -15,8 +15,8 @@ from meshcut.backends.interface import Reporting
 from meshcut.backends.xla import axes, collectives
 from meshcut.backends.xla.exchange import exchange
 from meshcut.backends.xla.monitors.status import Status
-from meshcut.backends.xla.ordering import ordering_for
-from meshcut.backends.xla.primitives import CheckedPrimitives, Primitives
+from meshcut.backends.xla.ordering import available_after, ordering_for
+from meshcut.backends.xla.primitives import CheckedPrimitives, Collective, Primitives
 from meshcut.sharding import Kind, Mesh, Transfer
 
 SPARE_ELEMENTS = 1 << 12
@@ -77,11 +77,13 @@ class ShardMapCollectives:
         when: jax.Array | bool = True,
     ) -> tuple[Token, list[jax.Array]]:
         ready = functools.reduce(self.ordering.after, after, token.ready)
-        primitives = (CheckedPrimitives if self._has_checksums else Primitives)(self.mesh, self._platform_name)
+        waits = self._waits(token)
+        kind = CheckedPrimitives if self._has_checksums else Primitives
+        primitives = kind(self.mesh, self._platform_name, waits.run)
         moved = self._move_all(primitives, [(transfer, self.ordering.gate(ready, block)) for transfer, block in moves])
         path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
         balance = token.balance + primitives.balance if self._has_checksums else token.balance
-        return Token(functools.reduce(self.ordering.after, moved, ready), path, balance, token.status), moved
+        return Token(functools.reduce(self.ordering.after, moved, ready), path, balance, waits.status), moved
 
     begin = transfer
     """An ordinary transfer serves, because XLA is already free to run it beside arithmetic that does not use it."""
@@ -98,8 +100,9 @@ class ShardMapCollectives:
         learns of damage anywhere, since it may have been passed on. Damage to this sum itself fails a check too.
         """
         own = self.ordering.gate(token.ready, jnp.stack([token.path, token.balance]))
-        totals = lax.psum(own, axes.all_names(self.mesh))
-        status = Status(*token.status)
+        waits = self._waits(token)
+        totals = waits.run(lambda own: lax.psum(own, axes.all_names(self.mesh)), own)
+        status = Status(*waits.status)
         status = status._replace(
             diverged=status.diverged | (totals[0] != token.path * self.mesh.size).astype(jnp.uint32),
             damaged=status.damaged | (totals[1] != 0).astype(jnp.uint32),
@@ -113,6 +116,9 @@ class ShardMapCollectives:
             return []
         status = Status(*self.compare(token).status)
         return [status.diverged == 0, status.damaged == 0]
+
+    def _waits(self, token: Token) -> "_ReportedWaits":
+        return _ReportedWaits(token.status, is_enabled=self.reports is not None and self._platform_name == "cpu")
 
     def _move_all(self, primitives: Primitives, moves: list[tuple[Transfer, jax.Array]]) -> list[jax.Array]:
         return [self._move(primitives, transfer, block) for transfer, block in moves]
@@ -135,6 +141,22 @@ class ShardMapCollectives:
         if kind is Kind.PERMUTE:
             return collectives.permute(primitives, transfer, block)
         return exchange(primitives, transfer, block, self.rank())
+
+
+@dataclass
+class _ReportedWaits:
+    """Reports before and after each collective on a CPU, so that a blocked thread is not taken for one that waits."""
+
+    status: jax.Array
+    is_enabled: bool
+
+    def run(self, collective: Collective, block: jax.Array) -> jax.Array:
+        if not self.is_enabled:
+            return collective(block)
+        waiting = Status(*available_after(self.status, block))._replace(is_computing=False, quiet_s=0).posted()
+        received = collective(available_after(block, waiting))
+        self.status = Status(*available_after(waiting, received))._replace(is_computing=True).posted()
+        return received
 
 
 def is_mostly_padding(transfer: Transfer) -> bool:

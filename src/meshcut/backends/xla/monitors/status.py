@@ -3,6 +3,7 @@
 from typing import Any, NamedTuple
 
 import jax
+import jax.numpy as jnp
 
 from meshcut import _progress
 from meshcut.backends.interface import DeviceFault, FaultKind
@@ -14,12 +15,14 @@ for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progre
 
 
 class Status(NamedTuple):
-    """Four 32-bit words, which are traced scalars in the module and integers in the worker."""
+    """Five 32-bit words, which are traced scalars in the module and integers in the worker."""
 
     reports: Any
     """How many reports the current call has made."""
     quiet_s: Any
     """For how long the operation that comes next may keep the module from reporting."""
+    is_computing: Any
+    """Whether the device is sure not to be waiting in a collective. Only a CPU, which overlaps none, can tell."""
     diverged: Any
     damaged: Any
 
@@ -32,6 +35,11 @@ class Status(NamedTuple):
     def forget() -> None:
         """Clears the latest report, before a new call."""
         _progress.clear()
+
+    def posted(self) -> jax.Array:
+        """Traces the call that counts and posts a report of this status, and returns the report's words."""
+        words = jnp.stack([jnp.asarray(word, jnp.uint32) for word in self._replace(reports=self.reports + 1)])
+        return jax.ffi.ffi_call(REPORT_CALL, words, input_output_aliases={0: 0})(words)
 
     def fault(self, function: str) -> DeviceFault | None:
         """Returns the fault that the devices have found in a call of `function`, if any."""
