@@ -31,7 +31,35 @@ XLA gives no access to Gloo's bytes, so the program checks its own messages.
 
 Gloo's own headers stay unchecked. A flip there aborts, or falls in a field that Gloo ignores; eight changed no result.
 
-## What it costs
+## Accelerators, and one scheme for both lowerings
+
+The module for GPUs had no checksums, and an independent review committed a flipped bit on the stand-ins.
+
+| option | |
+|---|---|
+| append a checksum to each message, as on Gloo | the gathered weights would have to be copied to strip them, and tiles would become stacks |
+| a second, small collective beside each | doubles the latency of 1,291 collectives a step |
+| add floats on the way, and compare with a sum of sums | rounding hides the low bits, which are then committed |
+| **a balance: checksums sent, less checksums received, summed over the mesh** | chosen: messages stay as they are, and one all-reduce of two words checks any number of them |
+
+Only the last was built for GPUs, and it replaced the appended checksums on Gloo. It cannot say which message was damaged, but the old
+scheme named no suspect either. A reduce-scatter becomes an all-to-all and a local sum, which also makes its bits independent of the wiring.
+
+The 18B decoder for 512 described H100s, compiled by the review's own script. These are estimates, and nothing ran on a GPU.
+
+| | before | with checksums and reports |
+|---|--:|--:|
+| XLA's model of a step, s | 2.50 | 2.50 |
+| of which waiting | 0.72 | 0.64 |
+| roofline over the compiled kernels, s | 2.35 | 2.43 |
+| memory, GB | 27.65 | 28.40 |
+| sent, GB | 108.74 | 108.74 |
+| collectives | 1,291 | 1,445 |
+
+The model's tie is luck: it thinks an all-to-all a little faster than a ring. The roofline's 3.4% is the figure to expect. NCCL needs
+buffers for each pair of an all-to-all, which come out of the reserve that no device has confirmed.
+
+## What the first checksums cost
 
 Against commit 3c9765a in alternating runs, with TCP over loopback between all workers. **The machine was overloaded
 throughout** (a load of 50 to 170 on 32 cores), so the processor times mean more than the step times.

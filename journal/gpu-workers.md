@@ -6,14 +6,14 @@ enforced on the process.
 
 ## One code path
 
-The same `XlaDevice`, group, relay, link monitor and training loop serve both. What differs is behind `xla/hardware.py`. On the
-accelerator's side of that, only a `Driver` touches the device, and `--stand-in` swaps it for one that opens a CPU. So the tests kill,
-pause and deadlock workers that compile StableHLO themselves, count NaNs with an executable, and judge hangs by the clock.
+The same `XlaDevice`, group, relay, link monitor and training loop serve both. What differs is behind a `Driver`. Only that
+touches the device, and `--stand-in` swaps it for one that opens a CPU. So the tests kill,
+pause and deadlock workers that compile StableHLO themselves, count NaNs with an executable, and judge hangs by their modules' reports.
 
-We kept Gloo's monitor for plain CPU runs. It aborts a deadlock within 10 seconds however long the steps are, and never aborts a
+We kept the measure of processor time for plain CPU runs. It aborts a deadlock within 10 seconds however long the steps are, and never aborts a
 long kernel. Putting CPUs on the accelerators' method would have been tidier, and would have weakened both promises.
 
-## Recognising a hang
+## Recognising a hang: first by the clock
 
 | Signal | Why not |
 |---|---|
@@ -29,6 +29,52 @@ at every replay. So the coordinator waits four times as long after each hang wit
 **Our first version of that did not work.** A test made one step sleep for 12 seconds, and expected one failure. It got six. We had
 lengthened the deadlock's limit, but leases also end 9 seconds after a stall begins, so the replays died of expired leases, which did
 not count as hangs. The extra time is now taken off the stall itself, where both rules read it.
+
+## Recognising a hang: the module reports
+
+**The clock could not keep the promise.** An independent review paused a worker for 3.8 s, which lengthened what was "due" for the next
+20 steps, and a hang then took over 10 s to find. One in a function's first two calls had 5 minutes. And a step that did 10 s of extra work
+every 25 steps was aborted every time, because the workers that could have learnt of it were replaced. No rule on a whole step's duration can
+do better. We had also been wrong that telling the host must stall the stream: a copy to pinned memory is only queued.
+
+| How the count reaches the host | |
+|---|---|
+| a donated buffer that the module updates in place, and the host polls | plain StableHLO, but nothing makes XLA keep the intermediate values in that buffer. If it did not, the counter would stand still, and only a GPU would show it |
+| JAX's callbacks, or a handler in Python | each takes the GIL, and the former also waits for the stream |
+| **a custom call that queues `cuMemcpyDtoHAsync` on the module's stream** | chosen: 40 lines of C++, which on a CPU store the same words directly |
+
+Only the last was built. Its price is that others need `xla_gpu_mock_custom_calls` to compile the exported module.
+
+Reports are placed by predicted time (`xla/reports.py`), which has never been measured on a GPU. So it only has to be right within a
+factor of 25, where the clock's rule needed 1.25. With stand-ins, the review's three hangs now abort after 7.5, 7.3 and 7.6 s, and its
+long steps cause no failure. The fourfold wait remains for one case, a single operation that overruns its allowance. It now applies only
+to the very step that hung. Before, any hang during the replay waited 26 s.
+
+Bytes on sockets still count as progress, so a slow link only delays stand-ins, and NCCL over TCP. NCCL's own keepalives would hide a
+hang for the same reason, so they are switched off. Until a function's first report, the host's threads are judged as on CPUs.
+
+**On CPUs the same call cures part of an old exception.** A CPU overlaps no collective, so its module reports on entering and leaving each one.
+A worker that is idle for 5 s outside a collective then names itself, even if the others compute for ever.
+
+## What cannot be cured
+
+- **A divergence is found only when it shows.** A worker that takes another branch is in a state that is legal until it meets a peer,
+  and no message says that the peers chose otherwise. Agreeing on every predicate would cost a collective for each `cond` on every
+  step. The XLA backend does compare paths in each trip of a `while` that communicates, since it compares checksums there anyway.
+- **A thread that blocks inside Gloo** sleeps just as one that waits for a peer does. It harms nobody until that peer has arrived, and from then
+  on the peers run out of work. Telling the two apart needs a wait that wakes periodically, which Gloo's does not.
+- **Gloo's memory, headers and ports** belong to jaxlib, which has no hook for its allocator, its bytes or its handshake.
+- **A single long operation** cannot report. We could split a matmul, but not cuSolver's `eigh` or a user's kernel.
+- **The memory outside XLA's pool** is taken by the driver and NCCL, and only a device can measure it. So can only a device verify the bits.
+- **`meshcut.jit` in your own loop** has no agent, lease or log. It stands in for `jax.jit`, and `meshcut train` is the cure.
+
+## Which platform the job sees
+
+Libraries ask `jax.default_backend()`, so a plan for H100s certified a fallback that ran every expert on every token. Replacing `jax.devices()`
+with imitations would break every `Mesh` and `device_put` in a `build`, and replacing `jax.default_backend` misses
+`from jax import default_backend`. So the devices stay real, and their `platform` and `device_kind` answer by who asks: JAX and Meshcut
+get the truth. The target is part of JAX's key for traces, or an inner `jit` would reuse its CPU branch. A warning alone would have left the
+user with no way to plan the real program.
 
 ## The pool, and who has the GPU
 
