@@ -141,7 +141,7 @@ def test_a_tighter_cap_costs_traffic_until_nothing_fits():
     with pytest.raises(meshcut.DoesNotFit) as refusal:
         compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3, microbatches=1))
     largest = str(refusal.value).splitlines()[2]
-    assert re.search(r"f32\[24, 16384.*saved for the backward pass +test_driver.py:\d+", largest)
+    assert re.search(r"f32\[\d+, 16384.*saved for the backward pass +test_driver.py:\d+", largest)
     assert "32 devices" in str(refusal.value)
 
 

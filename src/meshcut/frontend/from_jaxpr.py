@@ -16,8 +16,7 @@ from dataclasses import dataclass, field, replace
 from typing import Any
 
 import jax
-import numpy as np
-from jax.extend.core import ClosedJaxpr, Jaxpr, Literal, jaxprs_in_params
+from jax.extend.core import ClosedJaxpr, Jaxpr, jaxprs_in_params
 
 from meshcut.errors import BadInput
 from meshcut.frontend.batched_while import with_scalar_test
@@ -28,10 +27,10 @@ from meshcut.frontend.sources import source_of
 from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
-from meshcut.ir.graph import ArrayType, Op, Region, Source, Value
-from meshcut.ir.settings import applied, context_of
+from meshcut.ir.graph import Op, Region, Source, Value
+from meshcut.ir.jaxprs import constant_like, jaxpr_of, read_jaxpr, value_like
+from meshcut.ir.settings import applied
 from meshcut.jax_compat import (
-    INFERRED_SHARDINGS,
     compute_type,
     scan_arity,
     to_plain_jaxpr,
@@ -95,18 +94,6 @@ def import_jaxpr(
     return importer.region(to_plain_jaxpr(jaxpr), Source())
 
 
-def _new_value(aval: Any) -> Value:
-    if not hasattr(aval, "dtype") or not hasattr(aval, "shape"):
-        raise BadInput(f"The program holds a value of type {aval}, which is not an array. Use plain arrays.")
-    return Value(ArrayType(tuple(map(int, aval.shape)), aval.dtype))
-
-
-def _constant(array: Any, aval: Any) -> Value:
-    value = _new_value(aval)
-    value.constant = array if value.type.is_key else np.asarray(array).astype(aval.dtype, copy=False)
-    return value
-
-
 @dataclass
 class _Importer:
     """Builds the operations of one region. Each loop body or branch gets an importer of its own.
@@ -124,34 +111,22 @@ class _Importer:
     def region(self, jaxpr: ClosedJaxpr, caller: Source, invariant: Sequence[Value] = ()) -> Region:
         """Converts a jaxpr to a new region, whose leading parameters always equal the outer values `invariant`."""
         inner = replace(self, ops=[])
-        params = [_new_value(var.aval) for var in jaxpr.jaxpr.invars]
+        params = [value_like(var.aval) for var in jaxpr.jaxpr.invars]
         self.folder.copy(invariant, params)
         return Region(params, inner.ops, inner.inline(jaxpr, params, caller))
 
     def inline(self, code: ClosedJaxpr | Jaxpr, operands: Sequence[Value], caller: Source) -> list[Value]:
         """Adds a jaxpr's equations to this region, applied to `operands`. `caller` is the line that called it."""
-        jaxpr, consts = (code.jaxpr, code.consts) if isinstance(code, ClosedJaxpr) else (code, [])
-        _refuse_captured_refs(jaxpr, consts)
-        values = dict(zip(jaxpr.invars, operands, strict=True))
-        values.update((var, _constant(array, var.aval)) for var, array in zip(jaxpr.constvars, consts, strict=True))
+        if isinstance(code, ClosedJaxpr):
+            _refuse_captured_refs(code.jaxpr, code.consts)
 
-        def read(atom: Any) -> Value:
-            return _constant(atom.val, atom.aval) if isinstance(atom, Literal) else values[atom]
-
-        for equation in jaxpr.eqns:
-            op = Op(
-                equation.primitive.name,
-                [read(atom) for atom in equation.invars],
-                [_new_value(var.aval) for var in equation.outvars],
-                _params_without_shardings(equation),
-                source_of(equation, caller),
-                equation.primitive,
-                context=context_of(equation),
-            )
+        def add_equation(op: Op, equation: Any) -> list[Value]:
+            op.source, op.params = source_of(equation, caller), _params_to_keep(op, equation)
             if request := ignored_request(op, compute_type(equation)):
                 self.warn(f"{self.nearest_source(op)} {request}")
-            values.update(zip(equation.outvars, self.add(op), strict=True))
-        return [read(atom) for atom in jaxpr.outvars]
+            return self.add(op)
+
+        return read_jaxpr(code, operands, add_equation)
 
     def nearest_source(self, op: Op) -> Source:
         """Returns the operation's line or, if JAX added it and recorded none, the line that made its operand."""
@@ -181,11 +156,8 @@ class _Importer:
 
     def decompose(self, function: Callable[..., Any], op: Op) -> list[Value]:
         """Inlines a JAX function in place of an operation. The new operations keep the old one's source line."""
-        arguments = [jax.ShapeDtypeStruct(*operand.type) for operand in op.operands]
         first = len(self.ops)
-        with applied(op.context):
-            jaxpr = to_plain_jaxpr(jax.make_jaxpr(function)(*arguments))
-        results = self.inline(jaxpr, op.operands, op.source)
+        results = self.inline(jaxpr_of(function, op.operands, op.context), op.operands, op.source)
         for added in self.ops[first:]:
             added.source = op.source
         return results
@@ -269,7 +241,7 @@ class _Importer:
 
     def add_platform_index(self, op: Op) -> list[Value]:
         """Replaces the branch index of a `lax.platform_dependent` with a constant."""
-        return [_constant(platform_branch(op.params["platforms"], self.platform, op.source), op.results[0].type)]
+        return [constant_like(platform_branch(op.params["platforms"], self.platform, op.source), op.results[0].type)]
 
     def add_device_put(self, op: Op) -> list[Value]:
         """Adds a constraint for each operand that is sent to a sharding, and passes the others through."""
@@ -307,18 +279,13 @@ def _refuse_captured_refs(jaxpr: Jaxpr, consts: Sequence[Any]) -> None:
             )
 
 
-def _params_without_shardings(equation: Any) -> dict[str, Any]:
-    """Returns an equation's parameters with JAX's inferred result sharding set to None.
-
-    That sharding describes the whole array, and would be wrong once the primitive is applied to one device's shard.
-    For the same reason, a jaxpr that stays in the graph, such as a kernel, forgets the mesh that it was traced under.
-    """
-    if equation.primitive.name in CONSTRAINTS:
+def _params_to_keep(op: Op, equation: Any) -> dict[str, Any]:
+    """A constraint keeps its sharding. A jaxpr that stays in the graph, such as a kernel, forgets its mesh."""
+    if op.name in CONSTRAINTS:
         return equation.params
-    name, params = equation.primitive.name, equation.params
-    if name not in CALLS and name not in STRUCTURED and any(map(_is_under_mesh, jaxprs_in_params(params))):
-        return without_meshes(params)
-    return {key: None if key in INFERRED_SHARDINGS else value for key, value in params.items()}
+    if op.name not in CALLS and op.name not in STRUCTURED and any(map(_is_under_mesh, jaxprs_in_params(op.params))):
+        return without_meshes(op.params)
+    return op.params
 
 
 def _is_under_mesh(jaxpr: Jaxpr) -> bool:

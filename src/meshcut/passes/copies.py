@@ -13,32 +13,40 @@ Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""
 
 
+def number_values(graph: Region) -> dict[Value, int]:
+    """Returns a number for each value that an operation defines. Values with the same number are equal."""
+    return _ValueNumbering(graph).known
+
+
 def mark_equal_operations(graph: Region) -> None:
     """Gives the same `origin` to operations that compute the same value."""
-    _ValueNumbering().visit(graph, ())
+    for op, origin in _ValueNumbering(graph).origins.items():
+        op.origin = origin
 
 
 class _ValueNumbering:
-    def __init__(self) -> None:
+    def __init__(self, graph: Region) -> None:
         self._numbers: dict[Hashable, int] = {}
-        self._known: dict[Value, int] = {}
+        self.known: dict[Value, int] = {}
+        self.origins: dict[Op, tuple[int, Context]] = {}
+        self.visit(graph, ())
 
     def _number(self, *key: Hashable) -> int:
         return self._numbers.setdefault(key, len(self._numbers))
 
     def _of(self, value: Value) -> int:
-        if value not in self._known:
-            self._known[value] = self._number(value if value.constant is None else constant_key(value))
-        return self._known[value]
+        if value not in self.known:
+            self.known[value] = self._number(value if value.constant is None else constant_key(value))
+        return self.known[value]
 
     def _define(self, values: Sequence[Value], *key: Hashable) -> None:
-        self._known.update((value, self._number(*key, index)) for index, value in enumerate(values))
+        self.known.update((value, self._number(*key, index)) for index, value in enumerate(values))
 
     def visit(self, region: Region, context: Context) -> tuple[int, ...]:
         """Numbers a region whose parameters have their numbers already, and returns the numbers of its results."""
         for op in region.ops:
             if isinstance(op, Identity):
-                self._known.update(zip(op.results, map(self._of, op.operands), strict=True))
+                self.known.update(zip(op.results, map(self._of, op.operands), strict=True))
             elif isinstance(op, Loop):
                 self._visit_loop(op, context)
             elif isinstance(op, Cond):
@@ -50,7 +58,7 @@ class _ValueNumbering:
     def _visit_primitive(self, op: Op, context: Context) -> None:
         number = self._number(operation_key(op), *map(self._of, op.operands))
         self._define(op.results, number)
-        op.origin = (number, context)
+        self.origins[op] = (number, context)
 
     def _visit_loop(self, loop: Loop, context: Context) -> None:
         """Visits the body twice. The first visit, with placeholders for the carries, says how they evolve."""
@@ -60,8 +68,8 @@ class _ValueNumbering:
         def visit_with(*carries_key: Hashable) -> tuple[tuple[int, ...], ...]:
             for region in loop.regions:
                 const_params, carry_params, rows = loop.split_operands(region.params)
-                self._known.update(zip(const_params, map(self._of, consts), strict=True))
-                self._known.update(zip(rows, (self._number(inside, self._of(each)) for each in stacks), strict=True))
+                self.known.update(zip(const_params, map(self._of, consts), strict=True))
+                self.known.update(zip(rows, (self._number(inside, self._of(each)) for each in stacks), strict=True))
                 self._define(carry_params, *carries_key)
             return tuple(self.visit(region, inside) for region in loop.regions)
 
@@ -74,8 +82,8 @@ class _ValueNumbering:
         finals, outputs = loop.split_results(loop.results)
         self._define(finals, "final", evolution)
         for stack, row in zip(outputs, results[loop.num_carry :], strict=True):
-            self._known[stack] = self._number("stack", inside, row)
-            self._numbers[inside, self._known[stack]] = row
+            self.known[stack] = self._number("stack", inside, row)
+            self._numbers[inside, self.known[stack]] = row
 
     def _visit_cond(self, cond: Cond, context: Context) -> None:
         index, operands = self._of(cond.operands[0]), list(map(self._of, cond.operands[1:]))
@@ -83,8 +91,8 @@ class _ValueNumbering:
         results = []
         for branch, region in zip(branches, cond.regions, strict=True):
             given = (self._numbers.get((branch, operand), operand) for operand in operands)
-            self._known.update(zip(region.params, given, strict=True))
+            self.known.update(zip(region.params, given, strict=True))
             results.append(self.visit(region, (*context, branch)))
         for result, alternatives in zip(cond.results, zip(*results, strict=True), strict=True):
-            self._known[result] = self._number("choice", index, alternatives)
-            self._numbers.update(zip(((branch, self._known[result]) for branch in branches), alternatives, strict=True))
+            self.known[result] = self._number("choice", index, alternatives)
+            self._numbers.update(zip(((branch, self.known[result]) for branch in branches), alternatives, strict=True))

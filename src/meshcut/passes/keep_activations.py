@@ -3,19 +3,18 @@
 `jax.checkpoint` saves memory by recomputing everything inside it. Under a memory cap we know how much saving is
 needed, so the room that is left can be spent on undoing the costliest of that recomputation.
 
-Recomputations are found by value numbering, which sees through barriers, and through the arrays that one scan stacks
-and another unstacks. No operation is recognised by name.
+Recomputations are found by value numbering (copies.py), which sees through barriers, and through the arrays that
+one scan stacks and another unstacks.
 """
 
-from collections.abc import Container, Hashable, Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from meshcut.ir import Barrier, Identity, Op, Region, Scan, Value
+from meshcut.ir import Barrier, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
-from meshcut.ir.fingerprint import constant_key, signature
 from meshcut.passes.base import Pass, chosen_from
-from meshcut.passes.copies import mark_equal_operations
+from meshcut.passes.copies import mark_equal_operations, number_values
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decide_once import decide_once
 from meshcut.rules import rule_for
@@ -75,20 +74,48 @@ class Recomputation:
         return self.original.op.results[0].type.bytes
 
 
-def find_recomputations(region: Region, trips: int = 1) -> list[Recomputation]:
+def find_recomputations(graph: Region) -> list[Recomputation]:
     """Lists the recomputed operations that do real work, in program order and outermost first."""
-    numbering = _ValueNumbering(trips)
-    found = list(numbering.visit(region, None))
-    for op in region.ops:
-        for inner in op.regions:
-            found += find_recomputations(inner, trips * (op.length if isinstance(op, Scan) else 1))
-    return found
+    numbers = number_values(graph)
+
+    def search(region: Region, trips: int) -> Iterator[Recomputation]:
+        for first, again, is_behind_barrier in _repeats(region, numbers):
+            if is_behind_barrier and (rule := rule_for(again.op)) and rule.is_heavy:
+                yield Recomputation(first, again, rule.work, trips)
+        for op in region.ops:
+            for inner in op.regions:
+                yield from search(inner, trips * (op.length if isinstance(op, Scan) else 1))
+
+    return list(search(graph, 1))
 
 
 def keep_forward_values(region: Region, wanted: Container[Value]) -> None:
-    """Reads from the forward pass each of the wanted values that the region recomputes, however cheap it is."""
-    for each in list(_ValueNumbering(1, wanted).visit(region, None)):
-        _keep(each.original, each.repeat)
+    """Reads from the forward pass each of the wanted values that the region's scans recompute, however cheap it is."""
+    for first, again, _ in list(_repeats(region, number_values(region))):
+        if again.op.results[0] in wanted and first.scan and again.scan:
+            _keep(first, again)
+
+
+def _repeats(region: Region, numbers: dict[Value, int]) -> Iterator[tuple[Place, Place, bool]]:
+    """Yields each forward operation that a backward one repeats, that repeat, and whether a barrier precedes it.
+
+    The two are either both in the region itself, or in the bodies of two of its scans.
+    """
+    firsts: dict[tuple[int, int | None], Place] = {}
+
+    def visit(code: Region, scan: Scan | None) -> Iterator[tuple[Place, Place, bool]]:
+        is_behind_barrier = False
+        for op in code.ops:
+            is_behind_barrier |= isinstance(op, Barrier)
+            if isinstance(op, Scan) and not scan:
+                yield from visit(op.body, op)
+            elif op.primitive and len(op.results) == 1:
+                place = Place(op, code, scan)
+                first = firsts.setdefault((numbers[op.results[0]], scan.length if scan else None), place)
+                if op.source.is_backward and not first.op.source.is_backward and not (scan and first.scan is scan):
+                    yield first, place, is_behind_barrier
+
+    return visit(region, None)
 
 
 def _keep(original: Place, repeat: Place) -> None:
@@ -106,58 +133,3 @@ def _keep(original: Place, repeat: Place) -> None:
         barrier.operands.append(value)
         barrier.results.append(again)
     repeat.op.results = [Value(again.type)]
-
-
-class _ValueNumbering:
-    """Gives equal numbers to equal values. Inside scans, that means equal in the trips that handle the same row."""
-
-    def __init__(self, trips: int, wanted: Container[Value] | None = None) -> None:
-        self.trips, self.wanted = trips, wanted
-        self.numbers: dict[Hashable, int] = {}
-        self.known: dict[Value, int] = {}
-        self.firsts: dict[tuple[int, int | None], Place] = {}
-
-    def number(self, key: Hashable) -> int:
-        return self.numbers.setdefault(key, len(self.numbers))
-
-    def of(self, value: Value) -> int:
-        if value not in self.known:
-            self.known[value] = self.number(value if value.constant is None else constant_key(value))
-        return self.known[value]
-
-    def visit(self, region: Region, scan: Scan | None) -> Iterator[Recomputation]:
-        after_barrier = False
-        for op in region.ops:
-            if isinstance(op, Identity):
-                after_barrier |= isinstance(op, Barrier)
-                self.known.update(zip(op.results, map(self.of, op.operands), strict=True))
-            elif isinstance(op, Scan) and not scan:
-                yield from self.visit_scan(op)
-            elif not op.regions:
-                key = (signature(op), *map(self.of, op.operands))
-                self.known.update((result, self.number((key, index))) for index, result in enumerate(op.results))
-                place = Place(op, region, scan)
-                first = self.firsts.setdefault((self.of(op.results[0]), scan.length if scan else None), place)
-                if self.wanted is not None:
-                    if op.results[0] in self.wanted and first.scan and scan and _can_keep(first, place):
-                        yield Recomputation(first, place, Work(), self.trips)
-                elif after_barrier and (work := _work_repeated(first, place)):
-                    yield Recomputation(first, place, work, self.trips)
-
-    def visit_scan(self, scan: Scan) -> Iterator[Recomputation]:
-        self.known.update((param, self.of(operand)) for operand, param in scan.consts)
-        self.known.update((row, self.number(("row of", self.of(stack)))) for stack, row in scan.inputs)
-        yield from self.visit(scan.body, scan)
-        for row, stack in scan.outputs:
-            self.numbers["row of", self.of(stack)] = self.of(row)
-
-
-def _can_keep(first: Place, again: Place) -> bool:
-    is_recomputed = again.op.source.is_backward and not first.op.source.is_backward
-    return is_recomputed and len(again.op.results) == 1 and not (first.scan and first.scan is again.scan)
-
-
-def _work_repeated(first: Place, again: Place) -> Work | None:
-    """Returns the work that keeping the first result would save, if it can be kept."""
-    rule = rule_for(again.op) if _can_keep(first, again) else None
-    return rule.work if rule and rule.is_heavy else None

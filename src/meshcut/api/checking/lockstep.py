@@ -19,11 +19,12 @@ import numpy as np
 from meshcut.api.checking import rounding
 from meshcut.api.checking.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.checking.reference import Reference
-from meshcut.api.checking.variants import is_narrow, with_float32_sums
+from meshcut.api.checking.variants import with_float32_sums
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, named_leaves, user_code
 from meshcut.frontend.retracing import with_checked_batches
+from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
 
 logger = logging.getLogger(__name__)
@@ -98,7 +99,7 @@ class _Lockstep:
 
     def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:
         """Yields runs on one device that differ from the reference's only in rounding."""
-        if any(map(is_narrow, dtypes)):
+        if any(map(is_narrow_float, dtypes)):
             yield _Run(arguments, self._with_float32_sums[function](*arguments))
         if dtypes and function != "init":
             for seed in range(MOST_NOISE_SAMPLES):

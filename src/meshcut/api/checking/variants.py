@@ -9,6 +9,7 @@ from jax import lax
 from jax.extend.core import JaxprEqn, jaxpr_as_fun
 from jax.extend.core.primitives import copy_p, psum_p
 
+from meshcut.ir.graph import is_narrow_float
 from meshcut.jax_compat import map_equations, without_meshes
 from meshcut.rules.pallas.interpreting import interpreted
 
@@ -40,7 +41,7 @@ def with_float32_sums(function: Callable[..., Any]) -> Callable[..., Any]:
     """Returns the function with each sum of narrow floats added up in float32 and rounded once."""
 
     def replace(equation: Any) -> JaxprEqn:
-        if equation.primitive.name not in _SUMS or not is_narrow(equation.outvars[0].aval.dtype):
+        if equation.primitive.name not in _SUMS or not is_narrow_float(equation.outvars[0].aval.dtype):
             return equation
         operands = [jax.ShapeDtypeStruct(var.aval.shape, var.aval.dtype) for var in equation.invars]
         (call,) = jax.make_jaxpr(jax.jit(lambda *arrays: _in_float32(equation, arrays)))(*operands).eqns
@@ -49,13 +50,8 @@ def with_float32_sums(function: Callable[..., Any]) -> Callable[..., Any]:
     return _rewritten(function, replace)
 
 
-def is_narrow(dtype: Any) -> bool:
-    """Tells whether this is a float type of fewer than 32 bits."""
-    return jnp.issubdtype(dtype, jnp.floating) and jnp.finfo(dtype).bits < 32
-
-
 def _in_float32(equation: JaxprEqn, operands: tuple[jax.Array, ...]) -> jax.Array:
-    wide = [operand.astype(jnp.float32) if is_narrow(operand.dtype) else operand for operand in operands]
+    wide = [operand.astype(jnp.float32) if is_narrow_float(operand.dtype) else operand for operand in operands]
     params = equation.params
     if equation.primitive.name == "scatter-add":  # Its parameters include a jaxpr that is typed for the narrow floats.
         total = lax.scatter_add(wide[0], wide[1], wide[2], params["dimension_numbers"], mode=params["mode"])

@@ -16,7 +16,8 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.primitives import Primitives, is_narrow_float
+from meshcut.backends.xla.primitives import Primitives
+from meshcut.ir.graph import is_narrow_float
 from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, block_index, num_shards
 
 _ARITHMETIC = {ReduceOp.PROD: lax.mul, ReduceOp.MAX: lax.max, ReduceOp.MIN: lax.min}
@@ -152,4 +153,4 @@ def _flat(dims: list[SubAxes]) -> SubAxes:
 
 def widened(block: jax.Array) -> jax.Array:
     """Returns a block in the type in which it is added, which is float32 for narrower floats."""
-    return block.astype(np.float32) if is_narrow_float(block) else block
+    return block.astype(np.float32) if is_narrow_float(block.dtype) else block

@@ -18,6 +18,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.xla import axes
+from meshcut.ir.graph import is_narrow_float
 from meshcut.sharding import Mesh, SubAxes, num_shards
 
 Pairs = Sequence[tuple[int, int]]
@@ -108,14 +109,9 @@ class CheckedPrimitives(Primitives):
 
 def as_bits(move: Collective, block: jax.Array) -> jax.Array:
     """Moves narrow floats as integers. XLA's CPU backend would widen them, and send twice the bytes."""
-    if not is_narrow_float(block):
+    if not is_narrow_float(block.dtype):
         return move(block)
     return move(block.view(f"uint{8 * block.dtype.itemsize}")).view(block.dtype)
-
-
-def is_narrow_float(block: jax.Array) -> bool:
-    """Returns whether a block holds floats of fewer than 32 bits."""
-    return jnp.issubdtype(block.dtype, jnp.floating) and block.dtype.itemsize < 4
 
 
 def _checksum(pieces: jax.Array, piece: Sequence[int]) -> jax.Array:
