@@ -211,5 +211,10 @@ def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the
         server = stack.enter_context(background("serve", tmp_path / "b", "--secret-file", secret, "--listen", ":0"))
         meshcut("export", run.run_dir, tmp_path / "after", "--secret-file", secret, "--from", server, "--step", 10)
         assert (tmp_path / "during").read_bytes() == (tmp_path / "after").read_bytes()
+
+        assert "meshcut serve" in meshcut("export", run.run_dir, tmp_path / "no", "--secret-file", secret, exit_code=1)
+        stack.enter_context(background("serve", tmp_path / "b", "--secret-file", secret))
+        meshcut("export", run.run_dir, tmp_path / "by-log", "--secret-file", secret, "--step", 10)
+        assert (tmp_path / "during").read_bytes() == (tmp_path / "by-log").read_bytes()
     direct = meshcut_json("train", JOB, "--mesh", "data=2,model=2", "--steps", STEPS, "--run-dir", tmp_path / "direct")
     assert direct["state_digest"] == digest

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from meshcut.checkpoint import SCRATCH_BYTES, Checkpoint, Commit, Damaged, Save, SavedLeaf, Schema, Shards, digest
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes, schema, shard_file
+from meshcut.checkpoint.shards.shard_file import ReadAhead
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, Sharding
 from tests.checkpoint.support import (
@@ -164,3 +165,18 @@ def test_any_header_decodes_or_is_a_value_error(start, length, noise):
     text[start : start + length] = noise
     with contextlib.suppress(ValueError):
         safetensors_header.decode_header(text)
+
+
+@given(st.integers(0, 120), st.lists(st.tuples(st.integers(0, 100), st.integers(0, 100)), max_size=8))
+def test_reading_ahead_gives_the_bytes_of_the_source_in_any_order(ahead_bytes, ranges):
+    class Counting:
+        place = "here"
+        size = staticmethod(lambda: 100)
+
+        def read_into(self, offset, buffer):
+            buffer[:] = bytes(range(100))[offset : offset + len(buffer)]
+
+    source = ReadAhead(Counting(), ahead_bytes)
+    for start, stop in map(sorted, ranges):
+        source.read_into(start, buffer := memoryview(bytearray(stop - start)))
+        assert bytes(buffer) == bytes(range(start, stop))

@@ -1,7 +1,6 @@
 """Opens what a run directory holds: its commit log, and its commits for reading while the run goes on."""
 
 import contextlib
-import functools
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -15,11 +14,17 @@ from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement
-from meshcut.checkpoint.replication.peers import Peers
+from meshcut.checkpoint.replication.peers import Peers, RemoteCopy
 from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES, ReadAhead, Source
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
+
+READ_THREADS = 8
+"""How many machines an export reads from at once. More threads only contend for the interpreter lock."""
+READ_AHEAD_BYTES = 1 << 27
+"""The most that an export reads ahead, in all the shards on other machines together."""
 
 
 def open_log(
@@ -80,8 +85,8 @@ def read_saved(
 ) -> Iterator[Reader]:
     """Opens a commit for reading, by default the latest, and keeps it from being collected until the block ends.
 
-    A run on local disks needs the job's `secret`. Its shards are then read from its agents, or from the `meshcut serve`
-    processes at `servers` once it has ended.
+    A run on local disks needs the job's `secret`. Its shards are then read from the addresses in the log, where its
+    agents listen, and `meshcut serve` once it has ended. `servers` names other addresses.
     """
     with contextlib.ExitStack() as stack:
         pin = stack.enter_context(contextlib.closing(SavePin(run_dir)))
@@ -103,9 +108,14 @@ def read_saved(
             raise BadInput(f"The shards of {run_dir} are on several machines. Give the job's --secret-file.")
         if servers:
             checkpoint = Checkpoint(commit, checkpoint.schema, current=placement, run=checkpoint.run)
-        sources = functools.partial(shards.sources, checkpoint, peers)
+        ahead_bytes = min(READ_AHEAD_BYTES // checkpoint.schema.mesh.size, SCRATCH_BYTES)
+
+        def sources(rank: int) -> Iterator[Source]:
+            for source in shards.sources(checkpoint, peers, rank):
+                yield ReadAhead(source, ahead_bytes) if isinstance(source, RemoteCopy) else source
+
         try:
-            yield Reader(checkpoint, sources, open_shards=checkpoint.schema.mesh.size)
+            yield Reader(checkpoint, sources, threads=READ_THREADS if peers else 1)
         except Damaged:
             log.refresh()
             if pin.holds or not log.retained.is_garbage(commit.save):

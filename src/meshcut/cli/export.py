@@ -12,6 +12,7 @@ import typer
 
 from meshcut import checkpoint, rpc
 from meshcut.api import exporting
+from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
 
@@ -23,7 +24,7 @@ def export(
     orbax: Annotated[bool, typer.Option("--orbax", help="Write an Orbax checkpoint, not safetensors.")] = False,
     secret_file: Annotated[Path | None, typer.Option(help="The job's secret, for a run on local disks.")] = None,
     servers: Annotated[
-        str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve` runs, once agents have ended.")
+        str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve --listen` runs, if anywhere.")
     ] = "",
     etcd: EtcdEndpoints = "",
     etcd_name: EtcdName = "",
@@ -48,12 +49,12 @@ def export(
 def serve(
     run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="This machine's run directory.")],
     secret_file: Annotated[Path, typer.Option(help="The job's secret.")],
-    listen: Annotated[str, typer.Option(metavar="HOST:PORT")] = "127.0.0.1:7071",
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="By default, where its agent listened.")] = "",
 ) -> None:
-    """Offer this machine's shards to `meshcut export --from`, after a run on local disks has ended."""
+    """Offer this machine's shards to `meshcut export`, after a run on local disks has ended."""
     if not run_dir.is_dir():
         raise BadInput(f"There is no directory {run_dir}. Name the one that this machine's agent used.")
-    secret, address = rpc.Secret.read(secret_file), rpc.Address.parse(listen)
+    secret, address = rpc.Secret.read(secret_file), rpc.Address.parse(listen) if listen else remembered_address(run_dir)
 
     async def serve_forever() -> None:
         service = await checkpoint.CopyService.start(checkpoint.Shards(run_dir), secret, socket.gethostname(), address)

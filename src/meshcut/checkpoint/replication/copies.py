@@ -15,9 +15,11 @@ import contextlib
 import functools
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from meshcut import rpc
 from meshcut.checkpoint import locks
+from meshcut.checkpoint.disk import Disk, publish
 from meshcut.checkpoint.failures import BadCopy, SaveFailed, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement, Save
 from meshcut.checkpoint.replication import peers
@@ -37,11 +39,28 @@ from meshcut.checkpoint.replication.peers import (
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards.shard_file import NO_FILE, ShardFile, Source
 from meshcut.checkpoint.shards.shards import Shards
+from meshcut.errors import BadInput
 
+ADDRESS_FILE = "address"
 PULL_THREADS = 2
 """More threads would only contend for the GIL, since TLS is read 16 kB at a time."""
 PULL_BATCH_BYTES = 1 << 23
 WORKING_EVERY_S = 1.0
+
+
+def remember_address(run_dir: str | Path, address: rpc.Address) -> None:
+    """Notes where this directory's service listens, so that `meshcut serve` can take the place that the log names."""
+    publish(Disk(), Path(run_dir) / ADDRESS_FILE, [f"{address}\n".encode()], replace=True)
+
+
+def remembered_address(run_dir: str | Path) -> rpc.Address:
+    """Returns the address that `remember_address` stored, or raises BadInput."""
+    try:
+        return rpc.Address.parse((Path(run_dir) / ADDRESS_FILE).read_text().strip())
+    except (OSError, ValueError):
+        raise BadInput(
+            f"No agent has noted its address in {run_dir}. Give --listen, and name that in `meshcut export --from`."
+        ) from None
 
 
 class CopyService:

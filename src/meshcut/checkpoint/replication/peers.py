@@ -1,6 +1,7 @@
 """The messages of the service that copies shards between machines, and a blocking client for it."""
 
 import contextlib
+import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, NamedTuple
@@ -89,9 +90,10 @@ Reply = Size | Chunk | Working | Done | Refusal
 
 
 class Peers:
-    """A pool of connections to other machines' copy services, for one thread and one task, such as a restore.
+    """A pool of connections to other machines' copy services, for one task, such as a restore.
 
-    A machine that fails once is not tried again, so a task waits for each dead machine only once.
+    A machine that fails once is not tried again, so a task waits for each dead machine only once. Several threads may
+    share the pool if it may keep a connection open to every machine.
     """
 
     def __init__(self, secret: Secret, open_connections: int = OPEN_CONNECTIONS) -> None:
@@ -99,6 +101,7 @@ class Peers:
         self._open_connections = open_connections
         self._channels: dict[Address, BlockingChannel] = {}
         self._failures: dict[Address, str] = {}
+        self._turns: dict[Address, threading.Lock] = {}
 
     def copies(self, checkpoint: Checkpoint, rank: int) -> Iterator["RemoteCopy"]:
         """Yields every machine's copy of a shard, starting with the machines that are likeliest to have one.
@@ -129,17 +132,18 @@ class Peers:
     def talk(self, machine: Machine) -> Iterator[BlockingChannel]:
         """Lends the connection to a machine, opening it if need be. It raises ChannelClosed if that machine fails."""
         address = machine.address
-        if address in self._failures:
-            raise ChannelClosed(self._failures[address])
-        try:
-            channel = self._channels.pop(address, None) or connect_blocking(address, self._secret, Reply, SILENCE_S)
-            self._channels[address] = channel
-            if len(self._channels) > self._open_connections:
-                self._channels.pop(next(iter(self._channels))).close()
-            yield channel
-        except ChannelClosed as error:
-            self._failures[address] = f"{machine.name} does not answer ({error})"
-            raise ChannelClosed(self._failures[address]) from None
+        with self._turns.setdefault(address, threading.Lock()):
+            if address in self._failures:
+                raise ChannelClosed(self._failures[address])
+            try:
+                channel = self._channels.pop(address, None) or connect_blocking(address, self._secret, Reply, SILENCE_S)
+                self._channels[address] = channel
+                if len(self._channels) > self._open_connections:
+                    self._channels.pop(next(iter(self._channels))).close()
+                yield channel
+            except ChannelClosed as error:
+                self._failures[address] = f"{machine.name} does not answer ({error})"
+                raise ChannelClosed(self._failures[address]) from None
 
     def close(self) -> None:
         """Closes all connections, which releases their pins."""

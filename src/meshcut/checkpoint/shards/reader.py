@@ -3,7 +3,8 @@
 import functools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -16,10 +17,10 @@ from meshcut.checkpoint.shards.schema import LeafLike, Piece, SavedLeaf
 from meshcut.checkpoint.shards.shard_file import ShardFile, Source
 from meshcut.errors import BadInput
 from meshcut.rpc import ChannelClosed
-from meshcut.sharding import Box
+from meshcut.sharding import Box, ceil_div
 
 OPEN_SHARDS = 8
-"""The number of parsed shard headers that a reader keeps by default."""
+"""The number of parsed shard headers that a reader without threads keeps."""
 _SHARDS_NAMED = 8
 
 
@@ -37,16 +38,17 @@ class Reader:
 
     A read raises Damaged if no copy of a shard is intact, and Unreachable if one might be but cannot be read now. The
     caller's buffers then hold nothing of use.
+
+    A worker reads one shard at a time and keeps few open, to stay within its memory bound. Given `threads`, the reader
+    uses that many, and keeps every shard open.
     """
 
-    def __init__(
-        self, checkpoint: Checkpoint, sources: Callable[[int], Iterable[Source]], open_shards: int = OPEN_SHARDS
-    ) -> None:
+    def __init__(self, checkpoint: Checkpoint, sources: Callable[[int], Iterable[Source]], threads: int = 0) -> None:
         self.commit = checkpoint.commit
         self.schema = checkpoint.schema
         self._checksums = checkpoint.commit.shards
         self._sources = sources
-        self._open_shards = open_shards
+        self._threads = threads
         self._open: dict[int, ShardFile] = {}
 
     def read(self, name: str, box: Box, out: np.ndarray) -> None:
@@ -100,15 +102,24 @@ class Reader:
 
         self._use_shards(work, fill)
 
-    def _use_shards(self, ranks: Iterable[int], use: Callable[[int, ShardFile], None]) -> None:
+    def _use_shards(self, ranks: Collection[int], use: Callable[[int, ShardFile], None]) -> None:
         """Calls `use` on a good copy of each shard. It goes on past a lost shard, so that all of them are named.
 
         Every copy is tried before any waiting. A shard is read a second time before it is called damaged, since a bit
         can flip on the way from the disk, and again and again while its errors are of a kind that may pass.
         """
 
-        def attempt(ranks: Iterable[int]) -> dict[int, dict[str, Exception]]:
+        def in_turn(ranks: Iterable[int]) -> dict[int, dict[str, Exception]]:
             return {rank: faults for rank in ranks if (faults := self._use_a_copy(rank, functools.partial(use, rank)))}
+
+        def attempt(ranks: Collection[int]) -> dict[int, dict[str, Exception]]:
+            if min(self._threads, len(ranks)) < 2:
+                return in_turn(ranks)
+            # Neighbouring ranks share a machine, and so a connection, so each thread gets a run of them.
+            ordered, length = sorted(ranks), ceil_div(len(ranks), self._threads)
+            with ThreadPoolExecutor(self._threads) as pool:
+                found = pool.map(in_turn, (ordered[at : at + length] for at in range(0, len(ordered), length)))
+                return {rank: faults for each in found for rank, faults in each.items()}
 
         lost = attempt(attempt(ranks))
         for delay_s in RETRY_DELAYS_S:
@@ -134,7 +145,7 @@ class Reader:
             except (BadCopy, ChannelClosed) as fault:
                 faults[source.place] = fault
                 continue
-            if len(self._open) >= self._open_shards:
+            if len(self._open) >= OPEN_SHARDS and not self._threads:
                 del self._open[next(iter(self._open))]
             self._open[rank] = shard
             return {}
@@ -176,5 +187,6 @@ def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Un
         )
     return Unreachable(
         f"No good copy of these shards of step {step} can be reached:\n{''.join(lines)}"
-        "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them."
+        "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them. "
+        "After a run on local disks has ended, `meshcut serve` offers a machine's shards."
     )

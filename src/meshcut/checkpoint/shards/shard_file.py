@@ -8,6 +8,7 @@ read and verified without the rest of the file.
     data            is the strips, one after another
 """
 
+import functools
 import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Protocol
@@ -42,6 +43,32 @@ class Source(Protocol):
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
         """Fills the buffer from `offset` on, or raises BadCopy."""
+
+
+class ReadAhead:
+    """A `Source` that answers small reads from one larger read of another source, which saves round trips."""
+
+    def __init__(self, source: Source, ahead_bytes: int) -> None:
+        self.place = source.place
+        self.size = functools.cache(source.size)
+        self._source = source
+        self._ahead_bytes = ahead_bytes
+        self._start, self._held = 0, memoryview(b"")
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        """Fills the buffer from `offset` on, or raises BadCopy."""
+        held = self._held[offset - self._start :][: len(buffer)] if offset >= self._start else self._held[:0]
+        buffer[: len(held)] = held
+        if not (rest := buffer[len(held) :]):
+            return
+        offset += len(held)
+        length = min(self._ahead_bytes, self.size() - offset)
+        if len(rest) >= length:
+            self._source.read_into(offset, rest)
+            return
+        self._source.read_into(offset, ahead := memoryview(bytearray(length)))
+        self._start, self._held = offset, ahead
+        rest[:] = ahead[: len(rest)]
 
 
 def encode(pieces: Sequence[Piece], arrays: Sequence[np.ndarray]) -> tuple[int, Iterator[Bytes]]:

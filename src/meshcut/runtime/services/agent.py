@@ -28,6 +28,7 @@ from meshcut.checkpoint import (
     open_log,
     remember_etcd,
 )
+from meshcut.checkpoint.replication.copies import remember_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program, Welcome
 from meshcut.runtime.input.ring import batches_ahead
@@ -319,6 +320,8 @@ class AgentService(EventLoop):
         start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         self._copies = await listen_somewhere(self._network, start)
         self._has_own_disk.set()
+        # Only a convenience for `meshcut serve`, so an error is dropped with the future.
+        self._cleanup_thread.submit(remember_address, setup.run_dir, self._copies.address)
 
     def _update_disk(self, copies: CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         match effect:
