@@ -61,6 +61,8 @@ def test_a_right_job_passes(flags):
     figures = json.loads(done.stdout.splitlines()[-1])
     assert figures["passed"] and figures["mesh"] == MESH
     assert {leaf["stage"] for leaf in figures["leaves"]} == {"init", "step 1", "step 2", "evaluate"}
+    assert "microbatches" in figures["covered"] and "roll-up" in figures["not_covered"]
+    assert all(run["passed"] and run["rewrites"] and run["leaves"] for run in figures["forced"])
     assert {leaf["leaf"] for leaf in figures["leaves"] if leaf["rtol"] is None} >= {"key", "count"}
 
 
@@ -79,6 +81,35 @@ def test_a_wrong_rule_fails_and_its_leaf_is_named(tmp_path):
 def test_refusals(flags, exit_code):
     done = run_command(JOB, *flags)
     assert done.returncode == exit_code and "Traceback" not in done.stderr
+
+
+def layered_job():
+    def loss(weights, x):
+        return (jax.lax.scan(lambda h, w: (h + jnp.tanh(h @ w) @ w, None), x, weights)[0] ** 2).mean()
+
+    def step(weights, x):
+        return weights - jax.grad(loss)(weights, x), {}
+
+    def batch(number):
+        return np.random.default_rng(number).standard_normal((4, 16, 8), np.float32)
+
+    return meshcut.Job({"data": 2}, lambda key: jax.random.normal(key, (2, 8, 8)) / 8, batch, step, {}, {"": P("data")})
+
+
+def test_a_wrong_rewrite_fails_although_this_size_does_not_need_it(monkeypatch):
+    monkeypatch.setattr("meshcut.passes.pieces.loops._accumulate", lambda reduce_op, total, term: term)
+    result = meshcut.check(layered_job(), virtual=True)
+    assert not result.bundle.rewrites and all(each.passed for each in result.comparisons)
+    assert "step 1 with microbatches" in {each.stage for each in result.failures} and not result
+    assert "run the batch as 2 microbatches" in str(result)
+    assert set(result.covered) == {"recomputation", "kept activations", "loops over pieces", "microbatches", "stages"}
+    assert "Not covered: roll-up, because it has no layers that Python unrolled." in str(result)
+
+
+@pytest.mark.parametrize("given", [{"as_written": True}, {"force_rewrites": False}, {"steps": 0}])
+def test_it_says_so_when_it_forces_nothing(given):
+    result = meshcut.check(layered_job(), virtual=True, **given)
+    assert result and not result.covered and "Not covered: recomputation, kept activations" in str(result)
 
 
 def test_the_reference_does_not_go_through_the_importer(monkeypatch):

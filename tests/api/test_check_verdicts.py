@@ -69,7 +69,7 @@ def scale_gradients(monkeypatch, tmp_path):
 
 
 def failed_leaves(job, steps=1):
-    return {each.leaf for each in meshcut.check(job, steps=steps, virtual=True).failures}
+    return {each.leaf for each in meshcut.check(job, steps=steps, virtual=True, force_rewrites=False).failures}
 
 
 @pytest.mark.parametrize(
@@ -82,7 +82,7 @@ def test_a_wrong_gradient_fails_though_the_weights_barely_move(rate, dtype, fact
 
 
 def test_a_leaf_that_is_only_noise_passes_and_the_result_says_so():
-    result = meshcut.check(attention(), steps=3, virtual=True)
+    result = meshcut.check(attention(), steps=3, virtual=True, force_rewrites=False)
     assert result.passed
     assert {each.leaf.split("/")[-1] for each in result.comparisons if each.inconclusive} == {"key_bias"}
     assert "key_bias" in str(result)
@@ -93,7 +93,9 @@ def test_a_mesh_that_adds_bfloat16_more_accurately_than_one_device_passes():
         return table.at[np.zeros(len(x), int)].add(x.astype(jnp.bfloat16)), {}
 
     init, batch = lambda key: jnp.zeros(2, jnp.bfloat16), lambda step: np.ones(1200, np.float32)
-    result = meshcut.check(meshcut.Job({"data": 6}, init, batch, step, {}, {"": P("data")}), virtual=True)
+    result = meshcut.check(
+        meshcut.Job({"data": 6}, init, batch, step, {}, {"": P("data")}), virtual=True, force_rewrites=False
+    )
     assert result.passed and result.comparisons[-1].noise
 
 
@@ -103,7 +105,7 @@ def test_noise_in_one_leaf_does_not_excuse_another(scale_gradients):
 
 
 def test_an_update_too_small_to_store_is_not_vouched_for():
-    result = meshcut.check(mlp(1e-14), virtual=True)
+    result = meshcut.check(mlp(1e-14), virtual=True, force_rewrites=False)
     assert result.passed and "would not be seen" in str(result)
 
 

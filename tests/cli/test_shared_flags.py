@@ -25,7 +25,7 @@ def plan_hash(*arguments):
 def test_the_same_flags_give_the_same_plan_in_plan_check_and_train(where, tmp_path):
     flags = (JOB, *where, "--workers-per-machine", 2)
     planned = plan_hash("plan", *flags)
-    assert plan_hash("check", *flags) == planned
+    assert plan_hash("check", "--no-force-rewrites", *flags) == planned
     assert plan_hash("train", *flags, "--steps", 1, "--run-dir", tmp_path / "run") == planned
     assert plan_hash("plan", JOB, *where) != planned
 

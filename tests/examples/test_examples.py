@@ -40,11 +40,11 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("example, mesh", cases)
 
 
-def test_matches_one_device(example, mesh):
+def test_matches_one_device(example, mesh, pytestconfig):
+    forces = example in ("decoder_unrolled", "moe") or pytestconfig.getoption("--every-mesh")
+    flags = ["--mesh", mesh, "--set", "size=tiny", "--json", "--force-rewrites" if forces else "--no-force-rewrites"]
     # Two steps, so that optimizers are also checked with moments that are not zero.
-    output = meshcut(
-        "check", EXAMPLES / f"{example}.py", "--mesh", mesh, "--set", "size=tiny", "--steps", "2", "--json"
-    )
+    output = meshcut("check", EXAMPLES / f"{example}.py", "--steps", "2", *flags)
     leaves = json.loads(output.splitlines()[-1])["leaves"]
     # An example that came close to its tolerance would pass or fail by luck.
     # An update is far smaller than its leaf, so the same rounding is a larger fraction of it.

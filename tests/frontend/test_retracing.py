@@ -110,7 +110,7 @@ ACCEPTED = {
 
 @pytest.mark.parametrize("name", ACCEPTED)
 def test_a_harmless_change_is_accepted_and_agrees_with_one_device(name):
-    assert meshcut.check(ACCEPTED[name](), steps=4, virtual=True).passed
+    assert meshcut.check(ACCEPTED[name](), steps=4, virtual=True, force_rewrites=False).passed
 
 
 def test_a_batch_that_would_change_the_program_is_refused_even_after_a_resume():

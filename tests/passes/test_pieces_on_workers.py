@@ -26,7 +26,7 @@ def test_a_job_that_is_refused_as_written_matches_one_device_and_resumes_with_th
     assert meshcut("plan", "--as-written").returncode == 3
     planned = summary("plan", "--microbatches", 2)
     assert "2 microbatches" in planned["rewrites"][0] and "pieces" in " ".join(planned["rewrites"])
-    assert summary("check", "--microbatches", 2)["plan_hash"] == planned["plan_hash"]
+    assert summary("check", "--no-force-rewrites", "--microbatches", 2)["plan_hash"] == planned["plan_hash"]
     straight = summary("train", "--microbatches", 2, "--steps", 4, "--run-dir", tmp_path / "straight")
     summary("train", "--microbatches", 2, "--steps", 2, "--run-dir", tmp_path / "resumed")
     resumed = summary("train", "--microbatches", 2, "--steps", 4, "--run-dir", tmp_path / "resumed")

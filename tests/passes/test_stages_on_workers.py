@@ -26,7 +26,7 @@ def summary(command, *flags):
 def test_a_mixture_of_experts_in_stages_matches_one_device_and_resumes_with_the_same_bits(tmp_path):
     planned = summary("plan")
     assert "over 2 stages, with 3 microbatches" in planned["rewrites"][-1]
-    assert summary("check")["plan_hash"] == planned["plan_hash"]
+    assert summary("check", "--no-force-rewrites")["plan_hash"] == planned["plan_hash"]
     straight = summary("train", "--steps", 4, "--run-dir", tmp_path / "straight")
     summary("train", "--steps", 2, "--run-dir", tmp_path / "resumed")
     resumed = summary("train", "--steps", 4, "--run-dir", tmp_path / "resumed")

@@ -20,6 +20,9 @@ def check(
     virtual: Annotated[
         bool, typer.Option("--virtual", help="Use virtual devices in this process, not workers.")
     ] = False,
+    force_rewrites: Annotated[
+        bool, typer.Option(help="Repeat the last step with each rewrite that the job could get at a larger size.")
+    ] = True,
     every_leaf: Annotated[bool, typer.Option("--all", help="List every leaf, not only the worst.")] = False,
     as_json: flags.JsonOption = False,
 ) -> None:
@@ -34,7 +37,7 @@ def check(
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
     with planning_progress(say=partial(print, file=sys.stderr)):
-        result = check_job(given.load_job(), steps, seed, options, virtual)
+        result = check_job(given.load_job(), steps, seed, options, virtual, force_rewrites)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

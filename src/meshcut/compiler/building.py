@@ -56,7 +56,7 @@ class Builder:
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
-            building[name] = self._start(name, functions[name])
+            building[name] = self.start(name, functions[name])
         # The figures are worked out while XLA compiles.
         mesh, target, sent = main.problem.mesh, main.target, traffic(main.program, main.target)
         rewrites = tuple(main.describe_rewrites())
@@ -83,7 +83,8 @@ class Builder:
         )
         return Built(functions, bundle)
 
-    def _start(self, name: str, planned_function: PlannedFunction) -> Future[Executable]:
+    def start(self, name: str, planned_function: PlannedFunction) -> Future[Executable]:
+        """Starts building a function in the background, unless the same program has been started already."""
         for earlier_name, earlier, build in self._builds:
             if earlier_name == name and earlier.hash == planned_function.hash:
                 return build

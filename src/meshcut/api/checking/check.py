@@ -3,20 +3,23 @@
 import contextlib
 import math
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any, Unpack
 
 import numpy as np
 
 from meshcut.api.arguments import resolve_job
-from meshcut.api.checking.lockstep import MeshCall, compare_run
-from meshcut.api.checking.result import CheckResult
+from meshcut.api.checking.lockstep import Lockstep, MeshCall
+from meshcut.api.checking.result import CheckResult, ForcedRun
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options, compile_job
+from meshcut.compiler.forced import KINDS, Forced, build_side_by_side, plan_forced_rewrites
+from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, as_target
 from meshcut.planner.explain.advice import unsplit_warnings
@@ -36,6 +39,7 @@ def check(
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
     virtual: bool = False,
+    force_rewrites: bool = True,
     **options: Unpack[PlanOptions],
 ) -> CheckResult:
     """Runs a job on the mesh and on one device, and compares every leaf. The result is true if they agree.
@@ -47,12 +51,15 @@ def check(
         steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
         seed: The seed of the key that `init` gets.
         virtual: Whether to run the mesh on JAX's virtual CPU devices in this process, in place of worker processes.
+        force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
     """
     chosen = compiler_options(options)
-    return check_job(resolve_job(job, mesh, devices, settings, chosen), steps, seed, chosen, virtual)
+    return check_job(resolve_job(job, mesh, devices, settings, chosen), steps, seed, chosen, virtual, force_rewrites)
 
 
-def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) -> CheckResult:
+def check_job(
+    job: Job, steps: int, seed: int, options: Options, virtual: bool, force_rewrites: bool = True
+) -> CheckResult:
     """Compiles a job that is built already, and compares it with one device."""
     if steps < 0:
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
@@ -62,9 +69,21 @@ def check_job(job: Job, steps: int, seed: int, options: Options, virtual: bool) 
         options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
     compiled = compile_job(job, options)
     _require_enough_memory(compiled.bundle)
+    if force_rewrites and steps:
+        forced = plan_forced_rewrites(compiled.main, options)
+    else:
+        forced = Forced({}, dict.fromkeys(KINDS, "no step was taken" if force_rewrites else "it was not asked for"))
     on_mesh = _on_virtual_devices if virtual else _on_workers
-    with on_mesh(compiled) as call, as_target(compiled.bundle.target.accelerator):
-        return CheckResult(compiled.bundle, compare_run(job, compiled.bundle, call, steps, seed), _warnings(compiled))
+    with on_mesh(compiled, list(forced.plans.values())) as loaders, as_target(compiled.bundle.target.accelerator):
+        lockstep, runs = Lockstep(job, compiled.bundle), []
+        comparisons = lockstep.compare_run(loaders[0](), steps, seed)
+        if forced.plans and not all(each.passed for each in comparisons):
+            skipped = dict.fromkeys(KINDS, "the job's own plan fails already")
+            return CheckResult(compiled.bundle, comparisons, _warnings(compiled), [], skipped)
+        for (kinds, planned), load in zip(forced.plans.items(), loaders[1:], strict=True):
+            compared = lockstep.compare_last_step(load(), f"step {steps} with {kinds[0]}")
+            runs.append(ForcedRun(kinds, planned.describe_rewrites(), compared))
+    return CheckResult(compiled.bundle, comparisons, _warnings(compiled), runs, forced.skipped)
 
 
 def _warnings(compiled: Compiled) -> list[str]:
@@ -73,23 +92,35 @@ def _warnings(compiled: Compiled) -> list[str]:
 
 
 @contextlib.contextmanager
-def _on_workers(compiled: Compiled) -> Iterator[MeshCall]:
-    bundle = compiled.bundle
-    if bundle.target.accelerator:
-        bundle = with_stand_ins(bundle, {name: each.device_function for name, each in compiled.functions.items()})
-    with LocalPool(bundle.engine) as workers:
+def _on_workers(compiled: Compiled, others: Sequence[PlannedFunction]) -> Iterator[list[Callable[[], MeshCall]]]:
+    """Yields a function that loads the job onto a pool of workers, and then one for each other plan of its step."""
+
+    def load(each: Compiled) -> MeshCall:
+        bundle = each.bundle
+        if bundle.target.accelerator:
+            bundle = with_stand_ins(bundle, {name: planned.device_function for name, planned in each.functions.items()})
         workers.load(bundle)
-        yield workers.call
+        return workers.call
+
+    built = build_side_by_side(others, compiled.bundle)
+    with LocalPool(compiled.bundle.engine) as workers:
+        yield [partial(load, each) for each in (compiled, *built)]
 
 
 @contextlib.contextmanager
-def _on_virtual_devices(compiled: Compiled) -> Iterator[MeshCall]:
+def _on_virtual_devices(
+    compiled: Compiled, others: Sequence[PlannedFunction]
+) -> Iterator[list[Callable[[], MeshCall]]]:
     """Runs the mesh in this process, with padding set to NaN so that a rule which reads it fails the check."""
-    meshes = {
-        name: VirtualMesh(planned.program, poison_padding, target=planned.target, settings=planned.function.settings)
-        for name, planned in compiled.functions.items()
-    }
-    yield lambda inputs, function: meshes[function](*inputs)
+
+    def load(functions: Mapping[str, PlannedFunction]) -> MeshCall:
+        meshes = {
+            name: VirtualMesh(each.program, poison_padding, target=each.target, settings=each.function.settings)
+            for name, each in functions.items()
+        }
+        return lambda inputs, function: meshes[function](*inputs)
+
+    yield [partial(load, functions) for functions in (compiled.functions, *({"call": each} for each in others))]
 
 
 def _require_enough_memory(bundle: Bundle) -> None:

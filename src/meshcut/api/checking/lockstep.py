@@ -39,19 +39,6 @@ Some noise comes as rare jumps, such as a value that falls into the next int8 st
 """
 
 
-def compare_run(job: Job, bundle: Bundle, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
-    """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if the job has one."""
-    job = with_checked_batches(job)
-    lockstep = _Lockstep(job, bundle, on_mesh)
-    state = lockstep.call("init", "init", jax.random.key(seed))
-    for step in range(steps):
-        state, _ = lockstep.call(f"step {step + 1}", "step", state, _batch(job.batch, step, bundle.batch))
-    if job.evaluate and job.eval_batch:
-        leaves = bundle.functions["evaluate"].inputs[len(bundle.state) :]
-        lockstep.call("evaluate", "evaluate", state, _batch(job.eval_batch, steps, leaves))
-    return lockstep.comparisons
-
-
 class _Run(NamedTuple):
     """The arguments and the result of one call on one device."""
 
@@ -59,23 +46,41 @@ class _Run(NamedTuple):
     result: Any
 
 
-class _Lockstep:
-    """Makes each call on both sides, and collects the comparisons."""
+class Lockstep:
+    """Makes each call of a job on one device and on the mesh, and compares the results."""
 
-    def __init__(self, job: Job, bundle: Bundle, on_mesh: MeshCall):
-        self._job, self._bundle, self._on_mesh = job, bundle, on_mesh
+    def __init__(self, job: Job, bundle: Bundle):
+        job = with_checked_batches(job)
+        self._job, self._bundle = job, bundle
         functions, axes = {name: getattr(job, name) for name in bundle.functions}, list(job.mesh)
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
-        self.comparisons: list[Comparison] = []
+        self._last_step: tuple[Any, ...] = ()
 
-    def call(self, stage: str, function: str, *arguments: Any) -> Any:
-        """Compares one call, and returns the reference's result."""
+    def compare_run(self, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
+        """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
+        job, bundle = self._job, self._bundle
+        state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
+        for step in range(steps):
+            self._last_step = (state, _batch(job.batch, step, bundle.batch))
+            (state, _), compared = self._compare(on_mesh, f"step {step + 1}", "step", *self._last_step)
+            comparisons += compared
+        if job.evaluate and job.eval_batch:
+            batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
+            comparisons += self._compare(on_mesh, "evaluate", "evaluate", state, batch)[1]
+        return comparisons
+
+    def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
+        """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
+        return self._compare(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", *self._last_step)[1]
+
+    def _compare(self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any) -> tuple[Any, list[Comparison]]:
+        """Makes one call on both sides, and returns the reference's result with a comparison for each leaf."""
         logger.debug("Comparing %s", stage)
         reference = self._references[function]
         result, dtypes = reference(*arguments), reference.float_dtypes(*arguments)
-        got = self._on_mesh(_arrays(arguments), function)
+        got = on_mesh(_arrays(arguments), function)
         wanted, before = _arrays(result), self._state_before(function, arguments)
         expected = [
             Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)
@@ -94,8 +99,7 @@ class _Lockstep:
                 sample = rounding.movement(wanted[index], moved[index], before[index], moved_before[index])
                 noise[index] = max(noise[index], sample)
                 comparisons[index] = expected[index].compare(got[index], noise[index])
-        self.comparisons += comparisons
-        return result
+        return result, comparisons
 
     def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:
         """Yields runs on one device that differ from the reference's only in rounding."""

@@ -16,8 +16,16 @@ FAILURES_SHOWN = 20
 def print_check(result: CheckResult, every_leaf: bool = False) -> None:
     """Prints, for each call, the leaves that failed or else those that came closest, and then the summary."""
     figures = [Column(name, justify="right", no_wrap=True) for name in ("Error", "Allowed")]
-    table = Table("", Column("Leaf", overflow="fold"), Column("Type", overflow="fold"), *figures, "", "", box=None)
-    for stage, group in itertools.groupby(result.comparisons, lambda each: each.stage):
+    table = Table(
+        "",
+        Column("Leaf", overflow="fold"),
+        Column("Type", overflow="fold"),
+        *figures,
+        "",
+        "",
+        box=None,
+    )
+    for stage, group in itertools.groupby(result.all_comparisons, lambda each: each.stage):
         leaves = sorted(group, key=lambda each: (each.passed, -each.severity))
         failed = sum(not each.passed for each in leaves)
         shown = leaves if every_leaf else leaves[: min(max(failed, WORST_SHOWN), FAILURES_SHOWN)]

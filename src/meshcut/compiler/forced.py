@@ -1,0 +1,196 @@
+"""Forces each rewrite that a step allows, whether or not its size needs it, so that `meshcut check` can test it.
+
+A check runs at a small size, where the search takes no rewrite, and the real job then runs with several. Rewrites that
+the search would combine are combined here too, which also saves builds.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+from meshcut.backends.executable import Bundle
+from meshcut.backends.registry import backend_for
+from meshcut.compiler.building import Builder
+from meshcut.compiler.compiled import Compiled
+from meshcut.compiler.options import Options
+from meshcut.compiler.planned_function import PlannedFunction
+from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.proposals.microbatches import batch_of
+from meshcut.compiler.proposals.rollup import rolled_up_at_any_cost
+from meshcut.compiler.proposals.stages import with_stages
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.ir import Region, Scan
+from meshcut.ir.settings import own_settings
+from meshcut.passes import (
+    KeepActivations,
+    LoopOverPieces,
+    Microbatch,
+    PassDoesNotApply,
+    RematerializeScans,
+    RematerializeSegments,
+)
+from meshcut.passes.keep_activations import find_recomputations
+from meshcut.passes.loop_over_pieces import Temporary, members_around
+from meshcut.passes.pieces import Sites, Split
+from meshcut.passes.remat_scans import find_scan_pairs
+from meshcut.passes.segment_cuts import choose_segments
+from meshcut.planner.memory_budget import QUICK
+from meshcut.sharding.mesh import divisors
+
+COMBINATIONS = (
+    ("recomputation", "kept activations", "loops over pieces"),
+    ("microbatches", "recomputation"),
+    ("stages", "recomputation"),
+    ("roll-up", "recomputation"),
+)
+"""The kinds of rewrite to force in each plan. Loops come last, or they might leave nothing to keep."""
+MOST_LOOPS = 3
+"""How many temporaries get a loop. Attention in both passes and the logits are the usual three."""
+MOST_TRIED = 8
+"""How many of a region's arrays are tried, before it is taken to have no temporary."""
+LEAST_ROLLED = 0.03
+"""The fraction of the operations that rolling up must remove. A few like operations in a row are no layers."""
+
+
+Kinds = tuple[str, ...]
+
+
+class Forced(NamedTuple):
+    """The plans to test, by the kinds of rewrite in each, and the reason for each kind that is in none of them."""
+
+    plans: dict[Kinds, PlannedFunction]
+    skipped: dict[str, str]
+
+
+def plan_forced_rewrites(main: PlannedFunction, options: Options) -> Forced:
+    """Returns plans for the same function as `main`, which together have every rewrite that it and the flags allow."""
+    if options.as_written or options.replay is not None:
+        reason = "--as-written forbids it" if options.as_written else "the stored plan has made its choices"
+        return Forced({}, dict.fromkeys(KINDS, reason))
+    forced, mesh = Forced({}, {}), main.problem.mesh
+    with own_settings(main.function.settings):
+        as_written = Variant.as_written(main.function, mesh, main.target, QUICK)
+        for kinds, variant in _variants(as_written, options, forced.skipped):
+            candidate = variant.candidate(None)
+            forced.plans[kinds] = replace(candidate, overlaps=main.target.has_slow_links(mesh)).lower()
+    return forced
+
+
+def build_side_by_side(plans: Sequence[PlannedFunction], like: Bundle) -> list[Compiled]:
+    """Builds each plan as a plain function named "call", with the engine and the numerics of another bundle."""
+    if not plans:
+        return []
+    backend = backend_for(like.engine, like.target)
+    builder = Builder({"call": plans[0].function}, like.engine, backend, dict(like.numerics), cap_bytes=None)
+    with own_settings(plans[0].function.settings):
+        for planned in plans:
+            builder.start("call", planned)
+        built = [builder.build_planned({"call": planned}) for planned in plans]
+    return [Compiled(bundle, b"", None, partial(dict, functions)) for functions, bundle in built]
+
+
+def _variants(as_written: Variant, options: Options, skipped: dict[str, str]) -> list[tuple[Kinds, Variant]]:
+    """Returns a few variants with the kinds of rewrite in each, and notes in `skipped` why any kind is in none."""
+
+    start, variants = starting_point(as_written, options), []
+    for first, *others in COMBINATIONS:
+        if first in ("microbatches", "stages") and (options.microbatches, options.stages) != (None, None):
+            skipped[first] = "--microbatches or --stages has settled that already"
+            continue
+        variant, kinds = as_written if first == "roll-up" else start, list[str]()
+        for kind in (first, *others):
+            try:
+                variant = KINDS[kind](variant)
+                kinds.append(kind)
+            except BadInput as error:
+                skipped.setdefault(kind, _reason(error))
+                if kind == first != "recomputation":
+                    break  # The first combination has covered the rest.
+        variants += [(tuple(kinds), variant)] if kinds else []
+    for kind in (kind for kinds, _ in variants for kind in kinds):
+        skipped.pop(kind, None)
+    return variants
+
+
+def _reason(error: BadInput) -> str:
+    """Returns the first sentence of an error as a clause, without the advice on flags that the user did not give."""
+    sentence = str(error).splitlines()[0].rstrip(".")
+    return re.sub(r"^The step cannot run .*?: ", "", sentence)
+
+
+def _changed(old: Variant, new: Variant, reason: str) -> Variant:
+    if new is old:
+        raise PassDoesNotApply(reason)
+    return new
+
+
+def _recomputing(start: Variant) -> Variant:
+    variant = start
+    if pairs := list(find_scan_pairs(variant.graph)):
+        variant = variant.then(RematerializeScans(tuple(range(len(pairs)))))
+    regions = list(variant.graph.walk_regions())
+    found = list(map(choose_segments, regions))
+    best = max(range(len(regions)), key=lambda number: found[number].saved_bytes)
+    # A segment with a scan in it would repeat all the layers, and hide their recomputation from `_keeping`.
+    has_loop = [isinstance(op, Scan) for op in regions[best].ops]
+    if segments := tuple((first, stop) for first, stop in found[best].segments if not any(has_loop[first:stop])):
+        variant = variant.then(RematerializeSegments(best, segments))
+    return _changed(start, variant, "the backward pass reads no activations that are worth recomputing")
+
+
+def _keeping(start: Variant) -> Variant:
+    """Keeps every other result, so that kept and recomputed values meet."""
+    chosen = tuple(range(len(find_recomputations(start.graph))))[::-2]
+    return _changed(start, start.then(KeepActivations(chosen)) if chosen else start, "no costly result is recomputed")
+
+
+def _looping(start: Variant) -> Variant:
+    found = [each for number, region in enumerate(start.graph.walk_regions()) for each in _loop_in(region, number)]
+    chosen = tuple(temporary for _, temporary in sorted(found, key=lambda each: -each[0])[:MOST_LOOPS])
+    variant = start.then(LoopOverPieces(chosen)) if chosen else start
+    return _changed(start, variant, "it has no temporary array that can be computed in pieces")
+
+
+def _loop_in(region: Region, number: int) -> list[tuple[int, Temporary]]:
+    """Returns the size of the region's largest temporary and a loop over it, if there is one. Matmuls come first."""
+    sites = Sites(region, opens=False)
+    rules = {site: rule for site in sites.all if (rule := sites.rule(site))}
+    for site in sorted(rules, key=lambda site: (not rules[site].is_heavy, -site.results[0].type.size))[:MOST_TRIED]:
+        value = site.results[0]
+        for dim in sorted((dim for dim in range(value.rank) if value.shape[dim] > 1), key=lambda d: -value.shape[d]):
+            split = Split(sites, 2, [(value, dim)], members_around(sites, value))
+            if split.made.get(value) and value not in split.closing:
+                return [(value.type.size, Temporary(number, region.ops.index(site.op), dim, 2))]
+    return []
+
+
+def _microbatching(start: Variant) -> Variant:
+    return start.then(Microbatch(2, batch_of(start.function)))
+
+
+def _staging(start: Variant) -> Variant:
+    if (stages := min((each for each in divisors(start.mesh.size) if each > 1), default=None)) is None:
+        raise PassDoesNotApply("the mesh has only one device")
+    return with_stages(start, stages, None)
+
+
+def _rolling_up(start: Variant) -> Variant:
+    def size(variant: Variant) -> int:
+        return sum(1 for _ in variant.graph.walk())
+
+    shorter = (each for each in rolled_up_at_any_cost(start) if size(each) <= (1 - LEAST_ROLLED) * size(start))
+    return _changed(start, next(shorter, start), "it has no layers that Python unrolled")
+
+
+KINDS: dict[str, Callable[[Variant], Variant]] = {
+    "recomputation": _recomputing,
+    "kept activations": _keeping,
+    "loops over pieces": _looping,
+    "microbatches": _microbatching,
+    "roll-up": _rolling_up,
+    "stages": _staging,
+}
+"""For each kind of rewrite, a function that adds it to a variant, or raises BadInput with the reason why it cannot."""
