@@ -32,3 +32,9 @@ delays the step" would no longer be true of the events.
 
 **Against swapping back and forth**, both the machine and its ranks rest for ten minutes. The rest for the ranks is for work that is slow
 wherever it runs, such as a busy expert's. Without it those ranks would go through every spare in turn.
+
+## Links that are not as described
+
+The same figures show when *all* the links differ from the plan's. The bytes of a step over its duration are a lower bound on their rate,
+and the median machine's wait is what they cost. A run reports a factor of three, once, with the `calibrate` command for its machines.
+It does not replan, because a plan that followed a measurement would give other bits for the same inputs.

@@ -1,5 +1,6 @@
 """Single decisions of the protocol. tests/simulation has whole runs."""
 
+import pytest
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Placement, Retained, Save
@@ -68,3 +69,16 @@ def test_a_standby_does_not_depose_a_leader_of_whom_only_one_agent_has_told_it_y
     effects = [effect for status in statuses for effect in standby.handle(0.0, status)]
     effects += standby.handle(0.9, replace(statuses[0], generation=2, led=True, ranks=(0,)))
     assert not any(isinstance(effect, s.BeginGeneration) for effect in effects)
+
+
+@pytest.mark.parametrize(
+    ("cost_s", "age_s", "failures", "interval_s"),
+    [(0.03, 10, 0, 1.5), (0.03, 86_400, 0, 72.2), (2.0, 10, 0, 49.4), (2.0, 300, 9, 12.0)],
+    ids=["cheap and young", "proven reliable", "dear and young", "dear and failing"],
+)
+def test_the_commit_interval_is_short_while_that_is_cheap_and_the_failure_rate_unknown(
+    cost_s, age_s, failures, interval_s
+):
+    interval = CheckpointInterval(now=0.0)
+    interval.cost_s, interval.failures = cost_s, failures
+    assert interval.interval_s(age_s) == pytest.approx(interval_s, rel=0.01)

@@ -2,7 +2,9 @@
 
 import pytest
 
+from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.slow_machines import REST_S
+from tests.simulation.children import WorkerProcess
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
 from tests.simulation.test_stalls import STORAGE, hosts_at_work, slow_hosts
@@ -154,3 +156,15 @@ def test_a_machine_may_be_lost_at_any_moment_of_a_move(victim, after, delay_s, c
 def test_moves_among_other_faults_break_no_promise():
     histories = [play_move_seed(seed).history for seed in range(120)]
     assert sum(any(event["event"] == "moved" for event in history) for history in histories) > 60
+
+
+@pytest.mark.parametrize(
+    ("sending_s", "waiting_s", "words"),
+    [(0.5, 0.0, None), (0.5, 1.0, None), (5.0, 0.0, "sends at least 500 MB"), (0.5, 3.0, "waits 3 s for the network")],
+)
+def test_links_that_are_far_from_their_description_are_reported_once(monkeypatch, sending_s, waiting_s, words):
+    all_reduce = WorkerProcess._all_reduce
+    monkeypatch.setattr(WorkerProcess, "_all_reduce", lambda self, *a: self._compute(waiting_s) or all_reduce(self, *a))
+    world = training(links=ExpectedLinks(int(sending_s * 1e8), 1e8, 1 + sending_s, "Measure them."))
+    world.run(60)
+    assert [words in event["reason"] for event in world.events("links")] == ([True] if words else [])

@@ -12,6 +12,7 @@ from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from tests.checkpoint.support import run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
@@ -52,6 +53,7 @@ class Setup:
     drift: float = 0.0
     """The greatest relative error in the rate of a machine's clock."""
     stall_limit_s: float = m.STALL_LIMIT_S
+    links: ExpectedLinks | None = None
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
@@ -190,6 +192,7 @@ class World:
             timing=self.timing,
             stall_limit_s=setup.stall_limit_s,
             stops_on_nan=setup.stops_on_nan,
+            links=setup.links,
             machine=self.coordinator_hosts[index].name,
         )
 

@@ -54,6 +54,8 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
         case "nan":
             return f'The state gained a NaN at step {event["step"]}, in the leaf "{event["leaf"]}".'
+        case "links":
+            return f"The links are far from their description: {event['reason']}"
         case "moved":
             return f"A spare takes over from {event['host']} after step {event['step']}. No work is lost."
         case "resume":

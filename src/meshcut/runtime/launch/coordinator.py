@@ -3,6 +3,7 @@
 import msgspec
 
 from meshcut import checkpoint, rpc
+from meshcut.backends.executable import Bundle
 from meshcut.runtime.config import CoordinatorSetup, Welcome
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
@@ -10,7 +11,9 @@ from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import PreparedRun
 from meshcut.runtime.os.supervisor import Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
+from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.messages import Outcome
+from meshcut.sharding import ceil_div
 
 LAST_EVENTS_PATIENCE_S = 5.0
 """Once the agent knows the outcome, the coordinator gets this long to write its last events and exit."""
@@ -38,6 +41,7 @@ def coordinator_setup(
         infers_stalls=bundle.target.accelerator is not None,
         stops_on_nan=policy.on_nan == "stop",
         machine=cluster.machine,
+        links=_expected_links(bundle, cluster),
     )
     return CoordinatorSetup(
         config,
@@ -51,6 +55,23 @@ def coordinator_setup(
         welcome=Welcome(identity, bundle.engine, bundle.numerics, tuple(sorted(bundle.extensions))),
         timeline_path=timeline_path,
     )
+
+
+def _expected_links(bundle: Bundle, cluster: Cluster) -> ExpectedLinks | None:
+    """Returns what the plan assumes of the links, if `meshcut calibrate` could measure them."""
+    target = bundle.target
+    if target.accelerator:
+        return None
+    per_machine = target.devices_per_machine if target.devices_per_machine > 1 else cluster.workers or 1
+    command = [
+        f"meshcut calibrate links.json --machines {ceil_div(bundle.mesh.size, per_machine)}",
+        f"--workers-per-machine {per_machine} --run-dir NEW_DIR --listen {cluster.listen}",
+        f"--secret-file {cluster.secret_file}",
+        *([f"--etcd {','.join(cluster.etcd.endpoints)}"] if cluster.etcd else []),
+    ]
+    remedy = f"With agents on the other machines, `{' '.join(command)}` measures them for --links."
+    bytes_per_s = target.between.bytes_per_s * target.devices_per_machine
+    return ExpectedLinks(bundle.machine_sent_bytes, bytes_per_s, bundle.predicted_step_s, remedy)
 
 
 def wait_for_outcome(

@@ -249,7 +249,8 @@ class Replicated(Event, frozen=True):
 
     save: Save
     error: str | None
-    took_s: float = 0.0
+    cost_s: float = 0.0
+    """The time that copying took from training, with which it shares the cores and the link."""
 
 
 class ToCoordinator(Effect, frozen=True):

@@ -7,6 +7,7 @@ disk. The decisions are all in `runtime.protocol.agent`.
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import secrets
 import sys
@@ -24,6 +25,7 @@ from meshcut.checkpoint import (
     Etcd,
     Identity,
     SaveFailed,
+    Schema,
     Shards,
     open_log,
     remember_etcd,
@@ -83,6 +85,8 @@ class AgentService(EventLoop):
         self._serving: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
         self._etcd: Etcd | None = None
+        self._shard_transfer_s = 0.0
+        """How long the described links take to carry one shard from each worker."""
         self._heard_at: float | None = None
         self._sockets: dict[int, asyncio.Task] = {}
         for index, address in enumerate(setup.coordinators):
@@ -293,7 +297,10 @@ class AgentService(EventLoop):
             self._serving = self._serving or self.spawn(self._serve_copies(program.etcd))
             await asyncio.shield(self._serving)
         address_of_copies = rpc.Address(self._network.advertise, self._copies.address.port) if self._copies else None
-        ahead = batches_ahead(program.bundle, self._setup.slots)
+        bundle = program.bundle
+        state_bytes = sum(math.prod(leaf.shape) * leaf.itemsize for leaf in Schema.of(bundle.mesh, bundle.state).leaves)
+        self._shard_transfer_s = state_bytes / bundle.mesh.size / bundle.target.between.bytes_per_s
+        ahead = batches_ahead(bundle, self._setup.slots)
         self.feed(s.ProgramFetched(program.id, ahead, program.last_step, address_of_copies, program.step_deadline_s))
 
     def _unpack(self, parts: list[PackedProgram]) -> Program:
@@ -337,12 +344,15 @@ class AgentService(EventLoop):
                 self._cleanup_thread.submit(self._shards.discard, save)
 
     async def _replicate(self, copies: CopyService, order: s.Replicate) -> None:
-        error, began_at = None, time.monotonic()
+        """Has a save copied. Most of the time that this takes is waiting, which costs training nothing."""
+        error, began_at, cpu_began_s = None, time.monotonic(), time.process_time()
         try:
             await copies.replicate(order.placement, order.save, order.checksums)
         except SaveFailed as failure:
             error = str(failure)
-        self.feed(s.Replicated(order.save, error, time.monotonic() - began_at))
+        cpu_s = (time.process_time() - cpu_began_s) / self._setup.slots
+        link_s = self._shard_transfer_s * (order.placement.copies - 1)
+        self.feed(s.Replicated(order.save, error, min(cpu_s + link_s, time.monotonic() - began_at)))
 
     async def _heal(self, copies: CopyService, checkpoint: Checkpoint) -> None:
         """Restores this machine's copies of the latest commit at once, and those of the other kept commits later.

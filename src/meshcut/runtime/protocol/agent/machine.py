@@ -115,9 +115,9 @@ class Agent:
                 # Only the program says that this disk is local, and so is the agent's to clean.
                 if self._assignment and self._assignment.retained:
                     self._effects.append(s.Collect(self._assignment.retained))
-            case s.Replicated(save, error, took_s) if self._progress and save.generation == self._progress.generation:
+            case s.Replicated(save, error, copy_s) if self._progress and save.generation == self._progress.generation:
                 report = self._progress.copying.pop(save.step)
-                cost_s = report.cost_s + took_s  # Copies share the links with training.
+                cost_s = report.cost_s + copy_s
                 self._progress.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
                 self._copy_oldest(self._progress)
             case s.MachineProbed(disk_call_s, stolen_s):

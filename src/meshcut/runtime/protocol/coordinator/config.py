@@ -5,6 +5,17 @@ import msgspec
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 
 
+class ExpectedLinks(msgspec.Struct, frozen=True):
+    """What the plan assumes of the links between machines."""
+
+    machine_bytes: int
+    """What the worst machine sends in a step, or 0 if the plan does not know which devices share one."""
+    bytes_per_s: float
+    step_s: float
+    remedy: str
+    """The sentence that tells the user how to measure them."""
+
+
 class CoordinatorConfig(msgspec.Struct, frozen=True):
     """What a coordinator needs to know of the run."""
 
@@ -27,3 +38,4 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""
+    links: ExpectedLinks | None = None

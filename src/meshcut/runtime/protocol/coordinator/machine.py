@@ -77,7 +77,7 @@ class Coordinator:
         self._retries = RetryPolicy()
         self._hung_step: int | None = None
         self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
-        self._slow_machines = SlowMachines(self._membership, config.program, self._effects)
+        self._slow_machines = SlowMachines(self._membership, config, self._effects)
         self._log_is_slow = False
         self._interval = CheckpointInterval(now)
         self._log: s.LogState | None = None

@@ -34,6 +34,8 @@ class CheckpointInterval:
 
     ASSUMED_UPTIME_S = 600.0
     """The prior for the mean time between failures, which matters until the run has seen some."""
+    AFFORDABLE_SHARE = 0.02
+    """While the failure rate is uncertain, saves may take this share of the time, to keep a replay short."""
     SHORTEST_S = 1.0
 
     def __init__(self, now: float) -> None:
@@ -61,11 +63,16 @@ class CheckpointInterval:
         return MAX_OPEN_QUICK_SAVES if 0 < self.duration_s < TIME_AHEAD_S else MAX_OPEN_SAVES
 
     def interval_s(self, now: float) -> float:
-        """Returns the time between saves by Young's formula, which balances their cost against the work lost to
-        failures.
+        """Returns the time between saves. Young's formula balances their cost against the work lost to failures.
+
+        It needs the time between failures, which lies between what the run has seen and that plus the prior. Within
+        the range that this leaves, the interval is as short as is affordable.
         """
-        between_failures_s = (now - self._began_at + self.ASSUMED_UPTIME_S / (1 + self.failures)) / (1 + self.failures)
-        return max(math.sqrt(2 * self.cost_s * between_failures_s), 1.5 * self.duration_s, self.SHORTEST_S)
+        seen_s = (now - self._began_at) / (1 + self.failures)
+        prior_s = self.ASSUMED_UPTIME_S / (1 + self.failures) ** 2
+        shortest_s, longest_s = (math.sqrt(2 * self.cost_s * uptime_s) for uptime_s in (seen_s, seen_s + prior_s))
+        chosen_s = min(max(self.cost_s / self.AFFORDABLE_SHARE, shortest_s), longest_s)
+        return max(chosen_s, 1.5 * self.duration_s, self.SHORTEST_S)
 
 
 class StepWindow:
@@ -160,6 +167,6 @@ class StepWindow:
         return step == self.last_step or step in self._wanted or (self._every is not None and step % self._every == 0)
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
-        return self._every is None and (step - self._last_save) * self._interval.step_s >= self._interval.interval_s(
-            now
-        )
+        """Returns whether this step ends nearer to when the next save is due than the step after it would."""
+        since_s = (step - self._last_save + 0.5) * self._interval.step_s
+        return self._every is None and since_s >= self._interval.interval_s(now)

@@ -11,16 +11,20 @@ All machines' steps are equally long, because they wait for each other. So each 
 The evidence is added up as in a CUSUM test: what a machine costs beyond `TOLERATED_SHARE` counts against it, and what
 it stays below that counts in its favour. So noise and brief pauses are forgotten. Machines that are all slow alike move
 the median, and none stands out.
+
+The median machine's own figures show whether the links are anything like those that the plan was made for.
 """
 
 import statistics
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig, ExpectedLinks
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership, have_room
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
 from meshcut.runtime.protocol.events import Effect, Record
 from meshcut.runtime.protocol.messages import Cost, Costs
+from meshcut.units import describe_bytes
 
 PERIOD_S = 1.0
 """Machines are compared over periods of whole steps that last at least this long."""
@@ -32,6 +36,9 @@ MOVE_COST_S = 5.0
 REST_S = 600.0
 """For this long a machine that was moved from takes over from no other, and the ranks that it had stay where they are.
 It doubles each time that the same ranks move, in case it is their work that is slow and not their machine."""
+FAR_FACTOR = 3.0
+"""Links are far from their description if they are this many times slower or faster, for `FAR_FOR_S` on end."""
+FAR_FOR_S = 15.0
 
 
 class Move(NamedTuple):
@@ -72,14 +79,29 @@ class _Evidence:
         return self.periods >= LEAST_PERIODS and self.lost_s >= MOVE_COST_S
 
 
+def _link_mismatch(links: ExpectedLinks, step_s: float, usual_s: dict[Cost, float]) -> str | None:
+    """Says how the links differ from their description, if a step with these median costs shows that they do."""
+    described = f"the plan expects a machine to send {describe_bytes(int(links.bytes_per_s))} a second"
+    sending_s = links.machine_bytes / links.bytes_per_s
+    if sending_s > FAR_FACTOR * step_s:
+        return f"{described}, but it sends at least {describe_bytes(int(links.machine_bytes / step_s))}"
+    waiting_s = step_s - sum(usual_s[cost] for cost in (Cost.ONE_WORKER, Cost.DISK, Cost.BATCHES))
+    if usual_s[Cost.ONE_WORKER] and waiting_s > max(FAR_FACTOR * sending_s, links.step_s, step_s / 2):
+        return f"{described}, and a step to take {links.step_s:.3g} s, but each waits {waiting_s:.3g} s for the network"
+    return None
+
+
 class SlowMachines:
     """The leader's policy for machines that lag. It appends its events to the coordinator's `effects`."""
 
-    def __init__(self, membership: Membership, program: str, effects: list[Effect]) -> None:
+    def __init__(self, membership: Membership, config: CoordinatorConfig, effects: list[Effect]) -> None:
         self.may_move_soon = False
         """Whether a machine lags that a spare could replace."""
         self._membership = membership
-        self._program = program
+        self._program = config.program
+        self._links = config.links
+        """It becomes None once the links have been reported."""
+        self._mismatch_s = 0.0
         self._effects = effects
         self._evidence: dict[Member, _Evidence] = {}
         self._moves: dict[int, list[float]] = {}
@@ -100,10 +122,12 @@ class SlowMachines:
         if window.finished == self._step or now - self._began_at < PERIOD_S:
             return []
         period_s, steps = now - self._began_at, window.finished - self._step
-        lags = self._compare(period_s / steps)
+        lags, usual_s = self._compare(period_s / steps)
         self._began_at, self._step = now, window.finished
         self._weigh(lags, period_s)
         lagging = sorted((each for each in lags if lags[each].share > TOLERATED_SHARE), key=lambda m: -lags[m].share)
+        if len(lags) > 1 and not lagging:
+            self._check_links(period_s, period_s / steps, usual_s)
         chosen = self._replaceable(now, lagging, committed)
         if chosen:
             # The step can only become as short as the slowest machine that stays allows.
@@ -130,22 +154,34 @@ class SlowMachines:
         self._membership.hand_over(move.members, spares, move.step)
         return True
 
-    def _compare(self, step_s: float) -> dict[Member, _Lag]:
-        """Returns how each machine did since the last call. It is empty unless each has finished a step since."""
+    def _compare(self, step_s: float) -> tuple[dict[Member, _Lag], dict[Cost, float]]:
+        """Returns how each machine did since the last call, and the median of each cost in a step.
+
+        Both are empty unless every machine has finished a step since.
+        """
         before = self._costs
         self._costs = {member: member.status.costs for member in self._membership.working if member.status.costs}
         if any(member not in before or costs.step <= before[member].step for member, costs in self._costs.items()):
-            return {}
+            return {}, {}
         lags: dict[Member, list[_Lag]] = {member: [] for member in self._costs}
+        usual_s = {}
         for cost in Cost if lags else ():
             spent_s = {
                 member: (costs.seconds[cost] - before[member].seconds[cost]) / (costs.step - before[member].step)
                 for member, costs in self._costs.items()
             }
-            usual_s = statistics.median_low(spent_s.values())
+            usual_s[cost] = statistics.median_low(spent_s.values())
             for member, own_s in spent_s.items():
-                lags[member].append(_Lag((own_s - usual_s) / step_s, cost, own_s, usual_s))
-        return {member: max(each, key=lambda lag: lag.share) for member, each in lags.items()}
+                lags[member].append(_Lag((own_s - usual_s[cost]) / step_s, cost, own_s, usual_s[cost]))
+        return {member: max(each, key=lambda lag: lag.share) for member, each in lags.items()}, usual_s
+
+    def _check_links(self, period_s: float, step_s: float, usual_s: dict[Cost, float]) -> None:
+        """Records a `links` event, once. It changes no plan, because the same inputs must give the same bits."""
+        mismatch = self._links and _link_mismatch(self._links, step_s, usual_s)
+        self._mismatch_s = self._mismatch_s + period_s if mismatch else 0.0
+        if self._links and self._mismatch_s >= FAR_FOR_S:
+            self._effects.append(Record("links", {"reason": f"{mismatch}. {self._links.remedy}"}))
+            self._links = None
 
     def _weigh(self, lags: dict[Member, _Lag], period_s: float) -> None:
         for member, lag in lags.items():
