@@ -19,7 +19,7 @@ ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 DEMO_RUN := runs/demo
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo quick test test-oldest test-newest test-accelerators run-on-newest lint system-packages clean
+.PHONY: demo quick test test-oldest test-newest test-between test-accelerators run-on-newest run-between lint system-packages clean
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -40,17 +40,30 @@ quick: lint
 test: lint
 	$(MAKE) test-oldest
 	$(MAKE) test-newest
+	$(MAKE) test-between
 
 test-oldest: system-packages
 	$(call run-tests,$(VENV),--ignore tests/accelerators)
 
+# $(call with-newest-python,TARGET)
 # Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
+define with-newest-python
+@python=$$($(BIN)/python -m tests.support.newest_python) && \
+  if [ -n "$$python" ]; then $(MAKE) $(1) NEWEST_PYTHON="$$python"; fi
+endef
+
 test-newest: $(INSTALLED)
-	@python=$$($(BIN)/python -m tests.support.newest_python) && \
-	  if [ -n "$$python" ]; then $(MAKE) run-on-newest NEWEST_PYTHON="$$python"; fi
+	$(call with-newest-python,run-on-newest)
 
 run-on-newest: $(NEWEST_INSTALLED)
 	$(call run-tests,$(NEWEST),$(NOT_ON_NEWEST:%=--ignore tests/%))
+
+# A cross-section of the tests on each release in between. RELEASES="0.11.0 0.12.1" chooses some.
+test-between: $(INSTALLED)
+	$(call with-newest-python,run-between)
+
+run-between: $(NEWEST_INSTALLED)
+	$(NEWEST)/bin/python -m tests.support.between $(RELEASES)
 
 # This compiles for GPUs and TPUs, and needs neither.
 test-accelerators: $(INSTALLED) $(ACCELERATORS_INSTALLED)

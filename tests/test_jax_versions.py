@@ -1,7 +1,9 @@
 """The supported releases of JAX: how they are declared, tested and told apart from the others."""
 
+import os
 import re
 import tomllib
+from importlib import metadata
 from pathlib import Path
 
 import jax
@@ -9,8 +11,7 @@ import numpy as np
 import pytest
 
 from meshcut import jax_compat
-from tests.support import newest_python, one_device
-from tests.support.examples import EXAMPLES, SIZED
+from tests.support import between, newest_python, one_device
 from tests.support.jax_versions import why_no_nnx
 
 ROOT = Path(__file__).parent.parent
@@ -49,17 +50,24 @@ def test_only_jax_compat_imports_private_modules_or_asks_for_the_release():
     assert files == ["jax_compat.py"]
 
 
-def test_no_example_is_left_out():
-    sized = {path.stem for path in EXAMPLES.glob("*.py") if "\nMESHES" in path.read_text()}
-    uses_nnx = {name for name in sized if "nnx" in (EXAMPLES / f"{name}.py").read_text()}
-    assert sized - set(SIZED) == (uses_nnx if why_no_nnx() else set())
-    if reason := why_no_nnx():
-        pytest.skip(f"The examples that use it are left out, because {reason}")
+def test_the_release_that_runs_is_the_one_that_was_asked_for():
+    assert jax.__version__ == metadata.version("jaxlib") == os.environ.get("MESHCUT_TESTED_JAX", jax.__version__)
+
+
+def test_nnx_is_tested_on_the_newest_release_that_it_imports_on():
+    """When this fails, Flax has caught up, and `NEWEST_WITH_NNX` can go."""
+    assert between.RELEASES[-1] == between.NEWEST_WITH_NNX
+    assert bool(why_no_nnx()) == (jax.__version_info__ == jax_compat.NEWEST_TESTED) or not jax_compat.is_tested()
+
+
+def test_the_documents_list_every_release():
+    text = (ROOT / "docs" / "jax-versions.md").read_text()
+    assert all(release in text for release in between.RELEASES)
 
 
 def test_constants_never_become_hidden_arguments():
-    table = jax.numpy.arange(10_000.0)
-    module = jax_compat.to_stablehlo(jax.jit(lambda x: x + table).trace(table), "cpu")
+    table, on_host = jax.numpy.arange(10_000.0), np.linspace(0, 1, 10_000, dtype=np.float32)
+    module = jax_compat.to_stablehlo(jax.jit(lambda x: x + table + on_host).trace(table), "cpu")
     assert len(module.body.operations[0].arguments) == 1
 
 

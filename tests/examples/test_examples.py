@@ -7,9 +7,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import jax
 import numpy as np
 import pytest
 
+from tests.support.between import NEWEST_WITH_NNX
 from tests.support.examples import EXAMPLES, SIZED
 
 MESHCUT = Path(sys.executable).with_name("meshcut")
@@ -49,6 +51,11 @@ def test_matches_one_device(example, mesh, pytestconfig):
     # An example that came close to its tolerance would pass or fail by luck.
     # An update is far smaller than its leaf, so the same rounding is a larger fraction of it.
     assert all(leaf["error"] < {"value": 2.5e-5, "update": 1e-4}[leaf["quantity"]] for leaf in leaves)
+
+
+@pytest.mark.skipif(jax.__version__ != NEWEST_WITH_NNX, reason="the test above covers the oldest release")
+def test_an_nnx_model_matches_one_device():
+    test_matches_one_device("vit", tiny_meshes("vit")[-1])
 
 
 def test_the_quickstart_matches_one_device():

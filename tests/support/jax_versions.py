@@ -8,6 +8,7 @@ import jax.scipy.linalg
 from jax.extend.core import Primitive
 
 from meshcut.jax_compat import OLDEST_TESTED
+from tests.support.between import NEWEST_WITH_NNX
 
 IS_OLDEST = jax.__version_info__ == OLDEST_TESTED
 
@@ -27,7 +28,7 @@ def existing(*names: str) -> list[str]:
 def why_no_nnx() -> str | None:
     """Returns why Flax NNX cannot be imported, if it cannot. It uses JAX's private modules, and lags behind them."""
     try:
-        if not IS_OLDEST:  # There, a broken Flax must fail the tests that use it.
+        if jax.__version_info__ > tuple(map(int, NEWEST_WITH_NNX.split("."))):  # Elsewhere, a broken Flax must fail.
             importlib.import_module("flax.nnx")
     except ImportError as error:
         return f"Flax NNX does not work with JAX {jax.__version__}: {str(error).partition(' (')[0]}"

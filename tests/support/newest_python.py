@@ -37,8 +37,8 @@ def main() -> int:
         return 0
     first, last = (".".join(map(str, version)) for version in (VERSIONS[0], VERSIONS[-1]))
     print(
-        f"Left out: the compiler's and the backends' tests on the newest JAX. They need Python {first} to {last} with "
-        "its headers and venv, and there is none on PATH or in pyenv. Install one, and run `make test-newest`.",
+        f"Left out: the tests on every release of JAX but the oldest. They need Python {first} to {last} with "
+        "its headers and venv, and there is none on PATH or in pyenv. Install one, and run `make test` again.",
         file=sys.stderr,
     )
     return int(is_ci())
