@@ -10,6 +10,7 @@ import jax
 import numpy as np
 import pytest
 
+import meshcut
 from meshcut import jax_compat
 from tests.support import between, newest_python, one_device
 from tests.support.jax_versions import why_no_nnx
@@ -91,3 +92,16 @@ def test_workers_run_what_only_some_releases_lower_to_a_custom_call(function):
     x = np.linspace(3, 9, 16, dtype=np.float32)
     executable = one_device.compile_local(lambda x: [function(x)], [x])
     np.testing.assert_allclose(one_device.run(executable, [x])[0], function(x), rtol=1e-5)
+
+
+@pytest.mark.parametrize("on_workers", [False, pytest.param(True, marks=pytest.mark.processes)])
+def test_arrays_with_no_elements_pass_through_a_shard_map(on_workers):
+    """XLA crashes on these in JAX 0.11.2. Assigning to a whole slice makes one, as its indices."""
+
+    def function(x, empties):
+        return x.at[:].set(x + 1), [each.astype(np.complex64).sum() for each in empties], empties
+
+    arguments = np.ones((4, 2), np.float32), [np.ones((2, 0), each) for each in (bool, np.int8, np.complex64)]
+    mesh = {"a": 2} if on_workers else jax.sharding.Mesh(jax.devices()[:2], ["a"])
+    got = meshcut.jit(function, mesh, jax.P("a"), **{"engine": "jax"} if on_workers else {})(*arguments)
+    jax.tree.map(np.testing.assert_array_equal, got, jax.jit(function)(*arguments))

@@ -79,6 +79,9 @@ jaxlib_core, xla_client, lapack = lib._jax, lib.xla_client, lib.lapack
 LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
 """Whether XLA's CPU loader can crash on a program with over a thousand kernels."""
 
+CRASHES_ON_EMPTY_OPERANDS = jax.__version_info__[:3] == (0, 11, 2)
+"""Whether XLA crashes while it compiles a `shard_map` that reads an argument or a constant with no elements."""
+
 HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
 """Whether JAX comes with ml_dtypes 0.7 and a later Python, which together hold about 12 MB more once imported."""
 

@@ -43,7 +43,20 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:
     if not any("callback" in target for target in targets):  # Those may add a token, and are refused later.
         arguments = mlir.main(module).regions[0].blocks[0].arguments
         expect(len(arguments) == len(traced.jaxpr.in_avals), "a lowered function takes only its own arguments")
+    avoid_empty_operands(module)
     return module
+
+
+def avoid_empty_operands(module: ir.Module) -> None:
+    """Has a `shard_map` make its own arrays of no elements, on the release of JAX that cannot pass them in."""
+    if not jax_compat.CRASHES_ON_EMPTY_OPERANDS:
+        return
+    with module.context, ir.Location.unknown():
+        for op in mlir.operations(module, "sdy.manual_computation"):
+            body = op.regions[0].blocks[0]
+            for argument in (each for each in body.arguments if not mlir.size(each)):
+                with ir.InsertionPoint.at_block_begin(body):
+                    argument.replace_all_uses_with(mlir.zeros(mlir.shape(argument), mlir.element(argument)))
 
 
 def keep_nested_slices_apart(module: ir.Module) -> None:

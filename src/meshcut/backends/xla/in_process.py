@@ -89,7 +89,9 @@ class InProcessBackend:
         with lowering.settings_for(function):
             lowered = jitted.lower(*convention.arguments)
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
-        keep_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
+        module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
+        lowering.avoid_empty_operands(module)
+        keep_apart(module)
         compiled = lowered.compile({**XLA_OPTIONS.get(platform_name, {}), **self.compiler_options})
         code = str(len(self.loaded)).encode()
         self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)

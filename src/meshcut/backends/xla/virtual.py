@@ -77,7 +77,9 @@ class VirtualMesh:
         placed = jax.device_put(stacks, self.sharding)
         if self.function is None:
             lowered = self.lower(*placed)
-            lowering.keep_slices_apart(cast(ir.Module, lowered.compiler_ir("stablehlo")))
+            module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
+            lowering.avoid_empty_operands(module)
+            lowering.keep_slices_apart(module)
             self.function = lowered.compile(self.compiler_options)
         results = jax.device_get(self.function(*placed))
         return [
