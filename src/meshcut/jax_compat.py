@@ -94,7 +94,7 @@ STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 12)
 KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 """Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""
 
-COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11) else "call_jaxpr"
+COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11, 2) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
 
 DeviceArray, KeyDtype = array.ArrayImpl | prng.PRNGKeyArray, prng.KeyTy

@@ -134,14 +134,14 @@ def test_a_setting_may_be_changed_back_inside_the_function():
 def mixing_contexts(x, ids, key):
     """The same draws in both contexts must not be taken for one another, and the sum needs all of its 64 bits."""
 
-    def draws():
-        return jax.random.bits(key, (12, 2), np.uint32), jax.random.split(key), jax.random.gamma(key, jnp.abs(x[0]))
+    def draws(row):
+        return jax.random.bits(key, (12, 2), np.uint32), jax.random.split(key), jax.random.gamma(key, jnp.abs(row))
 
     with jax.threefry_partitionable(False):
-        legacy = draws()
+        legacy = draws(x[0])
     with jax.enable_x64(True):
         total = ((x.astype(np.float64) + 1e9) - 1e9).sum(0).astype(np.float32)
-    return legacy, draws(), total
+    return legacy, draws(x[1]), total
 
 
 @pytest.mark.parametrize("mesh", [DEVICES, pytest.param(MESH, marks=pytest.mark.processes)], ids=["devices", "workers"])
