@@ -34,3 +34,21 @@ on 0.11 or later every `scan` crashed.
 
 The unrolled decoder first sent 84.5 GB on 0.12.2 against 76.3 GB, and I expected a missing rule. It went away when the matmul
 rewrite matched again, so the likelier cause was XLA's extra memory, which made the search give up traffic to fit.
+
+## Every release in between
+
+Testing the two ends was a wrong guess: each of these passed on both 0.10.2 and 0.12.2.
+
+| Release | What failed | Answer |
+|---|---|---|
+| 0.11.0, 0.11.1 | `lax.composite` and `scaled_dot` crashed. The parameter was renamed in 0.11.2, and we had guessed 0.11 | the right release in `COMPOSITE_BODY` |
+| 0.11.2 | XLA crashed on any `shard_map` that reads an array with no elements, which `x.at[:].set(y)` makes. Plain JAX does too | the body makes such arrays itself (`avoid_empty_operands`) |
+| 0.12.1 | every job that closed over an array was refused, because a limit of -1 on embedded constants means "none" there and "all" in 0.12.2 | a very large limit, which means the same everywhere |
+| 0.11.0 | draws from `threefry4x32` keys never finish on a CPU, under plain `jax.jit` as well | none; it is documented |
+
+For the crash I first blamed the number of operands, since there were just over 57, which is what LLVM's small bit vector holds.
+Two hundred operands compiled, and one empty constant did not.
+
+The whole suite on six more releases would take hours. `tests/between.txt` has the tests of whatever reads JAX's private
+structures or XLA's output. Each release is installed without dependencies and put on `PYTHONPATH`, so that all share one
+environment and one build.
