@@ -85,7 +85,7 @@ def _another_run(cluster: Cluster) -> Path:
         every, system = cluster.workload.commit_every, cluster.system
         flags = [f"--steps={3 * every}", f"--commit-every={every}", "--keep=0", "--seed=1", f"--engine={system.engine}"]
         command = [*system.command, "train", *cluster.workload.arguments(), *flags, f"--run-dir={directory}"]
-        subprocess.run(command, env=system.environment(), check=True, capture_output=True)
+        subprocess.run(command, env=system.environment(), check=True, capture_output=True, start_new_session=True)
     return directory
 
 

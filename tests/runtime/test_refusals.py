@@ -58,6 +58,8 @@ def test_a_coordinator_with_another_jaxlib_is_refused_although_it_has_no_workers
     monkeypatch.setattr("jax.__version__", "99")
     message = refusal_of(replace(training, settings={"rate": "0.2"}))
     assert message.index("numerics:") < message.index("program:") and "jax from" in message
+    with pytest.raises(BadInput, match=r"(?s)jaxlib is 99 here.*also fails.*could not convert"):
+        prepare(replace(training, settings={"rate": "broken"}))
 
 
 def test_one_refusal_names_every_change_and_repeats_those_that_were_allowed(training):

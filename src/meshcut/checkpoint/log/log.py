@@ -67,7 +67,8 @@ class CommitLog:
         """
         length = max(self._entry_store.last() + 1, known_length)
         if length > self._length:
-            self._head = self._head_before(length, self._skip_damaged)
+            head = self._head_before(length, self._skip_damaged)
+            self._head = replace(head, run_id=head.run_id or self.run_id)  # An earlier version may have written it.
             self._length = length
             if last := self._entries.get(max(self._entries, default=0)):
                 self._head_entry = last.index, last.writer

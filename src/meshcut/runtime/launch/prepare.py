@@ -24,7 +24,7 @@ from meshcut.runtime.input.data_sample import sample_first_batch
 from meshcut.runtime.input.job_code import JobCode, recording_imports
 from meshcut.runtime.launch.policy import Policy, choose_policy, starts_afresh
 from meshcut.runtime.launch.request import Cluster, Training
-from meshcut.runtime.launch.resume_check import ResumeCheck, imported_versions, plan_flags_of
+from meshcut.runtime.launch.resume_check import ResumeCheck, blaming_versions_first, imported_versions, plan_flags_of
 from meshcut.runtime.launch.run_record import PreparedRun, check_free, open_run_log, verify_commit
 from meshcut.runtime.os import orphans
 
@@ -33,9 +33,16 @@ def prepare_run(training: Training, cluster: Cluster, source: JobSource, say: Ca
     """Builds and compiles the job, and refuses it if it does not continue the run. Nothing on disk changes."""
     log = open_run_log(training, cluster)
     check_free(training, cluster, log)
-    policy, inherited_flags = choose_policy(training, cluster, log)
     if training.from_step:
         verify_commit(training, cluster, log.checkpoint(training.from_step))
+    with blaming_versions_first(training, log.run):
+        return _prepare(training, cluster, source, log, say)
+
+
+def _prepare(
+    training: Training, cluster: Cluster, source: JobSource, log: checkpoint.CommitLog, say: Callable[[str], None]
+) -> PreparedRun:
+    policy, inherited_flags = choose_policy(training, cluster, log)
     if not source.accelerator:  # A stored plan brings its own target.
         replayed = compiler.accelerator_of(compiler.Options(**training.compiler_options))
         source = replace(source, accelerator=log.run.target.accelerator if log.run and not replayed else replayed)

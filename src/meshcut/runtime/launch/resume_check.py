@@ -9,9 +9,11 @@ is enough. Some changes bring others with them, and only the causes are shown. A
     Undo that, or use a new --run-dir, or go on from the last commit with --allow-change mesh.
 """
 
+import contextlib
 import dataclasses
 import sys
-from collections.abc import Callable
+import textwrap
+from collections.abc import Callable, Iterator
 
 from meshcut import checkpoint, compiler
 from meshcut.backends.executable import Bundle
@@ -37,6 +39,28 @@ _PLAN_FLAGS = ("as_written", "microbatches", "stages", "ignore_constraints")
 
 Changes = dict[str, str]
 """By name, a description of each change, such as {"seed": "was 0, is now 1"}."""
+
+
+class Mismatch(BadInput):
+    """A resume differs from its run in a way that the user has not allowed."""
+
+
+@contextlib.contextmanager
+def blaming_versions_first(training: Training, recorded: checkpoint.Run | None) -> Iterator[None]:
+    """Turns a failure to build or compile the job into a refusal for other numerics, if that was due anyway."""
+    try:
+        yield
+    except Mismatch:
+        raise
+    except Exception as error:
+        is_allowed = recorded and ("numerics" in training.allow_changes or recorded.engine != training.engine)
+        if not recorded or is_allowed or not (problems := numerics_differences(recorded.numerics)):
+            raise
+        raise Mismatch(
+            f"This does not match the run in {training.run_dir}:\n  numerics: {'; '.join(problems)}\n"
+            f"Here the job also fails:\n{textwrap.indent(str(error) or repr(error), '  ')}\n"
+            "Resume with the run's own versions, on a machine like the one that started it."
+        ) from None
 
 
 def plan_flags_of(options: compiler.Options) -> dict[str, int | bool]:
@@ -164,4 +188,4 @@ class ResumeCheck:
             advice += f", or go on from the last commit with --allow-change {needed}"
         if causes:
             lines = "".join(f"  {name}: {changes[name]}\n" for name in causes)
-            raise BadInput(f"This does not match the run in {self._training.run_dir}:\n{lines}{advice}.")
+            raise Mismatch(f"This does not match the run in {self._training.run_dir}:\n{lines}{advice}.")

@@ -1,0 +1,86 @@
+# A run's identity, and refusals that change nothing
+
+## The problem
+
+An independent review gave an agent the directory of another run of the same sweep. The agent's only check was that the
+directory's log had the same `plan_hash`, which every seed shares. Its workers then overwrote the other run's commit, whose
+save had the same generation and step, and `train` reported a commit of which half the shards were elsewhere. Neither run
+could be exported. The checker had never given a machine a wrong directory, so 1,400 injected faults had not shown it.
+
+Thinking through the class gave more cases than that one:
+
+| The directory is | What went wrong |
+|---|---|
+| a copy of the run's (`cp -r`, a snapshot) | a false commit; any identifier in the files is copied with them |
+| a copy that was resumed | the same, and both use the same generation numbers, so one overwrites the other |
+| swapped or unmounted during the run | the same, after any check at the start has passed |
+| another run's, on a local disk | no check at all: the agent replaced `etcd.json` and collected the other run's commits |
+| a standby's own, and a copy | it reported the leader's last commit as its own |
+| reused for a new run, while an old agent lives | the agent's higher generation ended the new run as "taken over" |
+
+With local disks, two runs that share a secret and a range of ports could also push shards into each other's directories.
+
+## Options
+
+None of these was a matter of speed, so they were judged by the cases above.
+
+1. **A random identifier in the log, checked when an agent starts.** It stops the reported case, and no copy or swap.
+2. **The identifier in every shard's header or path.** Two runs could not collide, but a resumed copy still could. In the
+   header it would also make a shard's checksum differ between equal runs.
+3. **Ask the training lock whether the directory is live.** A copy has no lock on it. But Lustre with `localflock` and NFS
+   with `nolock` would then refuse every other machine.
+4. **A challenge: the coordinator writes a nonce, and the agent looks for it.** It exposes every copy, but a refused agent
+   would have changed the run, and a full disk would keep machines out.
+5. **The log as the nonce.** Each entry already has a random writer, and each generation begins with a new entry. A copy
+   lacks that entry, and a resumed copy has another writer's in its place. It costs no write.
+
+We took 5, with the identifier of 1 in every entry and in a label among the shards, since local disks have no log.
+`checkpoint/ownership.py` has the one check. It is made in four places:
+
+- before an agent or a standby joins, and again at each new generation and once a second;
+- before every shard is written, and again before it is renamed into place;
+- before anything is collected;
+- before every entry that a coordinator appends.
+
+One case passes all four: a swap to a copy that was taken during this very generation. So before each commit the coordinator
+also reads the header of every shard in its own directory and compares its checksum. That is the end-to-end check, and it
+alone is enough to rule out a false commit. The others protect the other directory. COST
+
+A machine whose directory was right and goes wrong waits instead of exiting, because a mount usually comes back. An error
+in reading the directory is not a mismatch: the old check let `ESTALE` end the agent, and with it the run.
+
+A wrong guess: that a standby could answer an agent with the identity that it had when it started. Every copy made since then
+has that entry, so the agent was let in, wrote its `agent_started` event to the copy, and was stopped only at the next check.
+A standby now reads the log before it answers.
+
+## Refusals
+
+A resume under another jaxlib was refused by a worker, after the log had been changed and two commits collected. The
+command had pinned the run's numerics without asking whether this machine has them, so it also compiled with one jaxlib and
+filed the code under the other's name. With `--workers 0` no worker of its own objected, and the run committed other bits.
+
+`train` now has two phases. The first only reads, and its agent does not even connect until that has passed. The second
+runs under `errors.no_refusals`, which turns a late exit code 2 or 3 into 1. So a check that is put in the wrong phase
+shows as a wrong exit code, and cannot break the promise. Numerics are pinned only if this machine has them.
+
+The resume check used to refuse at the first difference, to save the compiler's time. Its advice then led to a second
+refusal whenever two things had changed, and an upgrade of JAX changes two. It now compiles first and reports everything.
+A wrong `--mesh` therefore waits for a plan, which the cache then has if the advice is followed.
+
+The job fuzzer found what that costs. A job crashed another JAX release's compiler, and so ended with that error before
+the versions were named. Any failure to build or compile now gives way to a difference in numerics, and is quoted under it.
+
+`--stages`, `--microbatches` and `--as-written` ask for a plan, so a resume that adds one is refused unless the plan comes out
+the same. `--workers-per-machine` and `--links` describe machines, and a run must be able to move to others with the same
+bits, so they only get a note.
+
+FUZZ
+
+## What is left
+
+- A machine whose directory is swapped may add events to the other `events.jsonl` until it notices.
+- A missing `--secret-file` is created before the checks, because standbys must agree on it. It is not part of the run.
+- So is the key in etcd by which standbys with no `--etcd-name` notice that two runs would share a name.
+- A run in etcd cannot be forked by copying directories, since the log is not in them. The copies are old disks of the same run.
+- NFS has not been tried. The checks list a directory before they believe that a name is missing, which should defeat
+  its cache of missing names.
