@@ -44,7 +44,8 @@ We took 5, with the identifier of 1 in every entry and in a label among the shar
 
 One case passes all four: a swap to a copy that was taken during this very generation. So before each commit the coordinator
 also reads the header of every shard in its own directory and compares its checksum. That is the end-to-end check, and it
-alone is enough to rule out a false commit. The others protect the other directory. COST
+alone is enough to rule out a false commit. The others protect the other directory. For 512 shards of 150 leaves
+it takes 13 to 15 ms of the log's thread on a local disk, and training does not wait for it. The check before a write takes 0.05 ms.
 
 A machine whose directory was right and goes wrong waits instead of exiting, because a mount usually comes back. An error
 in reading the directory is not a mismatch: the old check let `ESTALE` end the agent, and with it the run.
@@ -52,6 +53,10 @@ in reading the directory is not a mismatch: the old check let `ESTALE` end the a
 A wrong guess: that a standby could answer an agent with the identity that it had when it started. Every copy made since then
 has that entry, so the agent was let in, wrote its `agent_started` event to the copy, and was stopped only at the next check.
 A standby now reads the log before it answers.
+
+Another: that the history needed no check, being only a record. In the first campaign with `swapped-directory`, an agent with
+a local disk read the other run's `events.jsonl` and mirrored its `worker_started` lines into ours. A leader would have done
+the same with `commit` lines. Readers and writers of events now look at the label too.
 
 ## Refusals
 
@@ -78,7 +83,7 @@ FUZZ
 
 ## What is left
 
-- A machine whose directory is swapped may add events to the other `events.jsonl` until it notices.
+- A copy that is swapped in may be given events and uncommitted shards until the next generation exposes it.
 - A missing `--secret-file` is created before the checks, because standbys must agree on it. It is not part of the run.
 - So is the key in etcd by which standbys with no `--etcd-name` notice that two runs would share a name.
 - A run in etcd cannot be forked by copying directories, since the log is not in them. The copies are old disks of the same run.

@@ -39,15 +39,17 @@ def swapped_directory(cluster: Cluster):
     _point(link, machine.run_dir)
     cluster.start(machine, f"--run-dir={link}")
     cluster.await_commits(3)
-    if shared_disk(cluster.layout) and cluster.random.random() < 0.5:
+    if is_copy := shared_disk(cluster.layout) and cluster.random.random() < 0.5:
         other = _copy_of_the_run(cluster)
     before = _saved_files(other)
     _point(link, other)
     time.sleep(SWAPPED_S)
     _point(link, machine.run_dir)
-    # Until it notices, the machine may add events to the other directory, and a copy may be given the shards of a save.
-    changed = {name for name, _ in before.items() - _saved_files(other).items()}
-    _record(cluster, {name for name in changed if not name.startswith("events")}, refused=True)
+    after = _saved_files(other)
+    changed = {name for name, _ in before.items() ^ after.items()}
+    if is_copy:  # Until the next generation it cannot be told from the run, and may be given events and shards.
+        changed = {name for name in changed & before.keys() if not name.startswith("events")}
+    _record(cluster, changed, refused=True)
     strike.lasts = False
     yield strike
 

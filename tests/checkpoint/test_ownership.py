@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint import CopyService, Damaged, Identity, Machine, Placement, Save, SaveFailed, Shards, open_log
 from meshcut.checkpoint.formats.export import draft_of
+from meshcut.runtime.telemetry.events import EventTail, append_lines, encode_event
 from tests.checkpoint.support import save_step, small_schema, start_run, write_step
 from tests.runtime.commands import files_of
 
@@ -62,6 +63,13 @@ def test_a_directory_that_is_swapped_during_a_write_keeps_its_shard(tmp_path):
     with pytest.raises(SaveFailed):
         owned(link, log.identity).put(Save(1, 1), 0, content())
     assert files_of(tmp_path / "other") == before
+
+
+def test_another_runs_history_is_neither_read_nor_written(tmp_path):
+    theirs = run_in(tmp_path).run_id
+    append_lines(tmp_path, line := encode_event("commit", {"step": 1}), theirs)
+    append_lines(tmp_path, encode_event("abort", {}), "aa")
+    assert (EventTail(tmp_path, run_id=theirs).read(), EventTail(tmp_path, run_id="aa").read()) == ([line], [])
 
 
 def test_a_local_disk_is_taken_only_if_it_is_empty_or_was_this_runs(tmp_path):

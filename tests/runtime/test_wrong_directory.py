@@ -92,11 +92,7 @@ def test_a_leader_whose_directory_is_swapped_leaves_the_other_run_alone(tmp_path
         other.result()
     (tmp_path / "run").mkdir()
     point(link := tmp_path / "link", tmp_path / "run")
-
-    def saved_files() -> dict[Path, bytes]:
-        return files_of(tmp_path / "other/log") | files_of(tmp_path / "other/shards")
-
-    before = saved_files()
+    before = files_of(tmp_path / "other")
     with train(link, *slowly) as run:
         run.await_event("commit")
         point(link, tmp_path / "other")
@@ -104,7 +100,7 @@ def test_a_leader_whose_directory_is_swapped_leaves_the_other_run_alone(tmp_path
         point(link, tmp_path / "run")
         hurry.touch()
         assert run.result()["state_digest"] == undisturbed["state_digest"]
-    assert saved_files() == before
+    assert files_of(tmp_path / "other") == before
 
 
 def test_an_agent_of_an_earlier_run_in_the_same_place_brings_nothing_of_it(tmp_path, slowly, undisturbed):

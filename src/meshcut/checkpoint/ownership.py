@@ -31,9 +31,17 @@ def labels(disk: Disk, run_dir: Path) -> set[str]:
     return {match[1] for match in matches if match}
 
 
+def is_another_runs(run_dir: str | Path, run_id: str) -> bool:
+    """Returns whether the directory is known to have another run's label. With no `run_id` it never is."""
+    disk = Disk()
+    with contextlib.suppress(OSError):
+        return bool(run_id) and not _has_label(disk, Path(run_dir), run_id) and bool(labels(disk, Path(run_dir)))
+    return False
+
+
 def check(disk: Disk, run_dir: Path, identity: Identity) -> None:
     """Raises WrongDirectory unless the run may write here, and OSError or LogUnavailable if that cannot be told."""
-    found = labels(disk, run_dir)
+    found = {identity.run} if _has_label(disk, run_dir, identity.run) else labels(disk, run_dir)
     if others := found - {identity.run}:
         raise WrongDirectory(f"{run_dir} belongs to another run ({min(others)}, not {identity.run})")
     if identity.etcd_name is None:
@@ -45,9 +53,9 @@ def check(disk: Disk, run_dir: Path, identity: Identity) -> None:
 def claim(disk: Disk, run_dir: Path, identity: Identity) -> None:
     """Does `check`, and then labels the directory unless it has its label."""
     check(disk, run_dir, identity)
-    if labels(disk, run_dir):
+    if _has_label(disk, run_dir, identity.run):
         return
-    label = run_dir / "shards" / f".run-{identity.run}"
+    label = _label(run_dir, identity.run)
     disk.make_directory(label.parent)
     with contextlib.suppress(FileExistsError):
         disk.close(disk.create(label))
@@ -56,6 +64,19 @@ def claim(disk: Disk, run_dir: Path, identity: Identity) -> None:
             disk.remove(label)
         raise WrongDirectory(f"{run_dir} has just been taken by another run ({min(others)}, not {identity.run})")
     disk.sync_directory(label.parent)
+
+
+def _label(run_dir: Path, run_id: str) -> Path:
+    return run_dir / "shards" / f".run-{run_id}"
+
+
+def _has_label(disk: Disk, run_dir: Path, run_id: str) -> bool:
+    """Looks for one label without listing the shards' directory, which may hold thousands of commits."""
+    try:
+        disk.size(_label(run_dir, run_id))
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
 
 
 def _check_log_entry(disk: Disk, run_dir: Path, identity: Identity) -> None:

@@ -41,9 +41,9 @@ class Reporter:
         """Appends an event of the command's own to events.jsonl."""
         append_lines(self._run_dir, encode_event(event, fields))
 
-    def start_following(self) -> None:
+    def start_following(self, run_id: str) -> None:
         """Marks the present end of events.jsonl. Only later lines are forwarded."""
-        self._tail = EventTail(self._run_dir, from_end=True)
+        self._tail = EventTail(self._run_dir, from_end=True, run_id=run_id)
 
     def forward_new_events(self) -> None:
         """Passes on the events that have been written since the last call."""

@@ -117,7 +117,7 @@ def _launch(
         reporter.record("resume", step=latest.step, generation=log.generation)
         return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
-    reporter.start_following()
+    reporter.start_following(log.run_id)
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     coordinator.begin(coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path))

@@ -44,7 +44,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, FromChild, FromCoordinator
 from meshcut.runtime.services import admission
 from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_events
-from meshcut.runtime.telemetry.events import EventWriter
+from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced
 
 FETCH_TIMEOUT_S = 300.0
@@ -224,7 +224,7 @@ class AgentService(EventLoop):
             await asyncio.sleep(self._setup.timing.heartbeat_s)
             return False
         if self._events is None:
-            self._announce()
+            self._announce(welcome.identity.run)
         return True
 
     async def _owns(self, identity: Identity) -> bool:
@@ -257,7 +257,7 @@ class AgentService(EventLoop):
                 for channel in self._coordinators.values():
                     channel.close()
 
-    def _announce(self) -> None:
+    def _announce(self, run_id: str) -> None:
         """Records that the agent has started, which is its first write."""
         self._heard_at = time.monotonic()
         try:
@@ -266,12 +266,13 @@ class AgentService(EventLoop):
             raise BadInput(f"Cannot use {self._setup.run_dir} as a run directory: {error.strerror}.") from None
         if self._setup.admitted_path:
             os.truncate(self._setup.admitted_path, 1)
-        self._events = EventWriter(self._setup.run_dir)
+        self._events = EventWriter(self._setup.run_dir, run_id)
         self._events.record("agent_started", {"host": self._setup.machine, "pid": os.getpid()})
 
     async def _mirror_to(self, channel: rpc.Channel) -> None:
         await self._has_own_disk.wait()
-        await mirror_events(self._setup.run_dir, channel, lambda line: any(kind in line for kind in MACHINE_EVENTS))
+        tail = EventTail(self._setup.run_dir, run_id=min(self._runs))
+        await mirror_events(tail, channel, lambda line: any(kind in line for kind in MACHINE_EVENTS))
 
     async def _exit_if_no_coordinator(self) -> None:
         began_at, patience_s = time.monotonic(), self._setup.patience_s

@@ -37,7 +37,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
 from meshcut.runtime.services.event_loop import MIRROR_EVERY_S, EventLoop, connections, mirror_events
-from meshcut.runtime.telemetry.events import EventWriter
+from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced, TracedAt, append_record
 
 LINGER_S = 2.0
@@ -89,7 +89,7 @@ class CoordinatorService(EventLoop):
         self._coordinator = Coordinator(time.monotonic(), setup.config)
         super().__init__(self._coordinator.handle)
         self._setup = setup
-        self._events = EventWriter(setup.run_dir)
+        self._events = EventWriter(setup.run_dir, setup.welcome.identity.run)
         self._shards = Shards(setup.run_dir)
         self._shards.owner = setup.welcome.identity
         self._has_asked_log = asyncio.Event()
@@ -202,7 +202,8 @@ class CoordinatorService(EventLoop):
     async def _mirror_to(self, address: rpc.Address) -> None:
         """Keeps another coordinator's events.jsonl up to date with this one's, when they share no disk."""
         async for channel in connections(address, self._setup.secret, StandingBy):
-            sending = self.spawn(mirror_events(self._setup.run_dir, channel, lambda _: True))
+            tail = EventTail(self._setup.run_dir, run_id=self._setup.welcome.identity.run)
+            sending = self.spawn(mirror_events(tail, channel, lambda _: True))
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 while True:
                     channel.send(EventLines([]))

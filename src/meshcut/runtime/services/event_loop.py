@@ -118,9 +118,8 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
         delay_s = min(2 * delay_s, LAST_REDIAL_S)
 
 
-async def mirror_events(run_dir: str, channel: rpc.Channel, wanted: Callable[[bytes], bool]) -> None:
+async def mirror_events(tail: EventTail, channel: rpc.Channel, wanted: Callable[[bytes], bool]) -> None:
     """Sends the wanted lines of this machine's events.jsonl, old and new, to a coordinator that cannot see its disk."""
-    tail = EventTail(run_dir)
     with contextlib.suppress(rpc.ChannelClosed):
         while not channel.closed:
             lines = await asyncio.to_thread(lambda: list(filter(wanted, tail.read())))

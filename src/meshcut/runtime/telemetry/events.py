@@ -3,9 +3,12 @@
 The history is a record and not a promise, so a disk that cannot take it never stops the run. It is synced about once a
 second, so a power cut loses only its last moments. What a power cut or a full disk leaves of a line is erased before
 the next one is added.
+
+Whoever gives a `run_id` neither reads nor writes the history of another run whose directory has been swapped in.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import sys
@@ -20,6 +23,7 @@ import msgspec
 
 from meshcut.checkpoint.disk import Disk, sync_ancestors
 from meshcut.checkpoint.locks import open_lock_file
+from meshcut.checkpoint.ownership import is_another_runs
 
 Event = dict[str, Any]
 Observer = Callable[[Event], None]
@@ -58,10 +62,12 @@ def read_events(run_dir: str | Path) -> list[Event]:
     return decode_events(EventTail(run_dir).read())
 
 
-def append_lines(run_dir: str | Path, lines: bytes) -> None:
+def append_lines(run_dir: str | Path, lines: bytes, run_id: str = "") -> None:
     """Appends whole lines to the history. If the disk refuses, all but `step` events go to standard error."""
     try:
         with _append_lock(run_dir) as is_locked, open(events_path(run_dir), "a+b", buffering=0) as file:
+            if is_another_runs(run_dir, run_id):  # After opening, so that no swap can come between this and the write.
+                raise OSError(errno.ESTALE, f"{run_dir} belongs to another run")
             size = os.fstat(file.fileno()).st_size
             is_torn = size > 0 and os.pread(file.fileno(), 1, size - 1) not in (b"\n", ERASED)
             if is_torn and is_locked:  # Without the lock, the line may be one that is still being written.
@@ -122,7 +128,8 @@ def _try_lock(file: int) -> bool:
 class EventTail:
     """Follows the history as it grows, like `tail -f`."""
 
-    def __init__(self, run_dir: str | Path, from_end: bool = False) -> None:
+    def __init__(self, run_dir: str | Path, from_end: bool = False, run_id: str = "") -> None:
+        self._run_id = run_id
         self._path = events_path(run_dir)
         self._offset = self._path.stat().st_size if from_end and self._path.exists() else 0
 
@@ -134,6 +141,8 @@ class EventTail:
                 # One read, because iterating could meet the end of the file inside a line and then go on after it.
                 lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
         except OSError:
+            return []
+        if lines and is_another_runs(self._path.parent, self._run_id):
             return []
         self._offset += sum(map(len, lines))
         return [line.lstrip(ERASED) for line in lines]
@@ -156,10 +165,11 @@ class EventWriter:
     thread syncs the file, which also covers the lines that this machine's workers add.
     """
 
-    def __init__(self, run_dir: str | Path) -> None:
+    def __init__(self, run_dir: str | Path, run_id: str = "") -> None:
         self.closed = False
+        self._run_id = run_id
         self._run_dir = run_dir
-        self._tail = EventTail(run_dir)
+        self._tail = EventTail(run_dir, run_id=run_id)
         self._seen: set[int] = set()
         self._queue: list[_Queued] = []
         self._queued_bytes = 0
@@ -213,7 +223,7 @@ class EventWriter:
             if not batch:
                 return
             if lines := self._without_known(batch):
-                append_lines(self._run_dir, b"".join(lines))
+                append_lines(self._run_dir, b"".join(lines), self._run_id)
             written.set_result(None)
 
     def _erase_old_damage(self) -> None:

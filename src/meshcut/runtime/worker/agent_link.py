@@ -67,6 +67,7 @@ class AgentLink:
         self.device: Device | None = None
         self.disk_timer: DiskTimer | None = None
         self.saver: WriterWatchdog | None = None
+        self._run_id = ""
         self._blocked = False
         self._socket = sock
         self._channel = BlockingChannel(sock, ToWorker)
@@ -83,7 +84,10 @@ class AgentLink:
 
     def next_request(self) -> Load | Join:
         """Waits for the agent's next Load or Join."""
-        return self.wait(lambda: self._requests.pop(0) if self._requests else None)
+        request = self.wait(lambda: self._requests.pop(0) if self._requests else None)
+        if isinstance(request, Join) and request.start.identity:
+            self._run_id = request.start.identity.run
+        return request
 
     def wait(self, ready: Callable[[], T | None], generation: int | None = None) -> T:
         """Waits until `ready` returns something other than None, and returns that.
@@ -154,7 +158,7 @@ class AgentLink:
                         if not self.device.survives_abort:
                             self._restart_at = min(self._restart_at, time.monotonic() + RESTART_GRACE_S)
                     case Record(name, fields):
-                        append_lines(self._setup.run_dir, encode_event(name, fields))
+                        append_lines(self._setup.run_dir, encode_event(name, fields), self._run_id)
             if (lease := self.lease.current) is not before:
                 if lease and self.device:
                     self.device.extend_lease(lease.lease_until)
