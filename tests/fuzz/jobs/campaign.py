@@ -1,6 +1,7 @@
 """Runs many fuzzed jobs side by side: python -m tests.fuzz.jobs --cases 2000 --jobs 8"""
 
 import argparse
+import math
 import shutil
 import sys
 import tempfile
@@ -77,6 +78,7 @@ def main() -> int:
     parser.add_argument("--cases", type=int, default=100)
     parser.add_argument("--seed", type=int, default=0, help="of the first case; the others count up from it")
     parser.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run these seeds instead")
+    parser.add_argument("--minutes", type=float, default=math.inf, help="begin no case after this long")
     parser.add_argument("--jobs", type=int, default=4, help="how many cases run at once")
     parser.add_argument("--shrink", action="store_true", help="drop the parts that a failure does not need")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="copy the directories of failing cases here")
@@ -85,7 +87,9 @@ def main() -> int:
     flags = parser.parse_args()
     other_jax = flags.other_jax and flags.other_jax.resolve()
 
-    def run_seed(seed: int) -> Verdict:
+    def run_seed(seed: int) -> Verdict | None:
+        if time.monotonic() - started > 60 * flags.minutes:
+            return None
         verdict = run_case(draw_case(seed), flags.python, keep=flags.keep, other_jax=other_jax)
         if flags.shrink and verdict.kind != CLEAN:
             return shrink(verdict, flags.python, flags.keep, other_jax)
@@ -95,7 +99,8 @@ def main() -> int:
     with ThreadPoolExecutor(flags.jobs) as pool:
         seeds = flags.only or range(flags.seed, flags.seed + flags.cases)
         for future in as_completed([pool.submit(run_seed, seed) for seed in seeds]):
-            verdict = future.result()
+            if (verdict := future.result()) is None:
+                continue
             kinds[verdict.kind] += 1
             notes.update(verdict.notes)
             if verdict.report:
