@@ -79,8 +79,6 @@ the versions were named. Any failure to build or compile now gives way to a diff
 the same. `--workers-per-machine` and `--links` describe machines, and a run must be able to move to others with the same
 bits, so they only get a note.
 
-FUZZ
-
 ## What is left
 
 - A copy that is swapped in may be given events and uncommitted shards until the next generation exposes it.

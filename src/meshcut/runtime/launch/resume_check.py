@@ -53,8 +53,10 @@ def blaming_versions_first(training: Training, recorded: checkpoint.Run | None) 
     except Mismatch:
         raise
     except Exception as error:
-        is_allowed = recorded and ("numerics" in training.allow_changes or recorded.engine != training.engine)
-        if not recorded or is_allowed or not (problems := numerics_differences(recorded.numerics)):
+        if recorded is None or has_other_format(recorded.plan_file):
+            raise
+        is_allowed = "numerics" in training.allow_changes or recorded.engine != training.engine
+        if is_allowed or not (problems := numerics_differences(recorded.numerics)):
             raise
         raise Mismatch(
             f"This does not match the run in {training.run_dir}:\n  numerics: {'; '.join(problems)}\n"

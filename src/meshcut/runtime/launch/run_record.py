@@ -70,6 +70,16 @@ def check_free(training: Training, cluster: Cluster, log: checkpoint.CommitLog) 
             raise BadInput(f"{problem}. Give this run a --run-dir of its own, or that run's --etcd-name.") from None
 
 
+def is_overtaken(log: checkpoint.CommitLog, prepared: PreparedRun) -> bool:
+    """Returns whether another coordinator has recorded something else while this command compiled."""
+    return log.run != prepared.replaces and not _is_recorded(log, prepared)
+
+
+def _is_recorded(log: checkpoint.CommitLog, prepared: PreparedRun) -> bool:
+    run = log.run
+    return run is not None and not run.differences(prepared.run) and run.invocation == prepared.run.invocation
+
+
 def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> checkpoint.CommitLog | None:
     """Records the run unless the log has it already, goes back to `from_step` if that is set, and returns the log.
 
@@ -77,8 +87,7 @@ def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> c
     win. The others get None, and must prepare again, which makes them replay the winner's plan.
     """
     log = open_run_log(training, cluster)
-    is_recorded = log.run and not log.run.differences(prepared.run) and log.run.invocation == prepared.run.invocation
-    if is_recorded and log.run_id and training.from_step is None:
+    if _is_recorded(log, prepared) and log.run_id and training.from_step is None:
         return log
     with contextlib.suppress(checkpoint.Fenced):
         if log.run == prepared.replaces:

@@ -29,7 +29,15 @@ from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outco
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult
-from meshcut.runtime.launch.run_record import PreparedRun, claim_directory, confirm_outcome, record_run, verify_commit
+from meshcut.runtime.launch.run_record import (
+    PreparedRun,
+    claim_directory,
+    confirm_outcome,
+    is_overtaken,
+    open_run_log,
+    record_run,
+    verify_commit,
+)
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
@@ -104,8 +112,8 @@ def _launch(
 
     prepared = _check(training, cluster, source, secret, reporter)
     stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
-    prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(no_refusals())
+    prepared, log = _record(training, cluster, source, prepared, reporter)
     os.ftruncate(admitted.fd, 1)
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
@@ -155,6 +163,8 @@ def _check(
     from meshcut.runtime.launch.prepare import prepare_run  # This imports JAX and the compiler, which takes seconds.
 
     prepared = prepare_run(training, cluster, source, reporter.note)
+    if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
+        prepared = prepare_run(training, cluster, source, reporter.note)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
     for welcome in welcomes.result():
@@ -178,7 +188,7 @@ def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpo
 def _record(
     training: Training, cluster: Cluster, source: JobSource, prepared: PreparedRun, reporter: Reporter
 ) -> tuple[PreparedRun, checkpoint.CommitLog]:
-    """Records the run in its log and its directory. If a standby is first, its record is checked like any other."""
+    """Records the run in its log and its directory. If a standby has just recorded it, that plan is adopted."""
     from meshcut.runtime.launch.prepare import prepare_run
 
     while (log := record_run(training, cluster, prepared)) is None:
