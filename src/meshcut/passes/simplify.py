@@ -5,6 +5,7 @@ from meshcut.passes.base import Pass
 from meshcut.passes.broadcasts import sink_broadcasts
 from meshcut.passes.casts import hoist_narrowing_casts, merge_narrowing_casts
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
+from meshcut.passes.ties import order_ranked_scatters
 
 
 class Simplify(Pass, frozen=True):
@@ -17,3 +18,4 @@ class Simplify(Pass, frozen=True):
         merge_narrowing_casts(graph)
         sink_broadcasts(graph)
         remove_dead_code(graph)
+        order_ranked_scatters(graph)

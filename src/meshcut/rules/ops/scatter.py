@@ -49,6 +49,9 @@ _KINDS = {
     "scatter-min": _Kind(lax.scatter_min, lax.min, ReduceOp.MIN, "min"),
     "scatter-max": _Kind(lax.scatter_max, lax.max, ReduceOp.MAX, "max"),
 }
+SCATTER_IN_ORDER = {name: f"{name}-in-order" for name in ("scatter-add", "scatter-sub", "scatter-mul")}
+"""The name that passes/ties.py gives to a scatter whose updates must be combined in the order of one device."""
+_KINDS |= {ordered: _KINDS[name] for name, ordered in SCATTER_IN_ORDER.items()}
 _ON_BOOLS = {
     ReduceOp.SUM: ReduceOp.OR,
     ReduceOp.MAX: ReduceOp.OR,
@@ -66,6 +69,8 @@ def scatter(op: Op) -> Rule:
         reduce_op = _ON_BOOLS.get(reduce_op, reduce_op)
     lookup_factors = LookupFactors(addressing, sum(operand.type.bytes for operand in op.operands))
     free = _update_factors(op, addressing)
+    if is_ordered := op.name in SCATTER_IN_ORDER.values():
+        free, lookup_factors.factors = dict.fromkeys(free), {}
     table_dims, index_dims, update_dims = lookup_factors.dims(free)
 
     def lower(context: ShardContext, table: jax.Array, indices: jax.Array, updates: jax.Array) -> jax.Array:
@@ -86,7 +91,7 @@ def scatter(op: Op) -> Rule:
         rows = access.merge(lookups.to_rows(updates), kind.merge)
         return access.write(partial(lookups.write, kind.scatter), table, rows)
 
-    linear = [[0, 2]] if reduce_op is ReduceOp.SUM else []
+    linear = [[0, 2]] if reduce_op is ReduceOp.SUM and not is_ordered else []
     return Rule([table_dims, index_dims, update_dims], [table_dims], reduce_op, linear, lower=lower)
 
 

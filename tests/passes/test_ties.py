@@ -1,0 +1,60 @@
+"""Copies of a token tie exactly on one device. They must on a mesh too, or a ranking would choose other tokens."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+
+from meshcut.passes import Microbatch, run_passes
+from tests.support import partitioned
+
+TOKENS, EXPERTS = 48, 4
+rng = np.random.default_rng(0)
+REPEATED = rng.standard_normal((6, 8), np.float32)[rng.integers(6, size=(2, TOKENS))]
+WEIGHTS = rng.standard_normal((3, EXPERTS, 8), np.float32)
+
+RANKINGS = {
+    "top_k": lambda scores: lax.top_k(scores, 40)[1],
+    "argsort": lambda scores: jnp.argsort(-scores)[:, :40],
+}
+
+
+def experts_choose_tokens(rank, tokens, weights):
+    """Uses elementwise arithmetic alone, so that only the scatter could treat two copies differently."""
+
+    def layer(x, weight):
+        chosen = rank(weight[:, :1] * x[:, 0])
+        return x.at[chosen].add(jnp.sin(x[chosen] * weight[:, None])), chosen
+
+    return jax.vmap(lambda x: lax.scan(layer, x, weights)[1])(tokens)
+
+
+def ordered_scatters(graph):
+    return sum(op.name.endswith("in-order") for op in graph.walk())
+
+
+@pytest.mark.parametrize("rank", RANKINGS.values(), ids=RANKINGS)
+def test_experts_choose_the_same_copies_of_a_token_as_on_one_device(rank):
+    partitioned.assert_matches_one_device(
+        lambda *arguments: experts_choose_tokens(rank, *arguments), REPEATED, WEIGHTS, mesh={"x": 3}, seeds=range(6)
+    )
+
+
+def test_a_scatter_stays_in_order_inside_microbatches():
+    graph = partitioned.graph_of(lambda *each: experts_choose_tokens(RANKINGS["top_k"], *each), [REPEATED, WEIGHTS])
+    problem = partitioned.problem_for(run_passes(graph, [Microbatch(2, ((0, 0),))]), {"x": 3}, None, None)
+    assert sum(node.op.name.endswith("in-order") for node in problem.nodes if node.op) == 1
+
+
+@pytest.mark.parametrize(
+    ("function", "count"),
+    [
+        (lambda x, ids: x.at[ids].add(x).sum(1).argmax(), 1),
+        (lambda x, ids: lax.top_k(x.at[ids].add(x)[ids].ravel(), 2), 1),
+        (lambda x, ids: lax.top_k(x.at[ids].add(x), 2), 0),  # Each token chooses its experts.
+        (lambda x, ids: x[:, 0].at[ids].add(1.0).argmax(), 0),  # Counts are exact in any order.
+    ],
+)
+def test_only_scatters_whose_rows_are_ranked_give_up_a_split(function, count):
+    assert ordered_scatters(partitioned.graph_of(function, [REPEATED[0], np.arange(TOKENS) // 2])) == count
