@@ -70,7 +70,22 @@ The scatter-add that combines the experts' outputs does. Two copies of a token s
 are grouped differently. In a model of such a layer, under 16 random strategies, 3 to 14 of 48 tokens came to differ from their twins in
 11 of the 13 that split the updates or left them partial, and in none of the other 3. The original job was not kept, so this
 is the likely cause and not a proven one. XLA does not specify a scatter's order, and fixing one would mean not splitting
-the updates, so it is documented with its remedy.
+the updates, so at first it was only documented.
+
+It is now fixed (`passes/ties.py`). The pass follows each ranked dimension back through the rules' factors, and a float
+scatter-add whose rows it reaches keeps the order of one device. A test with repeated tokens failed before, and passes.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the order in every float scatter | An embedding's gradient could no longer be split over the batch. |
+| Accumulate in a wider type, so that the order hardly matters | It doubles the bytes, float64 has no wider type, and TPUs lack that one. |
+| Round the terms to a common grid first, as reproducible BLAS do | Three more scatters and a gather, and infinities need their own path. |
+| Keep the order only where the rows are ranked | Kept. The scatter can still be split over its features, its batch and its rows. |
+
+We expected this to cost an all-gather of the updates. For eight expert-choice layers of width 2,048 on 64 devices it cost nothing:
+the plans send 2.12 GB with 64 groups of tokens and 2.97 GB with one, before and after. A scatter of scalars has no features to
+split, so ranking a weighted histogram does now gather its updates. A count does not, since it is exact. On a GPU, XLA's own scatter
+uses atomic additions unless it is asked to be deterministic, so one device does not keep such ties either.
 
 ## What the sweeps found afterwards
 

@@ -91,7 +91,8 @@ def replay(seed: int, failing: set[Kind], shrinks: bool) -> int:
 
 def _shrink(model: Model, setup: Setup, cases: list[Case], seed: int, failure: Outcome) -> None:
     if failure.kind != Kind.FALSELY_REFUSED:  # That needs another case as its witness.
-        cases = [cases[0], failure.case] if failure.case.cap_share else [failure.case]
+        uncapped = [each for each in cases[: cases.index(failure.case)] if not each.cap_share]
+        cases = [uncapped[-1], failure.case] if failure.case.cap_share else [failure.case]
     simpler = [(each, setup) for each in model.smaller()] + [(model, each) for each in setup.smaller()]
     for other in simpler:
         if found := next((each for each in run_cases(*other, cases, seed) if each.kind == failure.kind), None):

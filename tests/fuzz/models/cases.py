@@ -83,7 +83,7 @@ class Case:
     """The options of one compilation."""
 
     cap_share: float | None = None
-    """The cap, as a fraction of what the step needs without one."""
+    """The cap, as a fraction of what the step needed in the latest case that had none."""
     flags: dict[str, Any] = field(default_factory=dict)
     disturbance: int = 0
     """If not 0, the seed with which every copy of a rounded float gets other last bits (backends/disturb.py)."""
@@ -103,7 +103,7 @@ class Outcome:
 
 
 def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
-    """Returns all that a seed decides. The first case has no cap, and the others' caps are relative to its peak."""
+    """Returns all that a seed decides."""
     rng = Random(seed)
     model = draw_model(rng)
     engine = rng.choices([None, "native", "jax"], [96, 3, 1])[0]
@@ -115,25 +115,22 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     target: Target | str = Target(rng.choice([1, 2, 4]), *links, flops_per_s, flops_per_s * rng.choice([0.2, 5]))
     if not engine and rng.random() < 0.2:
         target = rng.choice(ACCELERATORS)
-    setup = Setup(mesh, target, engine, bool(engine) or rng.random() < 0.1, rng.choice([None, None, *mesh]))
+    setup = Setup(mesh, target, engine, bool(engine) or rng.random() < 0.06, rng.choice([None, None, *mesh]))
 
     def cap(low: float, high: float) -> float:
         return round(rng.uniform(low, high), 2)
 
-    def microbatches() -> dict[str, int]:
-        return {"microbatches": rng.choice([2, 2, 3, 4, model.examples])}
-
     options: list[tuple[float | None, dict[str, Any]]] = [
         (None, {"as_written": True} if rng.random() < 0.3 else {}),
         (cap(0.7, 1) if model.checkpoint == "none" else cap(1.5, 4), {}),
-        (cap(0.35, 0.7), {"as_written": True} if rng.random() < 0.1 else {}),
-        (None, microbatches()),
-        (cap(0.3, 0.8), microbatches()),
+        (cap(0.4, 0.75), {"as_written": True} if rng.random() < 0.1 else {}),
     ]
+    first, second = ({"microbatches": count} for count in rng.sample([2, 3, model.examples], 2))
+    options += [(None, first), (cap(0.75, 1), first), (None, second)]
     if counts := [count for count in (2, 3, 4) if math.prod(mesh.values()) % count == 0 and count <= model.depth]:
-        for share in (None, cap(0.6, 1.5)):
-            options.append((share, {"stages": rng.choice(counts)} | (microbatches() if rng.random() < 0.5 else {})))
-    return model, setup, [Case(share, flags, rng.randint(1, 999) * (rng.random() < 0.6)) for share, flags in options]
+        staged = {"stages": rng.choice(counts)} | rng.choice([{}, first])
+        options += [(None, staged), (cap(0.7, 1), staged)]
+    return model, setup, [Case(share, flags, rng.randint(1, 999) * (rng.random() < 0.5)) for share, flags in options]
 
 
 def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Iterator[Outcome]:
@@ -149,14 +146,16 @@ def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Itera
     with _own_cache(), precision(model.dtype == "float64"):
         warnings.filterwarnings("ignore", ".*does not divide|Some donated buffers")
         finished: list[Outcome] = []
+        uncapped_bytes = None
         for case in cases:
-            if case.cap_share and not finished[0].peak_bytes:
+            if case.cap_share and not uncapped_bytes:
                 continue
-            cap_bytes = int(case.cap_share * finished[0].peak_bytes) if case.cap_share else None
+            cap_bytes = int(case.cap_share * uncapped_bytes) if case.cap_share else None
             for outcome in _run_case(model, setup, case, cap_bytes, samples):
                 if outcome.kind != Kind.REFUSED:
                     yield outcome
             finished.append(outcome)
+            uncapped_bytes = uncapped_bytes if case.cap_share else outcome.peak_bytes
         yield from (judge_refusal(each, finished) for each in finished if each.kind == Kind.REFUSED)
 
 

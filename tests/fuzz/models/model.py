@@ -180,10 +180,10 @@ def draw_model(rng: Random) -> Model:
     names = [name for name, block in BLOCKS.items() if block.is_smooth or dtype != "bfloat16"]
     stack = rng.choices(STACKS, [6, 1, 2, 1, 1, 3, 2])[0]
     if stack in ("unrolled", "sliced"):
-        depth, count = (DEEP, 3) if rng.random() < 0.015 and dtype == "float64" else (rng.randint(2, 4), 1)
+        depth, count = (DEEP, 3) if rng.random() < 0.015 and dtype == "float64" else (rng.choice([2, 3, 4, 6]), 1)
     else:
-        depth, count = rng.choice([4, 6] if stack in ("nested", "scanned_pairs") else [2, 3, 4, 5, 8]), 1
-    count += rng.choices([0, 1, 2], [9, 6, 1])[0]
+        depth, count = rng.choice([4, 6] if stack in ("nested", "scanned_pairs") else [2, 3, 4, 5, 8, 16]), 1
+    count += 0 if stack in ("unrolled", "sliced") and depth == 6 else rng.choices([0, 1, 2], [9, 6, 1])[0]
     return Model(
         blocks=tuple((rng.choice(names), rng.randrange(VARIANTS)) for _ in range(count)),
         depth=depth,

@@ -1,0 +1,57 @@
+# Fuzzing models' training steps
+
+**The problem.** Under a memory cap the gradient of `max` was silently zero, while 20,000 cases of
+[the program fuzzer](fuzzing.md) and 2,000 [fuzzed jobs](job-fuzzer.md) were clean. An independent review found it in an hour.
+
+    python -m tests.fuzz.models --seeds 0 5000 --jobs 32 --log models.jsonl
+    python -m tests.fuzz.models --replay 17 --shrink
+
+## Why the older fuzzers missed it
+
+| They | So |
+|---|---|
+| compare whole numbers exactly, and feed rounded values only to smooth operations | a maximum only ever saw exact values, of which every copy has the same bits |
+| built their training steps from six smooth layers | no rewrite ever recomputed a comparison of floats |
+| applied passes directly, with the cache off, and ignored refusals | neither the search nor its false refusals were seen |
+| drew no rewritten program of over 200 operations on a mesh | none of CI's 15 such cases had a pipeline |
+| drew jobs for their pytrees, dtypes and resumes, with a cap of 0.8 or 1 of the need | those hardly called for a rewrite |
+
+The first was a deliberate choice, and it is still right for rules. It removed the very thing that was wrong.
+
+## What a case is
+
+A seed draws one *model*: one to three of 27 kinds of block in a layer, seven ways to stack layers, a user's checkpoint, six losses,
+an optimizer, and float32, float64 or bfloat16. It also draws a mesh, a target and an annotation. A *case* is that model under one cap and
+set of flags. It is planned by `meshcut.jit` or `meshcut.plan`, compiled, run on two sets of inputs, and compared leaf by leaf.
+A seed has six cases, or eight if its mesh allows stages. They share the reference and a cache. Only a case that ran and agreed counts
+as clean: a refusal does not. Two caps can lead to one plan, so the totals also count distinct plans.
+
+96% of the seeds run in the fuzzer's own process, 94% of those with LLVM's optimizations off. The rest are jobs on real workers.
+Those are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
+
+## Decisions
+
+**How to tell a lost gradient from a near-tie.** At a near-tie, one device's own gradient jumps under a last bit.
+
+| Option | Why not, or why |
+|---|---|
+| A fixed tolerance | It must allow a whole flipped term, which is the size of the fault. |
+| Excuse a mismatch afterwards, if the reference turns out to be unstable | The verdict would depend on the answer under test. |
+| Have each block report its margins | Every block would need its own analysis, and a missing one is a false alarm. |
+| float64 alone | Near-ties vanish, but so do casts and float32 kernels. Kept for 40% of models, and as the fallback. |
+| Nudge the inputs in opposite pairs beforehand, and discard those for which the reference jumps | Kept. A leaf's tolerance is 4 times its movement: typically 3e-5 of its largest element in float32, and 1e-11 in float64. |
+
+Discarding near-ties would also hide a threshold that flips only there. So many blocks sit *on* their boundary for every input:
+`x == max(x)`, `x >= kth_largest(x)`, a median, and a kernel whose backward pass compares with a saved maximum.
+
+**Plain `jax.jit` is not always right.** We first took it as it is. With LLVM's optimizations off it returned NaN for the gradient of
+`x / abs(h).max()`, on JAX 0.10.2 and 0.12.2: fusion computes `h` twice, and no element equals the maximum. The fuzzer then discarded exactly the models
+that mattered, as having no reference. So the reference runs with fusion off, where it agrees with eager JAX to 6e-8. That has a trap
+of its own: on 0.10.2, XLA's older emitters without fusion get gradients wrong by 2e-3 to 1e-2. The reference uses the newer ones.
+
+**False refusals cost nothing to find.** If any case of a seed needs no more than the cap under which another was refused, and that one's flags
+allowed it, the refusal was false. These and compiles that outlast a watchdog are counted apart, and `--strict` makes them failures.
+
+**Large programs in the program fuzzer.** The limit of 200 operations is gone. What XLA could not finish was a random strategy at every
+node. A larger program now has those at 60 nodes and the planner's elsewhere. With 200 random nodes, a program of 6,653 took 40 s
+and one of 492 on nine devices took 45, so the size of the program was never the cause.

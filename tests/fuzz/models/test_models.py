@@ -1,0 +1,99 @@
+"""Runs a fixed share of the model fuzzer's work, and checks the fuzzer itself."""
+
+import typing
+from dataclasses import replace
+
+import pytest
+
+from meshcut.passes import Rewrite
+from meshcut.target import Link, Target
+from tests.fuzz.models.campaign import FAILURES, PLANNER_FAILURES, record_of, run_seed, totals
+from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
+from tests.fuzz.models.model import Model
+from tests.support.campaigns import Log, Result
+
+SCANNED = Model(
+    (("scale_by_maximum", 0),), 4, "scanned", "none", "squared_error", "none", False, "float32", 8, 32, 16, 96, 7
+)
+ON_TWO = Setup({"data": 2}, Target(2, Link(), Link(), 1e9, 5e9), engine=None, is_optimized=False, weights_axis=None)
+DISTURBANCE = 1
+
+
+def capped(*shares):
+    return [Case(), *(Case(share, disturbance=DISTURBANCE) for share in shares)]
+
+
+OCCASIONS = {
+    "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
+    "LoopOverPieces": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
+    "MergeRowSlices": (replace(SCANNED, stack="sliced", depth=6), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "Microbatch": (replace(SCANNED, loss="worst_example"), [Case(None, {"microbatches": 2}, DISTURBANCE)]),
+    "PipelineStages": (replace(SCANNED, blocks=(("top_k_experts", 1),)), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "RematerializeBranches": (replace(SCANNED, blocks=(("skip_at_random", 0),), depth=1), capped(0.8, 0.6)),
+    "RematerializeGroups": (replace(SCANNED, checkpoint="layer", depth=25), capped(0.7, 0.5)),
+    "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
+    "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("maxout", 0),)), capped(0.8, 0.6)),
+    "RollUp": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
+}
+"""For each rewrite, a model and some cases in one of which the search should choose it."""
+
+
+def first_outcome_with(rewrite):
+    model, cases = OCCASIONS[rewrite]
+    finished = (
+        each for each in run_cases(model, ON_TWO, cases, seed=0) if each.kind not in (Kind.COMPILING, Kind.RUNNING)
+    )
+    return next((each for each in finished if rewrite in each.passes or each.kind == Kind.ERROR), None)
+
+
+@pytest.mark.parametrize("rewrite", [each.__name__ for each in typing.get_args(Rewrite)])
+def test_the_search_chooses_every_rewrite_on_a_mesh_and_the_answer_is_right(rewrite):
+    outcome = first_outcome_with(rewrite)
+    assert outcome, f"The search never chose {rewrite}."
+    assert outcome.kind == Kind.CLEAN, outcome.detail
+
+
+@pytest.mark.parametrize("rewrite", ["Microbatch", "RematerializeScans"])
+def test_the_fuzzer_finds_a_gradient_that_a_recomputed_maximum_loses(rewrite, monkeypatch):
+    """The test above passes with the same cases. Here the compiler no longer knows which operations decide."""
+    monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
+    assert first_outcome_with(rewrite).kind == Kind.WRONG
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_drawn_models(seed):
+    outcomes = list(run_seed(seed))
+    assert [each for each in outcomes if each.kind in FAILURES] == []
+    assert any(each.kind == Kind.CLEAN for each in outcomes)
+
+
+@pytest.mark.parametrize(
+    ("refused_flags", "other_flags", "peak_bytes", "kind"),
+    [
+        ({}, {}, 90, Kind.FALSELY_REFUSED),
+        ({}, {"microbatches": 4}, 100, Kind.FALSELY_REFUSED),
+        ({}, {"microbatches": 4}, 101, Kind.REFUSED),
+        ({"as_written": True}, {}, 90, Kind.REFUSED),
+        ({"microbatches": 2}, {"microbatches": 4}, 90, Kind.REFUSED),
+    ],
+)
+def test_a_refusal_is_false_if_another_case_fits_its_cap(refused_flags, other_flags, peak_bytes, kind):
+    refusal = Outcome(Kind.REFUSED, Case(0.5, refused_flags), cap_bytes=100)
+    other = Outcome(Kind.CLEAN, Case(None, other_flags), peak_bytes=peak_bytes)
+    assert judge_refusal(refusal, [refusal, other]).kind == kind
+
+
+def test_a_hang_is_a_runaway_while_compiling_and_a_failure_while_running():
+    stages = enumerate([Kind.COMPILING, Kind.RUNNING])
+    records = {
+        seed: record_of(Result(seed, [Outcome(kind, Case())], "silent", timed_out=True)) for seed, kind in stages
+    }
+    assert totals(records, FAILURES).items() >= {"runaway_seeds": [0], "failed_seeds": [1]}.items()
+    assert totals(records, FAILURES | PLANNER_FAILURES)["failed_seeds"] == [0, 1]
+
+
+def test_a_log_that_was_cut_short_is_resumed(tmp_path):
+    Log(path := tmp_path / "log").add(3, {"devices": 2})
+    path.write_text(path.read_text() + '\n[4, {"dev')
+    Log(path).add(5, "five")
+    assert Log(path).records == {3: {"devices": 2}, 5: "five"}
