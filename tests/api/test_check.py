@@ -109,7 +109,7 @@ def test_a_wrong_rewrite_fails_although_this_size_does_not_need_it(monkeypatch):
 @pytest.mark.parametrize("given", [{"as_written": True}, {"force_rewrites": False}, {"steps": 0}])
 def test_it_says_so_when_it_forces_nothing(given):
     result = meshcut.check(layered_job(), virtual=True, **given)
-    assert result and not result.covered and "Not covered: recomputation, kept activations" in str(result)
+    assert result and not result.covered and "Not covered: recomputation, recomputation in groups, kept" in str(result)
 
 
 def test_the_reference_does_not_go_through_the_importer(monkeypatch):

@@ -228,3 +228,42 @@ def test_only_the_carry_is_saved_for_decisions_that_cannot_disagree(activation):
 
 def test_a_mask_that_both_passes_need_is_saved_as_bits():
     assert stacked_types(lambda x, w: x + jax.nn.leaky_relu(x @ w)) == ["f32[4, 64, 8]", "u8[4, 8, 8]"]
+
+
+def test_work_behind_a_saved_mask_can_still_be_kept():
+    def layer(x, w):
+        return x + jnp.tanh(jax.nn.leaky_relu(x @ w) @ w)
+
+    variant = as_written(jax.grad(lambda weights, x: checkpointed(layer, x, weights).sum()), WEIGHTS, BATCH)
+    assert len(find_recomputations(variant.graph)) == 2
+
+
+@pytest.mark.parametrize("rewrites", [[in_stages], [recomputing_scans, in_stages], [in_microbatches]])
+def test_both_passes_use_the_same_quantised_weights(rewrites):
+    """The loss is linear in the batch, and every weight lies on the edge between two steps."""
+
+    def layer(x, w):
+        edge = lax.stop_gradient(jnp.exp(jnp.log(w + 2)) - (w + 2))
+        return x + x @ (jnp.floor(edge) / 8 + w)
+
+    function = jax.value_and_grad(lambda weights, x: jnp.sum(scanned(layer, x, weights) * BATCH), (0, 1))
+    loss, _, gradient = VirtualMesh(rewritten(function, rewrites).candidate(None).lower().program)(WEIGHTS, BATCH)
+    np.testing.assert_allclose(np.sum(gradient * BATCH), loss, rtol=1e-4)
+
+
+def test_a_loop_with_a_test_for_each_example_makes_each_test_once():
+    function = jax.vmap(lambda x: lax.while_loop(lambda y: jnp.exp(y) < 3, lambda y: y + 0.25, x))
+    variant = as_written(function, draw(8))
+    (loop,) = (op for op in variant.graph.ops if op.name == "while")
+    assert sum(op.name == "lt" for region in loop.regions for op in region.ops) == 1
+    assert_unchanged(variant, function, [draw(8)])
+
+
+def test_a_loop_may_make_the_same_comparison_in_its_test_and_its_body():
+    def count(x):
+        return lax.while_loop(lambda y: jnp.any(jnp.exp(y) < 3), lambda y: y + (jnp.exp(y) < 3) / 4, x)
+
+    def function(x):
+        return count(x), count(x) + 1
+
+    assert_unchanged(as_written(function, draw(8)), function, [draw(8)])

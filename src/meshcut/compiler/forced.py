@@ -29,12 +29,17 @@ from meshcut.passes import (
     LoopOverPieces,
     Microbatch,
     PassDoesNotApply,
+    RematerializeBranches,
+    RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
 )
 from meshcut.passes.keep_activations import find_recomputations
 from meshcut.passes.loop_over_pieces import Temporary, members_around
+from meshcut.passes.microbatches import microbatch_choices
 from meshcut.passes.pieces import Sites, Split
+from meshcut.passes.remat_branches import find_branch_pairs
+from meshcut.passes.remat_groups import find_stacks
 from meshcut.passes.remat_scans import find_scan_pairs
 from meshcut.passes.segment_cuts import choose_segments
 from meshcut.planner.memory_budget import QUICK
@@ -42,7 +47,7 @@ from meshcut.sharding.mesh import divisors
 
 COMBINATIONS = (
     ("recomputation", "kept activations", "loops over pieces"),
-    ("microbatches", "recomputation"),
+    ("microbatches", "recomputation", "recomputation in groups"),
     ("stages", "recomputation"),
     ("roll-up", "recomputation"),
 )
@@ -95,21 +100,20 @@ def build_side_by_side(plans: Sequence[PlannedFunction], like: Bundle) -> list[C
 def _variants(as_written: Variant, options: Options, skipped: dict[str, str]) -> list[tuple[Kinds, Variant]]:
     """Returns a few variants with the kinds of rewrite in each, and notes in `skipped` why any kind is in none."""
 
-    start, variants = starting_point(as_written, options), []
-    for first, *others in COMBINATIONS:
-        if first in ("microbatches", "stages") and (options.microbatches, options.stages) != (None, None):
-            skipped[first] = "--microbatches or --stages has settled that already"
-            continue
-        variant, kinds = as_written if first == "roll-up" else start, list[str]()
-        for kind in (first, *others):
+    start, variants = starting_point(as_written, options), list[tuple[Kinds, Variant]]()
+    has_flags = (options.microbatches, options.stages) != (None, None)
+    for combination in COMBINATIONS:
+        variant, kinds = as_written if "roll-up" in combination else start, list[str]()
+        for kind in combination:
             try:
+                if has_flags and kind in ("microbatches", "stages"):
+                    raise PassDoesNotApply("--microbatches or --stages has settled that already")
                 variant = KINDS[kind](variant)
                 kinds.append(kind)
             except BadInput as error:
                 skipped.setdefault(kind, _reason(error))
-                if kind == first != "recomputation":
-                    break  # The first combination has covered the rest.
-        variants += [(tuple(kinds), variant)] if kinds else []
+        if not {kind for earlier, _ in variants for kind in earlier}.issuperset(kinds):
+            variants.append((tuple(kinds), variant))
     for kind in (kind for kinds, _ in variants for kind in kinds):
         skipped.pop(kind, None)
     return variants
@@ -129,8 +133,10 @@ def _changed(old: Variant, new: Variant, reason: str) -> Variant:
 
 def _recomputing(start: Variant) -> Variant:
     variant = start
-    if pairs := list(find_scan_pairs(variant.graph)):
-        variant = variant.then(RematerializeScans(tuple(range(len(pairs)))))
+    if outermost := tuple(n for n, pair in enumerate(find_scan_pairs(variant.graph)) if pair.outer is None):
+        variant = variant.then(RematerializeScans(outermost))
+    if branches := len(list(find_branch_pairs(variant.graph))):
+        variant = variant.then(RematerializeBranches(tuple(range(branches))))
     regions = list(variant.graph.walk_regions())
     found = list(map(choose_segments, regions))
     best = max(range(len(regions)), key=lambda number: found[number].saved_bytes)
@@ -139,6 +145,11 @@ def _recomputing(start: Variant) -> Variant:
     if segments := tuple((first, stop) for first, stop in found[best].segments if not any(has_loop[first:stop])):
         variant = variant.then(RematerializeSegments(best, segments))
     return _changed(start, variant, "the backward pass reads no activations that are worth recomputing")
+
+
+def _grouping(start: Variant) -> Variant:
+    variant = start.then(RematerializeGroups(0, 2)) if find_stacks(start.graph) else start
+    return _changed(start, variant, "it has no scan over four or more layers")
 
 
 def _keeping(start: Variant) -> Variant:
@@ -168,7 +179,8 @@ def _loop_in(region: Region, number: int) -> list[tuple[int, Temporary]]:
 
 
 def _microbatching(start: Variant) -> Variant:
-    return start.then(Microbatch(2, batch_of(start.function)))
+    batch = batch_of(start.function)
+    return start.then(next(microbatch_choices(start.graph, batch), Microbatch(2, batch)))  # The default says why not.
 
 
 def _staging(start: Variant) -> Variant:
@@ -187,6 +199,7 @@ def _rolling_up(start: Variant) -> Variant:
 
 KINDS: dict[str, Callable[[Variant], Variant]] = {
     "recomputation": _recomputing,
+    "recomputation in groups": _grouping,
     "kept activations": _keeping,
     "loops over pieces": _looping,
     "microbatches": _microbatching,

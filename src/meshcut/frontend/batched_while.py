@@ -25,13 +25,16 @@ def with_scalar_test(params: dict[str, Any]) -> Callable[..., Any]:
         def is_running(carries: list[Any]) -> Any:
             return test(*test_consts, *carries)[0]
 
-        def advance(carries: list[Any]) -> list[Any]:
-            mask, updated = is_running(carries), body(*body_consts, *carries)
-            return [
+        # The mask is carried. If the test and the body each computed it, a last bit could keep the loop going for ever.
+        def advance(state: tuple[Any, list[Any]]) -> tuple[Any, list[Any]]:
+            mask, carries = state
+            carries = [
                 lax.select(lax.broadcast_in_dim(mask, old.shape, range(mask.ndim)), new, old)
-                for new, old in zip(updated, carries, strict=True)
+                for new, old in zip(body(*body_consts, *carries), carries, strict=True)
             ]
+            return is_running(carries), carries
 
-        return lax.while_loop(lambda carries: jnp.any(is_running(carries)), advance, list(operands[carry_start:]))
+        initial = list(operands[carry_start:])
+        return lax.while_loop(lambda state: jnp.any(state[0]), advance, (is_running(initial), initial))[1]
 
     return loop

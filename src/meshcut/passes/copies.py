@@ -4,10 +4,14 @@ Inside scans, two values are the same if they are equal in the trips that handle
 scan's recomputation relates to the forward scan, whose carries it reads from a stack.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
+from functools import partial
+from typing import Any
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
+from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
+from meshcut.passes.pieces.tracing import trace
 
 Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""
@@ -29,6 +33,9 @@ class _ValueNumbering:
         self._numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
         self.origins: dict[Op, tuple[int, Context]] = {}
+        self._producers: dict[Value, Op] = {}
+        self._unpacked: dict[int, int] = {}
+        """The number that unpacking each packed mask would get, and the number of that mask."""
         self.visit(graph, ())
 
     def _number(self, *key: Hashable) -> int:
@@ -59,6 +66,28 @@ class _ValueNumbering:
         number = self._number(operation_key(op), *map(self._of, op.operands))
         self._define(op.results, number)
         self.origins[op] = (number, context)
+        for result in op.results:
+            self._producers[result] = op
+            self.known[result] = self._unpacked.get(self.known[result], self.known[result])
+        if is_packing(op):
+            self._see_through_packing(op)
+
+    def _see_through_packing(self, last: Op) -> None:
+        """Gives a mask's number to what unpacks it, so that the work after that is still known to be a repeat."""
+        packed, mask, dim = last.results[0], last.results[0], last.params["axes"][0] - 1
+        for _ in range(PACKING_STEPS):
+            mask = next(iter(self._producers[mask].operands), mask) if mask in self._producers else mask
+        is_packable = mask.dtype == bool and 0 <= dim < mask.rank and mask.shape[dim] % 8 == 0
+        if is_packable and self._applied(partial(pack, dim), mask) == self.known[packed]:
+            self._unpacked[self._applied(partial(unpack, dim), packed)] = self._of(mask)
+
+    def _applied(self, function: Callable[..., Any], operand: Value) -> int:
+        """Returns the number that the result of some straight-line JAX code would have."""
+        code = trace(function, [operand.type])
+        self.known[code.params[0]] = self._of(operand)
+        for op in code.ops:
+            self._define(op.results, self._number(operation_key(op), *map(self._of, op.operands)))
+        return self._of(code.results[0])
 
     def _visit_loop(self, loop: Loop, context: Context) -> None:
         """Visits the body twice. The first visit, with placeholders for the carries, says how they evolve."""
@@ -71,7 +100,9 @@ class _ValueNumbering:
                 self.known.update(zip(const_params, map(self._of, consts), strict=True))
                 self.known.update(zip(rows, (self._number(inside, self._of(each)) for each in stacks), strict=True))
                 self._define(carry_params, *carries_key)
-            return tuple(self.visit(region, inside) for region in loop.regions)
+            return tuple(
+                self.visit(region, inside if region is loop.body else (*inside, "test")) for region in loop.regions
+            )
 
         *tests, results = visit_with("placeholder", inside, *(each.type for each in initial))
         is_reversed = isinstance(loop, Scan) and loop.reverse

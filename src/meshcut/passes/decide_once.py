@@ -17,15 +17,13 @@ from jax import lax
 from meshcut.ir import Barrier, Cond, Op, Region, Scan, Source, Value, While
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.passes.base import Pass, PassDoesNotApply
+from meshcut.passes.bit_masks import is_packing, pack, packed_dim, unpack
 from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decisions import Conflict, Decisions, Nest, has_copies
 from meshcut.passes.pieces.tracing import call
 from meshcut.passes.simplify import Simplify
 from meshcut.rules.rounding import is_float, name_of, outcomes_of
-
-LEAST_PACKED_DIM = 64
-"""A shorter dimension is not packed, because too little of it would be left to split over devices."""
 
 
 class DecideOnce(Pass, frozen=True):
@@ -43,7 +41,7 @@ class DecideOnce(Pass, frozen=True):
         mark_equal_operations(graph)
         for op in filter(_quantises, decisions):
             op.origin = object()
-        if decide_once(graph):
+        if decide_once(graph, is_users_own=True):
             Simplify().apply(graph)
 
 
@@ -52,11 +50,13 @@ def _quantises(op: Op) -> bool:
     return is_coarse and name_of(op) in ("ceil", "convert_element_type", "floor", "reduce_precision", "round", "sign")
 
 
-def decide_once(graph: Region) -> bool:
+def decide_once(graph: Region, is_users_own: bool = False) -> bool:
     """Resolves every conflict between copies, and returns whether there was any. It removes dead code if so.
 
     The caller vouches that copies in different loops are equal in the trips that handle the same row. If one copy has
     more loops around it than the other, it must be the same in all trips of the outer ones.
+
+    It raises PassDoesNotApply if no path leads from one copy to the other, unless the user wrote both.
     """
     if not has_copies(graph.walk()) or not Decisions(graph).examined:
         return False
@@ -69,8 +69,14 @@ def decide_once(graph: Region) -> bool:
             return has_changed
         router = _Router(decisions)
         for conflict in conflicts.values():
-            if conflict.first not in conflicts:  # Otherwise it is about to move, and the next round finds it again.
+            if conflict.first in conflicts:
+                continue  # It is about to be replaced itself, and the next round finds what is left.
+            try:
                 router.resolve(conflict)
+            except PassDoesNotApply:
+                if not is_users_own:
+                    raise
+                decisions.producers[conflict.second].origin = object()
         has_changed = True
 
 
@@ -79,8 +85,8 @@ def is_settled(value: Value, decisions: Decisions) -> bool:
     op = decisions.producers[value]
     if op in decisions.examined:
         is_needed = value in outcomes_of(op) and decisions.may_vary(decisions.examined[op])
-        return is_needed and _packed_dim(value) is None
-    return op.name == "reduce_or" and value.dtype == np.uint8
+        return is_needed and packed_dim(value) is None
+    return is_packing(op)
 
 
 class _Router:
@@ -133,8 +139,8 @@ class _Router:
             stored = _insert(partial(lax.index_in_dim, index=0, keepdims=False), stored, common, end, second.source)
         for depth, (op, region) in enumerate(inner):
             stored = _carry_in(stored, op, region, is_stacked=depth >= len(inner) - len(outer))
-        if (dim := _packed_dim(value)) is not None:
-            stored = _insert(partial(_unpack, dim), stored, home, second, second.source)
+        if (dim := packed_dim(value)) is not None:
+            stored = _insert(partial(unpack, dim), stored, home, second, second.source)
         home.substitute({again: stored})
 
 
@@ -157,9 +163,9 @@ def _require(holds: bool, conflict: Conflict) -> None:
 
 def _carry_out(value: Value, producer: Op, region: Region, nest: Nest) -> Value:
     """Returns a value outside of `nest` that holds this one, with a leading dimension for each scan."""
-    if (dim := _packed_dim(value)) is not None:
+    if (dim := packed_dim(value)) is not None:
         ops: list[Op] = []
-        value = call(partial(_pack, dim), [value], producer.source, ops)
+        value = call(partial(pack, dim), [value], producer.source, ops)
         after = region.ops.index(producer) + 1
         region.ops[after:after] = ops
     for op, region in reversed(nest):
@@ -193,23 +199,3 @@ def _insert(function: partial[jax.Array], operand: Value, region: Region, before
     result, position = call(function, [operand], source, ops), region.ops.index(before)
     region.ops[position:position] = ops
     return result
-
-
-def _packed_dim(value: Value) -> int | None:
-    """Returns the dimension along which a mask is packed into bytes, if it has a suitable one."""
-    dims = [dim for dim, size in enumerate(value.shape) if size >= LEAST_PACKED_DIM and size % 8 == 0]
-    return dims[-1] if dims and value.dtype == np.bool_ else None
-
-
-def _pack(dim: int, mask: jax.Array) -> jax.Array:
-    octets = lax.reshape(mask, (*mask.shape[:dim], mask.shape[dim] // 8, 8, *mask.shape[dim + 1 :]))
-    places = lax.broadcasted_iota(np.uint8, octets.shape, dim + 1)
-    return lax.reduce_or(lax.shift_left(lax.convert_element_type(octets, np.uint8), places), [dim + 1])
-
-
-def _unpack(dim: int, packed: jax.Array) -> jax.Array:
-    before, after = packed.shape[:dim], packed.shape[dim + 1 :]
-    shape = (*before, packed.shape[dim], 8, *after)
-    repeated = lax.broadcast_in_dim(packed, shape, [each for each in range(len(shape)) if each != dim + 1])
-    bits = lax.shift_right_logical(repeated, lax.broadcasted_iota(np.uint8, shape, dim + 1)) & np.uint8(1)
-    return lax.reshape(bits != np.uint8(0), (*before, 8 * packed.shape[dim], *after))

@@ -33,6 +33,7 @@ from meshcut.rules.rounding import (
     is_float,
     name_of,
     outcomes_of,
+    wraps_code,
 )
 
 MOST_ROUNDINGS = 5
@@ -183,7 +184,7 @@ class Decisions:
 
     def _passes_elements(self, op: Op) -> bool:
         """A sum passes one element on if a mask hides the others, as in `sum(logits * one_hot(label))`."""
-        if is_elementwise(op) or arithmetic_of(op) is Arithmetic.EXACT:
+        if is_elementwise(op) or wraps_code(op) or arithmetic_of(op) is Arithmetic.EXACT:
             return True
         if name_of(op) == "dot_general":
             return not self._whole.isdisjoint(op.operands)

@@ -50,7 +50,11 @@ def _needed_by(decision: Op, decisions: Decisions, users: Users) -> Iterator[Val
     yield from (value for value in (*forks, *saved) if _is_storable(value) and decisions.is_computed(value))
     # XLA does not repeat a reduction or a matmul, and what is stored already cannot vary.
     varying = filter(decisions.may_vary_itself, decisions.sources_of(examined, known=forks))
-    if is_elementwise(decision) and any(is_elementwise(decisions.producers[value]) for value in varying):
+    if not any(is_elementwise(decisions.producers[value]) for value in varying):
+        return
+    if not is_elementwise(decision):  # Its rule may read a block twice, such as once here and once to send a halo.
+        yield from filter(_is_storable, examined)
+    else:
         outcomes = (value for value in outcomes_of(decision) if value.rank and _is_storable(value))
         yield from (value for value in outcomes if _fans_out(value, users))
 

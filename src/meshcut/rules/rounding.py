@@ -77,6 +77,11 @@ def is_elementwise(op: Op) -> bool:
     return RULES.get(name_of(op)) in ELEMENTWISE_RULES
 
 
+def wraps_code(op: Op) -> bool:
+    """Returns whether an operation runs code of the user's own, such as a Pallas kernel."""
+    return name_of(op) in ("custom_partitioning", "pallas_call", "reduce", "reduce_window")
+
+
 def gives_whole_numbers(op: Op) -> bool:
     """Returns whether an operation's results are whole numbers, whatever its float operands are."""
     return name_of(op) in _TO_WHOLE_NUMBERS
@@ -103,7 +108,7 @@ def outcomes_of(op: Op) -> list[Value]:
         return op.results[1:]  # The first key, once sorted, changes no more than it did before.
     if name in _CASTS and is_float(op.results[0]):
         return op.results if _mantissa_bits(op) < _FINE_MANTISSA_BITS and _drops_bits(op) else []
-    if name == "custom_partitioning" and any(map(_decides, jaxprs_in_params(op.params))):
+    if wraps_code(op) and any(map(_decides, jaxprs_in_params(op.params))):
         return op.results
     outcomes = [result for result in op.results if not is_float(result)]
     return [] if outcomes and _tests_for_special_values(op) else outcomes
@@ -121,7 +126,8 @@ def _decides(code: Jaxpr) -> bool:
     """Returns whether code that stays wrapped in an operation computes anything discrete from floats."""
     for equation in code.eqns:
         reads, writes = ([is_float(var.aval) for var in each] for each in (equation.invars, equation.outvars))
-        if (any(reads) and not all(writes)) or any(map(_decides, jaxprs_in_params(equation.params))):
+        jumps = not all(writes) or equation.primitive.name in _TO_WHOLE_NUMBERS
+        if (any(reads) and jumps) or any(map(_decides, jaxprs_in_params(equation.params))):
             return True
     return False
 

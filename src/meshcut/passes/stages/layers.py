@@ -10,8 +10,12 @@ from typing import NamedTuple
 import jax.numpy as jnp
 
 from meshcut.ir import Cond, Identity, Region, Scan, Value
+from meshcut.ir.build import ScanBuilder
+from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.pieces import Link, Site, Sites, Split
+from meshcut.passes.recompute import slice_for
 
 
 class NoLayers(PassDoesNotApply):
@@ -58,6 +62,35 @@ def stacked_weights(scan: Scan, batch: Split) -> list[Value]:
     """Returns the scan's stacked floats that are the same for all examples."""
     uncut = (stack for stack, row in scan.inputs if row not in batch.made and stack.constant is None)
     return [stack for stack in uncut if not stack.type.is_key and jnp.issubdtype(stack.dtype, jnp.inexact)]
+
+
+def decide_ahead(layers: Layers, batch: Split, decisions: Decisions) -> bool:
+    """Moves the decisions about a layer's weights into a scan of their own, if it stacks what they lead to.
+
+    Such a stack, as of quantised weights for the backward pass, is made outside the pipeline. The pipeline would
+    otherwise decide again for itself, in an order of layers that `decide_once` cannot match. Returns whether any moved.
+    """
+    scan, region = layers
+    given = {param for _, param in (*scan.consts, *scan.inputs) if param not in batch.made}
+    of_weights, ops = set(given), []
+    for op in scan.body.ops:
+        if all(value in of_weights or value.constant is not None for value in op.operands):
+            of_weights.update(value for value in op.results if value not in batch.made)
+            ops.append(op)
+    ops = slice_for(ops, [row for row, _ in scan.outputs if row in of_weights])
+    if not any(decisions.may_vary(decisions.examined.get(op, ())) for op in ops):
+        return False
+    moved = set(ops)
+    scan.body.ops = [op for op in scan.body.ops if op not in moved]
+    read = scan.body.users()
+    wanted = [value for op in ops for value in op.results if value in read]
+    ahead = ScanBuilder(scan.length, scan.source)
+    renaming = {param: ahead.const(operand) for operand, param in scan.consts if param in given}
+    renaming |= {row: ahead.input(stack) for stack, row in scan.inputs if row in given}
+    ahead.ops += [op.clone(renaming) for op in ops]
+    scan.rewire(inputs=[*scan.inputs, *(Input(ahead.output(renaming[value]), value) for value in wanted)])
+    region.ops.insert(region.ops.index(scan), ahead.build())
+    return True
 
 
 class LayerSplit(Split):

@@ -11,12 +11,12 @@ from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
 from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import mark_originals
+from meshcut.passes.decisions import Decisions, mark_originals
 from meshcut.passes.keep_activations import keep_forward_values
 from meshcut.passes.microbatches import split_batch
 from meshcut.passes.pieces import Split
 from meshcut.passes.pieces.loops import write_uncut_results
-from meshcut.passes.stages.layers import Layers, LayerSplit, find_layers
+from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
 from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
@@ -37,6 +37,10 @@ class PipelineStages(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         self._keep_sums_over_the_batch(graph)
         batch, found = self.find(graph)
+        decisions = Decisions(graph)
+        if sum(decide_ahead(layers, batch, decisions) for layers in found):
+            remove_dead_code(graph)
+            batch, found = self.find(graph)
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
         shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages)))
         for scan, region in found:
