@@ -13,9 +13,11 @@ import numpy as np
 import meshcut
 from meshcut.backends.xla.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
+from meshcut.ir import Region
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import to_stored
 from meshcut.ir.printer import print_region
+from meshcut.passes import Pass
 from meshcut.planner import Problem
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Program, overlap
@@ -28,9 +30,11 @@ from tests.support.interpreter import interpret
 
 REWRITINGS = 8
 """How many rewritings of each program the mode "rewritten" draws. They share its tracing and its right answer."""
-MOST_OPS_ON_A_MESH = 200
-"""Rewrites multiply a graph's size, and random strategies turn each operation into up to 200 lines of StableHLO. XLA
-did not finish a case of 4,607 operations in five minutes. The mode "rewritten" has no mesh, and no such limit."""
+LARGE_OPS, FORCED_NODES = 200, 60
+"""A rewritten program may have any size. In a large one, some nodes get random strategies and the rest the planner's.
+
+Each random strategy adds up to 200 lines of StableHLO, and XLA does not finish with thousands of them.
+"""
 
 
 class NothingToRewrite(Exception):
@@ -119,7 +123,9 @@ def _even_sharding(shape: tuple[int, ...], mesh: jax.sharding.Mesh, rng: random.
 def rewritten_forced(case: Case) -> tuple[list[np.ndarray], Program]:
     """Runs random rewrites, and then random strategies, on virtual devices."""
     problem = _rewritten_problem(case)
-    program = partitioned.forced_program(problem, case.seed, _target(case), _overlaps(case))
+    is_large = sum(node.op is not None and node.op.name != "reshard_point" for node in problem.nodes) > LARGE_OPS
+    count = FORCED_NODES if is_large else len(problem.nodes)
+    program = partitioned.partly_forced_program(problem, case.seed, count, _target(case), _overlaps(case))
     return partitioned.run_poisoned(program, case.arguments(), functools.partial(_perturb, case)), program
 
 
@@ -187,9 +193,13 @@ def _check_without_a_mesh(case: Case, wanted: list[np.ndarray]) -> None:
         raise NothingToRewrite
 
 
+def draw_rewrites(case: Case) -> tuple[Region, list[Pass]]:
+    """Returns the graph that the modes which rewrite on a mesh will run, and the rewrites that made it."""
+    return rewrite_at_random(partitioned.graph_of(case.function, case.arguments()), random.Random(case.seed))
+
+
 def _rewritten_problem(case: Case) -> Problem:
-    graph = partitioned.graph_of(case.function, case.arguments())
-    graph, applied = rewrite_at_random(graph, random.Random(case.seed), MOST_OPS_ON_A_MESH)
+    graph, applied = draw_rewrites(case)
     if not applied:
         raise NothingToRewrite
     case.rewritings.append(applied)

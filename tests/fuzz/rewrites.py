@@ -1,7 +1,6 @@
 """Draws rewrites at random. Any choices that a pass accepts must leave the results as they were, however useless."""
 
 import contextlib
-import math
 import random
 from collections.abc import Iterator
 from unittest import mock
@@ -42,14 +41,14 @@ MOST_STAGES = 4
 MOST_LAPS = 2
 
 
-def rewrite_at_random(graph: Region, rng: random.Random, most_ops: float = math.inf) -> tuple[Region, list[Pass]]:
-    """Returns the graph after a few rewrites that each change it and leave at most `most_ops`, and those rewrites."""
+def rewrite_at_random(graph: Region, rng: random.Random) -> tuple[Region, list[Pass]]:
+    """Returns the graph after a few rewrites that each change it, and those rewrites."""
     wanted, applied = rng.randint(1, MOST_REWRITES), []
     for _ in range(MOST_DRAWS):
         if len(applied) < wanted and (rewrite := rng.choice(DRAWERS)(graph, rng)):
             with contextlib.suppress(PassDoesNotApply), _poisoned_padding():
                 rewritten = run_passes(graph, [rewrite])
-                if fingerprint(rewritten) != fingerprint(graph) and len(list(rewritten.walk())) <= most_ops:
+                if fingerprint(rewritten) != fingerprint(graph):
                     graph = rewritten
                     applied.append(rewrite)
     return graph, applied

@@ -1,20 +1,24 @@
 """Runs a fixed share of the program fuzzer's work. `python -m tests.fuzz` runs as much more as you like."""
 
+import math
 import random
+import typing
 
 import pytest
 
+from meshcut.passes import Rewrite
+from meshcut.rules.ops.scatter import SCATTER_IN_ORDER
 from meshcut.rules.registry import DECOMPOSITIONS, RULES
 from tests.fuzz.cases import draw_case, precision
-from tests.fuzz.checks import MODES, check
+from tests.fuzz.checks import MODES, check, draw_rewrites
 from tests.fuzz.draws import GENERATORS
-from tests.fuzz.search import search
+from tests.fuzz.search import FEATURED, search
 from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
 MADE_BY_PIPELINES = {"first_stage", "hop", "read_row", "update_row"}
-"""No JAX program has these, so no generator can. The "rewritten" modes reach them by drawing pipelines."""
+"""No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
 
@@ -22,6 +26,7 @@ ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 def test_every_rule_has_a_generator():
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
     built_in = {name for name, rule in (RULES | DECOMPOSITIONS).items() if rule.__module__.startswith("meshcut.")}
+    built_in -= set(SCATTER_IN_ORDER.values())  # These are other names for the scatters' own rule.
     assert existing(*built_in - claimed - MADE_BY_PIPELINES - ONLY_ON_GPUS) == []
 
 
@@ -47,3 +52,19 @@ def test_generator(name):
 )
 def test_drawn_programs(mode):
     assert search(mode, count=15, seed=0).passed == 15
+
+
+def test_every_rewrite_is_drawn_on_a_mesh():
+    """Draws as the mode "rewritten_forced" does, and runs each case that has a rewrite which none before it had."""
+    missing = {each.__name__ for each in typing.get_args(Rewrite)} | MADE_BY_PIPELINES
+    for seed in range(MAX_DRAWS):
+        rng = random.Random(seed)
+        case = draw_case(rng, GENERATORS[rng.choice([name for name in FEATURED if name])])
+        with precision(case.has_64_bits):
+            graph, applied = draw_rewrites(case)
+        drawn = {type(each).__name__ for each in applied} | {op.name for op in graph.walk()}
+        if drawn & missing and math.prod(case.mesh.values()) > 1:
+            check(case, "rewritten_forced")
+            if not (missing := missing - drawn):
+                return
+    pytest.fail(f"{missing} never came up. Draw each rewrite in tests/fuzz/rewrites.py.")

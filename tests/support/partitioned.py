@@ -87,6 +87,17 @@ def forced_program(problem: Problem, seed: int, target: Target = Target(), overl
     return _program(problem, problem.random_strategies(random.Random(seed)), target, overlaps)
 
 
+def partly_forced_program(problem: Problem, seed: int, count: int, target: Target, overlaps: bool) -> Program:
+    """Gives random strategies to `count` nodes, in a few runs of neighbours, and the planner's to any others."""
+    rng, solver = random.Random(seed), Solver(problem, target)
+    strategies, size = problem.random_strategies(rng), len(problem.nodes)
+    if size > count:
+        forced = {(start + step) % size for start in rng.sample(range(size), 10) for step in range(count // 10)}
+        planned = solver.strategies(MemoryBudgetSearch(solver).fastest.choice)
+        strategies = [strategies[node] if node in forced else planned[node] for node in range(size)]
+    return _program(problem, strategies, target, overlaps)
+
+
 def one_factor_program(problem: Problem, names: Sequence[str], factor: int) -> Program:
     """Splits only the operations with these names, each along one of its factors and over the whole mesh if it can."""
     strategies = [tuple(sub_axes or () for sub_axes in node.required) for node in problem.nodes]

@@ -36,11 +36,15 @@ def _across_positions(x, weight, key):
     return jnp.sin(jnp.cumsum(x @ weight, 1) / x.shape[1])
 
 
+def _skipped_at_random(x, weight, key):
+    return lax.cond(jax.random.bernoulli(key, 0.7), lambda: jnp.sin(jnp.tanh(x @ weight) @ weight), lambda: x)
+
+
 @generator(weight=0, differentiable=False, finite_only=True)
 def training_step(d: Draws) -> None:
     """The gradient of a few layers and a masked loss. Its weight is 0, so only the modes that rewrite draw it."""
     rows, length, width, depth, classes = d.size(9), d.size(8), d.integer(2, 5), d.integer(1, 5), d.integer(2, 9)
-    kinds = [_dense, _attention, _dropout, _flattened, _batch_statistics, _across_positions]
+    kinds = [_dense, _attention, _dropout, _flattened, _batch_statistics, _across_positions, _skipped_at_random]
     parts = [d.choice(kinds) for _ in range(d.integer(1, 2))]
     is_scanned, is_reversed, balances, shares_weights = (d.flag() for _ in range(4))
     wrap = d.choice([lambda layer: layer] * 3 + [jax.checkpoint])
