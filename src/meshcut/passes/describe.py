@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from meshcut.ir import Op, Region, Source
 from meshcut.ir.graph import Frame
@@ -17,23 +17,37 @@ def describe_code(ops: Iterable[Op]) -> str:
 
     A layer is thus named, and not the norm that it calls, though the norm may have more operations.
     """
-    known = [op for op in Region([], list(ops), []).walk() if op.source.stack]
-    heavy = [op for op in known if op.primitive and (rule := rule_for(op)) and rule.is_heavy]
-    inside, frames = known, list[Frame]()
-    for depth in itertools.count():
-        called = [op for op in inside if depth < len(op.source.stack)]
-        counts = Counter(op.source.stack[depth]._replace(line=0) for op in called)
-        commonest = max(counts, key=counts.__getitem__, default=None)
-        inside = [op for op in called if op.source.stack[depth]._replace(line=0) == commonest]
-        is_most = len(inside) >= MOST * len(known) and len(set(heavy) & set(inside)) >= MOST * len(heavy)
-        if not inside or (frames and not is_most):
-            break
-        frames = [op.source.stack[depth] for op in inside]
-    if not frames:
+    if not (frames := [stack[-1] for stack in _calls_behind(ops)]):
         return str(Source())
     first, last = min(frames), max(frames)
     lines = str(Source(first.file, first.line)) + (f"-{last.line}" if last.line > first.line else "")
     return f"`{name}` ({lines})" if (name := _short_name(first.function)) else lines
+
+
+def caller_of(ops: Sequence[Op]) -> Source:
+    """Returns the innermost line that accounts for some operations, such as the call of a layer in a Python loop."""
+    if not (stacks := _calls_behind(ops)):
+        return ops[0].source
+    stack = stacks[len(stacks) // 2]
+    if len(stack) > 1 and any(other[-1] != stack[-1] for other in stacks):
+        stack = stack[:-1]
+    return Source(stack[-1].file, stack[-1].line, ops[len(ops) // 2].phase, stack)
+
+
+def _calls_behind(ops: Iterable[Op]) -> list[tuple[Frame, ...]]:
+    """Returns the call stack of each operation that the innermost accounting function makes, down to that function."""
+    known = [op for op in Region([], list(ops), []).walk() if op.source.stack]
+    heavy = {op for op in known if op.primitive and (rule := rule_for(op)) and rule.is_heavy}
+    inside, stacks = known, list[tuple[Frame, ...]]()
+    for depth in itertools.count():
+        functions = {op: op.source.stack[depth]._replace(line=0) for op in inside if depth < len(op.source.stack)}
+        commonest = Counter(functions.values()).most_common(1)
+        inside = [op for op, function in functions.items() if function == commonest[0][0]]
+        is_most = len(inside) >= MOST * len(known) and len(heavy.intersection(inside)) >= MOST * len(heavy)
+        if not inside or (stacks and not is_most):
+            break
+        stacks = [op.source.stack[: depth + 1] for op in inside]
+    return stacks
 
 
 def _short_name(qualified: str) -> str:

@@ -19,6 +19,7 @@ from jax.extend.core import Jaxpr, jaxprs_in_params
 from meshcut.ir import Op, Value
 from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE
 from meshcut.rules.registry import RULES
+from meshcut.sharding import ReduceOp
 
 
 class Arithmetic(enum.Enum):
@@ -69,6 +70,8 @@ def arithmetic_of(op: Op) -> Arithmetic:
     if name in _CASTS:
         is_exact = not (is_float(op.operands[0]) and is_float(op.results[0]) and _drops_bits(op))
         return Arithmetic.EXACT if is_exact else Arithmetic.POLYNOMIAL
+    if name == "update_row" and op.params["reduce_op"] not in (ReduceOp.SUM, ReduceOp.PROD):
+        return Arithmetic.EXACT
     return _ARITHMETIC.get(name, Arithmetic.ROUNDED)
 
 

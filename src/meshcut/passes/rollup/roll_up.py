@@ -21,7 +21,7 @@ from meshcut.ir import Op, Region, Value
 from meshcut.ir.build import DependencyCycle, ScanBuilder, in_dependency_order
 from meshcut.ir.fingerprint import operation_key
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.describe import describe_code
+from meshcut.passes.describe import caller_of, describe_code
 from meshcut.passes.rollup.invariants import are_equal_constants, merge_invariant_columns
 from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
 from meshcut.passes.rollup.unstacked import bypass_restacking, sum_whole_stacks
@@ -127,9 +127,7 @@ class _LoopWriter:
         self.last_position = max(map(max, loop.columns))
         self.columns = [[ops[position] for position in self._flipped(column)] for column in loop.columns]
         self.trips = Trips(self.columns)
-        sources = [column[0].source for column in self.columns]
-        source = next((each for each in sources if each.file), sources[0])
-        self.scan = ScanBuilder(len(self.columns[0]), source, loop.reverse)
+        self.scan = ScanBuilder(len(self.columns[0]), caller_of([column[0] for column in self.columns]), loop.reverse)
         self.inner = {series: Value(series[0].type) for column in self.columns for series in result_series(column)}
         """The body's value for each series."""
         self.finals: set[Value] = set()
