@@ -59,8 +59,10 @@ def test_a_program_that_the_tpu_compiler_refuses_does_not_fit_even_without_a_cap
 
 
 def test_a_compiler_that_dies_is_an_error_and_not_a_crash():
-    with pytest.raises(MeshcutError, match="ended with status"):
+    with pytest.raises(MeshcutError, match="rejects the program"):
         compiler.compile_module("This is not StableHLO.", TARGETS["h100"], 1)
+    with pytest.raises(MeshcutError, match=r"ended with status.*\nF.*no_such_flag"):
+        compiler.compile_module("", TARGETS["h100"], 1, environment={"XLA_FLAGS": "--no_such_flag"})
 
 
 @pytest.mark.parametrize(("name", "expected"), [("v100", "cosine"), ("tpu-v6e", "sine")])

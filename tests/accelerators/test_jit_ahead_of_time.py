@@ -13,10 +13,11 @@ pytest.importorskip("libtpu")
 
 SCRIPT = """
 import sys, jax, jax.numpy as jnp, numpy as np, meshcut
-from meshcut.backends.accelerator import compiler_process, topology
+from meshcut.backends.accelerator import compiler, topology
 from meshcut.hardware import TARGETS
 
-devices = compiler_process.described_devices(topology.topology_arguments(TARGETS[sys.argv[1]], 16), 16)
+compiler.prepare_child()
+devices = compiler.described_devices(topology.topology_arguments(TARGETS[sys.argv[1]], 16), 16)
 mesh = jax.sharding.Mesh(np.reshape(devices, (8, 2)), ("data", "model"))
 
 def step(weights, x):

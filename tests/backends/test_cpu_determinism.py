@@ -70,7 +70,7 @@ def test_bits_depend_neither_on_cores_nor_on_the_users_flags(monkeypatch):
     expected = measure(first, cores=1)["call"]["digest"]
     monkeypatch.setenv("XLA_FLAGS", "--xla_cpu_enable_fast_math=true --xla_cpu_max_isa=SSE4_2")
     monkeypatch.setenv("OPENBLAS_NUM_THREADS", "4")
-    monkeypatch.setattr("meshcut.backends.host.compiler.Compiler._idle", [])
+    monkeypatch.setattr("meshcut.backends.child_compiler.Compiler._idle", [])
     second = one_device.bundle_of(call=one_device.compile_local(arithmetic, ARGUMENTS))
     assert measure(second, cores=4)["call"]["digest"] == expected
 

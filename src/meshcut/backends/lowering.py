@@ -1,11 +1,13 @@
 """Lowers a traced JAX function to StableHLO, in the way that every platform needs."""
 
 import contextlib
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import jax
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
+from jax.sharding import NamedSharding
 
 from meshcut import jax_compat
 from meshcut.backends import mlir
@@ -28,6 +30,17 @@ def settings_for(function: DeviceFunction) -> contextlib.AbstractContextManager[
     leaves = (*function.inputs, *function.outputs)
     has_64_bits = any(jax.dtypes.canonicalize_dtype(leaf.dtype) != leaf.dtype for leaf in leaves)
     return own_settings((*function.settings, ("jax_enable_x64", True)) if has_64_bits else function.settings)
+
+
+def trace(
+    function: Callable[..., Any],
+    arguments: Sequence[jax.ShapeDtypeStruct],
+    donated: int,
+    sharding: NamedSharding | None,
+) -> jax.stages.Traced:
+    """Traces a function that keeps all its arguments, and reuses the memory of the first `donated` for its results."""
+    jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
+    return jitted.trace(*arguments)
 
 
 def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:

@@ -1,22 +1,23 @@
-"""Runs an accelerator's compiler in a child process, and reads how much memory the compiled program needs.
+"""Runs an accelerator's compiler in a child process (child_compiler.py), and reads how much memory the result needs."""
 
-A child is needed because these compilers abort on some programs, and because libtpu and the CUDA plugin would otherwise
-stay loaded in the user's process, where they may claim its devices.
-"""
-
-import json
-import os
 import re
-import subprocess
-import sys
-import tempfile
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from importlib import metadata
-from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import jax
+import jax.extend.backend
+import numpy as np
+from jax.experimental import topologies
+from jax.extend.mlir import ir
+from jax.interpreters import mlir
 
 from meshcut.backends.accelerator import topology
+from meshcut.backends.child_compiler import Compiler
+from meshcut.backends.host.compiler import array_bytes
+from meshcut.backends.xla.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.jax_compat import xla_client
 from meshcut.target import Target
 
 PACKAGES = {"cuda": ("jax-cuda12-plugin", "jax-cuda13-plugin"), "tpu": ("libtpu",)}
@@ -71,24 +72,13 @@ def compile_module(
 ) -> Report:
     """Compiles a StableHLO module for this many of the target's devices."""
     assert target.accelerator
-    request = {
-        "topology": topology.topology_arguments(target, num_devices),
-        "options": topology.compiler_options(target),
-        "num_devices": num_devices,
-        "with_hlo": with_hlo,
-    }
-    with tempfile.TemporaryDirectory(prefix="meshcut-") as name:
-        folder = Path(name)
-        (folder / "module.mlir").write_text(module)
-        (folder / "request.json").write_text(json.dumps(request))
-        status, log = _run_child(folder, os.environ | _ENVIRONMENT | dict(environment or {}))
-        if status != 0:
-            last_words = "\n".join([line for line in log.splitlines() if re.match(r"F\d{4} |\w+Error", line)][-3:])
-            raise MeshcutError(
-                f"The compiler for {target.accelerator.name} ended with status {status}.\n{last_words[:2000]}\n"
-                "If the machine is short of memory, free some and try again. Otherwise please report this with the job."
-            )
-        reply = json.loads((folder / "reply.json").read_text())
+    reply, _, log = Compiler.acquire(__name__, _ENVIRONMENT | dict(environment or {})).compile(
+        module.encode(),
+        cluster=topology.topology_arguments(target, num_devices),
+        options=topology.compiler_options(target),
+        num_devices=num_devices,
+        with_hlo=with_hlo,
+    )
     if "error" not in reply:
         return Report(**reply, log=log)
     if found := _OUT_OF_MEMORY.search(reply["error"]):
@@ -96,11 +86,36 @@ def compile_module(
     raise MeshcutError(f"The compiler for {target.accelerator.name} rejects the program: {reply['error'][:2000]}")
 
 
-def _run_child(folder: Path, environment: dict[str, str]) -> tuple[int, str]:
-    """Returns the exit status and the output of a child, which watches its standard input to end with this process."""
-    command = [sys.executable, "-P", str(Path(__file__).with_name("compiler_process.py")), str(folder)]
-    pipe = subprocess.PIPE
-    with subprocess.Popen(command, env=environment, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT) as child:
-        assert child.stdout
-        log = child.stdout.read().decode(errors="replace")
-        return child.wait(), log
+def compile_options(devices: Sequence[Any], options: Mapping[str, Any]) -> tuple[Any, Any]:
+    """Returns the last two arguments of a client's `compile`, for a module that is partitioned over these devices."""
+    settings = jax.extend.backend.get_compile_options(1, len(devices), np.array([devices]), dict(options))
+    return xla_client.DeviceList(tuple(devices)), settings
+
+
+# The rest runs in the child.
+
+
+def prepare_child() -> None:
+    """Loads the plugins."""
+    jax.devices()
+
+
+def described_devices(cluster: dict[str, Any], count: int) -> list[Any]:
+    """Returns devices that exist only as a description. A TPU's come in row-major order, with x the fastest axis."""
+    arguments: Any = {name: tuple(each) if isinstance(each, list) else each for name, each in cluster.items()}
+    devices = topologies.get_topology_desc(**arguments).devices
+    if cluster["platform"] == "tpu":
+        devices = sorted(devices, key=lambda chip: (getattr(chip, "slice_index", 0), chip.coords[::-1]))
+    return devices[:count]
+
+
+def compile_in_child(
+    text: bytes, cluster: dict[str, Any], options: dict[str, Any], num_devices: int, with_hlo: bool
+) -> tuple[dict[str, Any], bytes]:
+    """Returns the fields of a `Report`, and no code."""
+    devices = described_devices(cluster, num_devices)
+    with mlir.make_ir_context():
+        executable = devices[0].client.compile(ir.Module.parse(text.decode()), *compile_options(devices, options))
+    memory = executable.get_compiled_memory_stats()
+    device_bytes = array_bytes(memory) + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes
+    return {"device_bytes": device_bytes, "hlo": executable.hlo_modules()[0].to_string() if with_hlo else ""}, b""

@@ -4,17 +4,16 @@ from collections.abc import Sequence
 from typing import Any
 
 import jax
-import jax.extend.backend
 import jax.numpy as jnp
 import numpy as np
 from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
 from meshcut.backends import lowering
+from meshcut.backends.accelerator.compiler import compile_options
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex
-from meshcut.jax_compat import xla_client
 
 
 class AcceleratorFunctions:
@@ -56,8 +55,6 @@ class AcceleratorFunctions:
         return self._compile(str(module), self._device.pjrt.local_devices())
 
     def _compile(self, text: str, devices: Sequence[Any]) -> Any:
-        overrides = self._compiler_options
-        options = jax.extend.backend.get_compile_options(1, len(devices), np.array([devices]), overrides)
         with mlir.make_ir_context():
             module = ir.Module.parse(text)
-            return self._device.pjrt.compile_and_load(module, xla_client.DeviceList(tuple(devices)), options)
+            return self._device.pjrt.compile_and_load(module, *compile_options(devices, self._compiler_options))

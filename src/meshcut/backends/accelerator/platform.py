@@ -48,7 +48,7 @@ class AcceleratorPlatform:
         return self.detect_numerics()
 
     def warm_up(self, numerics: Numerics, builds: int) -> None:
-        """Does nothing, because each build has a compiler of its own."""
+        """Does nothing, because these compilers are too large to start before they are needed."""
 
     def lower(
         self,
@@ -58,8 +58,7 @@ class AcceleratorPlatform:
         sharding: NamedSharding | None = None,
     ) -> Lowered:
         """Returns a self-contained module, in which closed-over arrays are constants."""
-        jitted = jax.jit(function, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-        module = lowering.to_stablehlo(jitted.trace(*arguments), self.name)
+        module = lowering.to_stablehlo(lowering.trace(function, arguments, donated, sharding), self.name)
         lowering.keep_nested_slices_apart(module)
         return Lowered(module)
 

@@ -1,30 +1,30 @@
-"""Runs XLA's compiler in a child process, and keeps idle ones for reuse.
+"""Compiles a module for CPUs in a child process (child_compiler.py), and reads XLA's figures about the result.
 
-XLA reads the instruction set and the thread count once, from the environment, and silently ignores the same options
-when they are passed with a program. In the user's process it is too late to set them, and the user's own `XLA_FLAGS`
-would change the run's bits. Separate processes also let several functions compile at once.
+It imports jaxlib but not JAX, so that the child starts quickly.
 """
 
-import json
+import importlib.util
 import logging
-import os
+import math
+import pkgutil
+import re
 import signal
-import socket
-import subprocess
-import sys
-import threading
 import time
+from collections import Counter
 from collections.abc import Sequence
-from multiprocessing.connection import Connection
-from pathlib import Path
-from typing import ClassVar, NamedTuple
+from functools import cache
+from typing import Any, NamedTuple
 
+import numpy as np
+from jaxlib import cpu_sparse, lapack, xla_client
+
+from meshcut.backends.child_compiler import Compiler, CompilerDied
 from meshcut.errors import MeshcutError
 
 logger = logging.getLogger(__name__)
 
-IDLE_S = 5.0
-"""How long an idle compiler waits for more work before it is ended."""
+_ARRAY_TYPE = re.compile(r"\b[a-z]+(\d*)\w*\[([\d,]*)\]")
+"""Matches a type such as `f32[4,1000]`, and captures the bits of an element and the dimensions."""
 WITHOUT_TILING = "--xla_backend_extra_options=xla_cpu_disable_tiled_emitter"
 
 
@@ -44,89 +44,112 @@ class Code(NamedTuple):
     """How many of the instructions are outside fusions. The bound on a worker's memory charges more for these."""
 
 
-class Compiler:
-    """A handle on a child process that compiles one module at a time. The process starts in the background."""
-
-    _idle: ClassVar[list["Compiler"]] = []
-    _idle_lock = threading.Lock()
-
-    @classmethod
-    def acquire(cls, environment: dict[str, str]) -> "Compiler":
-        """Returns an idle compiler that has this environment, or starts a new one. Call `release` afterwards."""
-        with cls._idle_lock:
-            for compiler in cls._idle:
-                if compiler._environment == environment and compiler._process.poll() is None:
-                    cls._idle.remove(compiler)
-                    return compiler
-        return cls(environment)
-
-    def __init__(self, environment: dict[str, str]) -> None:
-        self._environment = environment
-        ours, theirs = socket.socketpair()
-        with theirs:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", str(Path(__file__).with_name("compiler_process.py")), str(theirs.fileno())],
-                env=os.environ | environment,
-                stdin=subprocess.DEVNULL,
-                pass_fds=[theirs.fileno()],
-            )
-        self._connection = Connection(ours.detach())
-        self._timer: threading.Timer | None = None
-
-    def compile(self, bytecode: bytes, num_devices: int, handler_tables: Sequence[str]) -> Code:
-        """Compiles a StableHLO module.
-
-        Each of `handler_tables` names a function, as "module:function", that returns FFI handlers by their targets.
-        """
-        began_at = time.monotonic()
-        try:
-            request = {"num_devices": num_devices, "handler_tables": handler_tables}
-            self._connection.send_bytes(json.dumps(request).encode())
-            self._connection.send_bytes(bytecode)
-            reply, serialized = json.loads(self._connection.recv_bytes()), self._connection.recv_bytes()
-        except (EOFError, OSError):
-            if self._process.wait() == -signal.SIGFPE and WITHOUT_TILING not in self._environment["XLA_FLAGS"]:
-                return self._compile_without_tiling(bytecode, num_devices, handler_tables)
-            raise MeshcutError(
-                f"XLA's compiler ended with status {self._process.wait()}. If the machine is short of memory, "
-                "free some and try again. Otherwise please report this with the job."
-            ) from None
-        if "error" in reply:
-            raise MeshcutError(f"XLA could not compile the per-device program: {reply['error']}")
-        logger.debug("XLA compiled %d instructions in %.1f s", reply["instructions"], time.monotonic() - began_at)
-        return Code(serialized, **reply)
-
-    def release(self) -> None:
-        """Makes the compiler available to others, and ends it if nobody wants it within `IDLE_S`."""
-        if self._timer:
-            self._timer.cancel()
-        self._timer = threading.Timer(IDLE_S, self._end_if_idle)
-        self._timer.daemon = True
-        with self._idle_lock:
-            self._idle.append(self)
-            self._timer.start()
-
-    def _compile_without_tiling(self, bytecode: bytes, num_devices: int, handler_tables: Sequence[str]) -> Code:
-        """Works around jaxlib 0.12, whose tiled emitter divides by zero on an array of about 2**35 elements.
-
-        Such a program hardly ever fits, but it must compile for the refusal to say how much memory it needs.
-        """
-        flags = f"{self._environment['XLA_FLAGS']} {WITHOUT_TILING}"
-        other = Compiler.acquire(self._environment | {"XLA_FLAGS": flags})
-        try:
-            return other.compile(bytecode, num_devices, handler_tables)
-        finally:
-            other.release()
-
-    def _end_if_idle(self) -> None:
-        with self._idle_lock:
-            if self not in self._idle:
-                return
-            self._idle.remove(self)
-        self._connection.close()
-        self._process.kill()
-        self._process.wait()
+def acquire(environment: dict[str, str]) -> Compiler:
+    """Returns a compiler for CPUs that has this environment."""
+    return Compiler.acquire(__name__, environment)
 
 
-# A forked child must not share its parent's compilers.
-os.register_at_fork(after_in_child=Compiler._idle.clear)
+def compile_module(compiler: Compiler, bytecode: bytes, num_devices: int, handler_tables: Sequence[str]) -> Code:
+    """Compiles a StableHLO module, and releases the compiler.
+
+    Each of `handler_tables` names a function, as "module:function", that returns FFI handlers by their targets.
+    """
+    began_at, flags = time.monotonic(), compiler.environment["XLA_FLAGS"]
+    try:
+        fields, serialized, _ = compiler.compile(bytecode, num_devices=num_devices, handler_tables=handler_tables)
+    except CompilerDied as died:
+        if died.status != -signal.SIGFPE or WITHOUT_TILING in flags:
+            raise
+        # jaxlib 0.12's tiled emitter divides by zero on an array of about 2**35 elements. Such a program hardly ever
+        # fits, but it must compile for the refusal to say how much memory it needs.
+        other = acquire(compiler.environment | {"XLA_FLAGS": f"{flags} {WITHOUT_TILING}"})
+        return compile_module(other, bytecode, num_devices, handler_tables)
+    if "error" in fields:
+        raise MeshcutError(f"XLA could not compile the per-device program: {fields['error']}")
+    logger.debug("XLA compiled %d instructions in %.1f s", fields["instructions"], time.monotonic() - began_at)
+    return Code(serialized, **fields)
+
+
+def array_bytes(memory: Any) -> int:
+    """Returns the size of the arguments and results in XLA's memory analysis. Those that share memory count once."""
+    return int(memory.argument_size_in_bytes + memory.output_size_in_bytes - memory.alias_size_in_bytes)
+
+
+def constant_bytes(module: Any) -> int | None:
+    """Returns the size of the constants in a compiled module, or None if the type of one cannot be read."""
+    instructions = (each for computation in module.computations() for each in computation.instructions())
+    sizes = [literal_bytes(each) for each in instructions if each.opcode.name == "kConstant"]
+    return None if None in sizes else sum(filter(None, sizes))
+
+
+def literal_bytes(constant: Any) -> int | None:
+    """Returns the size of a constant that is not a scalar, or None if its type cannot be read.
+
+    XLA's memory analysis leaves constants out, and jaxlib 0.10 gives an instruction's type only as text.
+    """
+    types = _ARRAY_TYPE.findall(constant.to_string().partition(" constant(")[0])
+    if not types:
+        return None
+    return sum(-(-int(bits or 8) // 8) * math.prod(map(int, dims.split(","))) for bits, dims in types if dims)
+
+
+# The rest runs in the child.
+
+
+@cache
+def client_with(num_devices: int) -> xla_client.Client:
+    """Returns a CPU client with this many virtual devices."""
+    return xla_client.make_cpu_client(num_devices=num_devices)
+
+
+def options_for(num_devices: int) -> xla_client.CompileOptions:
+    """Returns the options for a module that is already partitioned over this many devices."""
+    options = xla_client.CompileOptions()
+    if num_devices > 1:
+        options.num_partitions = num_devices
+        options.device_assignment = xla_client.DeviceAssignment.create(np.arange(num_devices)[None])
+        options.executable_build_options.use_spmd_partitioning = True
+        options.executable_build_options.use_shardy_partitioner = True
+    return options
+
+
+def prepare_child() -> None:
+    """Makes a client, and registers the custom calls that importing JAX registers in a worker."""
+    client_with(1)
+    xla_client.register_custom_call_handler("cpu", xla_client._xla.register_custom_call_target)
+    for library in (lapack, cpu_sparse):
+        for target, handler, api_version in library.registrations()["cpu"]:
+            xla_client.register_custom_call_target(target, handler, "cpu", api_version=api_version)
+    if importlib.util.find_spec("jaxlib.cpu._math"):  # Later releases have lgamma and digamma here.
+        register_handlers("jaxlib.cpu._math:registrations")
+
+
+@cache
+def register_handlers(table: str) -> None:
+    """Registers the FFI handlers that the function called `table` returns."""
+    for target, handler in pkgutil.resolve_name(table)().items():
+        xla_client.register_custom_call_target(target, handler, "cpu", api_version=1)
+
+
+def compile_in_child(bytecode: bytes, num_devices: int, handler_tables: list[str]) -> tuple[dict, bytes]:
+    """Returns the fields of a `Code`, and the serialized executable.
+
+    This process has the same handlers as a worker, so a custom call that a worker could not run fails here.
+    """
+    for table in handler_tables:
+        register_handlers(table)
+    client = client_with(num_devices)
+    executable = client.compile_and_load(bytecode, client.local_devices(), options_for(num_devices))
+    memory: Any = executable.get_compiled_memory_stats()
+    module: Any = executable.hlo_modules()[0]
+    instructions = [each for computation in module.computations() for each in computation.instructions()]
+    opcodes = [instruction.opcode.name for instruction in instructions]
+    figures = {
+        "array_bytes": array_bytes(memory),
+        "temp_bytes": memory.temp_size_in_bytes,
+        "constant_bytes": constant_bytes(module),
+        "instructions": len(instructions),
+        "opcodes": Counter(opcodes),
+        "unfused_instructions": sum(len(each.instructions()) for each in module.make_nonfusion_computations()),
+    }
+    return figures, client.serialize_executable(executable)

@@ -16,8 +16,8 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.backends import lowering, mlir
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Bundle, Executable
-from meshcut.backends.host import constants, environment, memory, scratch, sub_byte
-from meshcut.backends.host.compiler import Code, Compiler
+from meshcut.backends.host import compiler, constants, environment, memory, scratch, sub_byte
+from meshcut.backends.host.compiler import Code
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
 from meshcut.errors import BadInput
 from meshcut.jax_compat import LOADER_OVERFLOWS_ITS_STACK, keeps_subnormals
@@ -53,8 +53,8 @@ class HostPlatform:
         return memory.idle_bytes()
 
     def warm_up(self, numerics: Numerics, builds: int) -> None:
-        for compiler in [Compiler.acquire(self.compiler_environment(numerics)) for _ in range(builds)]:
-            compiler.release()
+        for child in [compiler.acquire(self.compiler_environment(numerics)) for _ in range(builds)]:
+            child.release()
 
     def lower(
         self,
@@ -89,13 +89,12 @@ class HostPlatform:
         expected_opcodes = scratch.expected_opcodes(lowered.module)
         constant_bytes = sum(constant.data.nbytes for constant in lowered.constants)
         num_arrays = len(function.inputs) + len(function.outputs)
-        compiler = Compiler.acquire(self.compiler_environment(numerics))
+        child = compiler.acquire(self.compiler_environment(numerics))
 
         def finish() -> Executable:
-            try:
-                code = compiler.compile(bytecode.getvalue(), lowered.num_devices, self.handler_tables(lowered))
-            finally:
-                compiler.release()
+            code = compiler.compile_module(
+                child, bytecode.getvalue(), lowered.num_devices, self.handler_tables(lowered)
+            )
             _check_figures(code, expected_opcodes, constant_bytes)
             kernels = self.count_kernels(code)
             executable = Executable(
@@ -182,8 +181,7 @@ def _trace_on_bytes(
     sharding: NamedSharding | None,
 ) -> Any:
     on_bytes = sub_byte.on_bytes(function, [argument.dtype for argument in arguments])
-    jitted = jax.jit(on_bytes, out_shardings=sharding, donate_argnums=range(donated), keep_unused=True)
-    return jitted.trace(*map(_as_bytes, arguments))
+    return lowering.trace(on_bytes, list(map(_as_bytes, arguments)), donated, sharding)
 
 
 def _as_bytes(argument: jax.ShapeDtypeStruct) -> jax.ShapeDtypeStruct:

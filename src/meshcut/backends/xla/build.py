@@ -49,10 +49,9 @@ def lower(function: DeviceFunction, platform: Platform) -> Lowered:
 def export(function: DeviceFunction, platform_name: str) -> ir.Module:
     """Returns a self-contained module for "cpu", "cuda" or "tpu". That platform need not be installed."""
     on_stacks = _on_stacks(function, collectives_for(function.mesh, function.target, platform_name))
-    sharding, donated = axes.stacked(function.mesh), range(function.donated)
     with lowering.settings_for(function):
-        jitted = jax.jit(on_stacks, out_shardings=sharding, donate_argnums=donated, keep_unused=True)
-        module = lowering.to_stablehlo(jitted.trace(*_stacked_inputs(function)), platform_name)
+        traced = lowering.trace(on_stacks, _stacked_inputs(function), function.donated, axes.stacked(function.mesh))
+        module = lowering.to_stablehlo(traced, platform_name)
     lowering.keep_slices_apart(module)
     return module
 

@@ -18,7 +18,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.backends import lowering
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
-from meshcut.backends.host.compiler_process import constant_bytes
+from meshcut.backends.host.compiler import array_bytes, constant_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, MemoryBounds, Numerics
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.build import collectives_for
@@ -175,11 +175,10 @@ def _typed(data: jax.Array, result: jax.ShapeDtypeStruct) -> jax.Array:
 def _peak(compiled: jax.stages.Compiled, platform_name: str) -> int:
     memory: Any = compiled.memory_analysis()
     expect(memory is not None, "the devices' compiler reports an executable's memory")
-    arrays = memory.argument_size_in_bytes + memory.output_size_in_bytes - memory.alias_size_in_bytes
     code_bytes = memory.generated_code_size_in_bytes
     if platform_name == "cpu":  # The other compilers count the arrays that are embedded in the code.
         executable: Any = compiled.runtime_executable()
         embedded_bytes = constant_bytes(executable.hlo_modules()[0])
         expect(embedded_bytes is not None, "the type of each constant in XLA's output can be read")
         code_bytes += embedded_bytes
-    return int(arrays + memory.temp_size_in_bytes + code_bytes)
+    return int(array_bytes(memory) + memory.temp_size_in_bytes + code_bytes)
