@@ -55,6 +55,8 @@ hang for the same reason, so they are switched off. Until a function's first rep
 
 **On CPUs the same call cures part of an old exception.** A CPU overlaps no collective, so its module reports on entering and leaving each one.
 A worker that is idle for 5 s outside a collective then names itself, even if the others compute for ever.
+**Our first version aborted healthy runs,** which the checker's campaign found in 2 runs of 6. We had not announced the permute that only
+makes XLA store a block, since it sends nothing. But as a module's first collective it connects to all peers, and one of them was still compiling.
 
 ## What cannot be cured
 

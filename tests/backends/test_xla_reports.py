@@ -13,9 +13,10 @@ from jax.sharding import PartitionSpec as P
 from meshcut.backends import mlir
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.emit import emit
-from meshcut.backends.xla import axes
+from meshcut.backends.host.platform import HostPlatform
+from meshcut.backends.xla import axes, build
 from meshcut.backends.xla.build import collectives_for
-from meshcut.backends.xla.monitors.status import Status
+from meshcut.backends.xla.monitors.status import REPORT_CALL, Status
 from meshcut.backends.xla.reports import Reports
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.compiler import Options, compile_function
@@ -82,6 +83,19 @@ def test_damage_is_reported_before_a_loop_that_may_be_long(monkeypatch, target):
     assert not last_report(target, 0).damaged
     damage_on_device_1(monkeypatch, "ppermute", "all_gather", "all_to_all")
     assert "damaged" in last_report(target, 0).fault("step").reason
+
+
+@pytest.mark.parametrize("target", [H100, Target()], ids=["h100", "cpu"])
+def test_on_a_cpu_every_collective_is_announced(target):
+    """A worker that waited in one that is not would be taken for blocked."""
+    compiled = compiled_for(target, lambda x: jnp.roll(x, 3) / x.sum(), np.ones(64, np.float32), specs=P("x"))
+    module = build.lower(compiled.main.device_function, HostPlatform()).module
+    with module.context:
+        mlir.inline_calls(module)
+    collectives = mlir.operations(module, *(f"stablehlo.{name}" for name in build.COLLECTIVES))
+    calls = mlir.operations(module, "stablehlo.custom_call")
+    reports = [call for call in calls if mlir.call_target(call) == REPORT_CALL]
+    assert len(reports) >= 2 * len(collectives) > 4
 
 
 def test_straight_code_reports_by_its_predicted_time():

@@ -97,7 +97,7 @@ class XlaDevice:
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
-        host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, calling_thread)
+        host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, None)
         self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), host, module)
         if rank == 0:
             self._port.close()
@@ -181,7 +181,7 @@ class XlaDevice:
         call, status = self._running_call, Status.latest()
         # On an accelerator, waiting for its memory and compiling in other processes do not show, and have timeouts.
         is_watched = call and not (self._bundle.target.accelerator and call.kind in ("connect", "load"))
-        idle_s = monitors.host.stalled_s(elapsed_s, call.number if call and is_watched else None)
+        idle_s = monitors.host.stalled_s(elapsed_s, (call, status.reports) if is_watched else None)
         if call is None or call.kind not in self._bundle.functions:
             return idle_s
         self._fault = self._fault or status.fault(call.kind)
@@ -190,7 +190,7 @@ class XlaDevice:
         # Until a function's first report, the host is setting up NCCL, so its threads show that progress.
         if not (self._bundle.target.accelerator and (status.reports or call.kind in self._called)):
             return idle_s
-        return max(monitors.module.stalled_s(elapsed_s, call.number, status.reports) - status.quiet_s, 0.0)
+        return max(monitors.module.stalled_s(elapsed_s, (call, status.reports)) - status.quiet_s, 0.0)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:
         """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""

@@ -35,7 +35,7 @@ class Primitives:
     is_checked = False
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", run: Callable[..., jax.Array] = operator.call) -> None:
-        """`run` takes each checked collective and its operand, and returns the result."""
+        """`run` takes each collective that may wait and its operand, and returns the result."""
         self._run = run
         self.mesh, self._is_on_cpu = mesh, platform_name == "cpu"
         self.balance: Any = np.uint32(0)
@@ -65,7 +65,9 @@ class Primitives:
         """
         if not self._is_on_cpu:
             return lax.optimization_barrier(block)
-        return Primitives.permute(self, block, [(device, device) for device in range(self.mesh.size)])
+        stay = [(device, device) for device in range(self.mesh.size)]
+        # Even this collective waits for the peers if it is the first, because it connects to them.
+        return self._run(lambda block: Primitives.permute(self, block, stay), block)
 
     def _unwidened(self, move: Collective, block: jax.Array) -> jax.Array:
         return move(block) if self._moves_as_it_is(block) else as_bits(move, block)

@@ -29,31 +29,32 @@ TIME_SLICE_S = 0.05
 class GlooProgress:
     """Tells a call that is stalled from one that computes, moves bytes or waits for a core."""
 
-    def __init__(self, addresses: Sequence[Address], calling_thread: int) -> None:
-        """`addresses` are the workers' announced ports, and `calling_thread` is the id of the thread that calls XLA."""
+    def __init__(self, addresses: Sequence[Address], calling_thread: int | None) -> None:
+        """`addresses` are the workers' announced ports, and `calling_thread` is the id of the thread that calls XLA.
+
+        Without that thread, none is looked at, and only bytes and the call's own position count as progress.
+        """
         ips = {host: _resolve(host) for host in {address.host for address in addresses}}
         self._peer_ips = set().union(*ips.values())
         self._announced = {(ip, port) for host, port in addresses for ip in ips[host]}
         self._calling_thread = calling_thread
         self._idle_s = 0.0
         self._counts: object = None
-        """The number of the call, its reports and the bytes moved, at the last sample."""
+        """The position of the call and the bytes moved, at the last sample."""
         self._cpu_s_at_progress: dict[int, float] = {}
         """The processor time of each thread, at the last sample that found progress."""
         self._sleeps: dict[int, int] = {}
         """How often each thread had slept, of those that were waiting for a core at the last sample."""
         self._was_starved = False
 
-    def stalled_s(self, elapsed_s: float, call: int | None, reports: int | None = None) -> float:
+    def stalled_s(self, elapsed_s: float, call: object) -> float:
         """Takes a sample, `elapsed_s` after the last, and returns for how long the worker has made no progress.
 
-        `call` is the number of the call that is running, if one is. The result is zero while a thread is starved of a
-        core, since that thread may have work. If it turns out to have had none, the whole time counts after all.
-
-        If the call counts its own progress, `reports` is that count, and the threads are not looked at.
+        `call` names the running call and how far it has got, or is None if none runs. The result is zero while a thread
+        is starved of a core, since it may have work. If it turns out to have had none, the whole time counts after all.
         """
-        threads = list(thread_states(os.getpid())) if reports is None else []
-        is_idle = call is not None and not self._has_progressed(threads, (call, reports))
+        threads = list(thread_states(os.getpid())) if self._calling_thread else []
+        is_idle = call is not None and not self._has_progressed(threads, call)
         self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
         # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.
         was_starved, self._was_starved = self._was_starved, self._is_starved(threads)
