@@ -76,6 +76,7 @@ KINDS = {
     "partition": _CUT,
     "one-way-partition": _CUT,
     "cut-data-link": _CUT,
+    "cut-with-brief-pauses": _CUT,
     "cut-control-link": _CUT,
     "flip-bit": _CUT,
     "flip-bit-in-gloo-header": Kind(Abort.MAY),

@@ -3,14 +3,19 @@
 import contextlib
 import socket
 import time
+from signal import SIGCONT, SIGSTOP
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine, several_machines
+from checker.faults.stalls import blocked_loader
 from checker.lab import shim
 from checker.lab.cluster import CONTROL_PORTS, DATA_PORTS, Cluster, Layout
 from checker.lab.machines import Machine
 from checker.lab.network import behind_a_queue, cut_off, dropping, on_ports, sent_by, sent_to, throttled
+from checker.processes import send_signal
 
 LOADED_LINK_S = 60.0
+PAUSING_S, AWAKE_S = 8.6, 0.8
+"""The brief pauses after a cut end early enough for a worker to report in time, and it runs this long before each."""
 
 
 @fault("partition", several_machines)
@@ -40,6 +45,31 @@ def cut_data_link(cluster: Cluster):
     strike = Strike([one, other])
     with dropping(*on_ports(DATA_PORTS, f"{sent_by(one)} {sent_to(other)}", f"{sent_by(other)} {sent_to(one)}")):
         yield strike
+
+
+@fault("cut-with-brief-pauses", lambda layout: several_machines(layout) and layout.job == "light")
+def cut_with_brief_pauses(cluster: Cluster):
+    """A data link is cut while no worker needs it, as in a long kernel, and then all workers keep pausing briefly."""
+    pids, pauses = [worker.pid for worker in cluster.workers()], cluster.random.choice([2, 3])
+    with blocked_loader(any_machine(cluster)):
+        _await_standstill(cluster)
+        with cut_data_link(cluster) as strike:
+            strike.details["pauses"] = pauses
+            for _ in range(pauses):
+                time.sleep(AWAKE_S)
+                send_signal(pids, SIGSTOP)
+                time.sleep(PAUSING_S / pauses - AWAKE_S)
+                send_signal(pids, SIGCONT)
+            yield strike
+
+
+def _await_standstill(cluster: Cluster) -> None:
+    """Until the batches that were made ahead have run out."""
+    while True:
+        since = cluster.mark()
+        time.sleep(1)
+        if cluster.mark() and not cluster.events("step", since):
+            return
 
 
 @fault("cut-control-link", several_machines)

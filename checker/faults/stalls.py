@@ -36,7 +36,7 @@ def stalled_save(cluster: Cluster):
 @fault("stalled-batch", _has_stall_limit)
 def stalled_batch(cluster: Cluster):
     machine = any_machine(cluster)
-    yield from _for_a_while(_blocked_loader, machine, [machine])
+    yield from _for_a_while(blocked_loader, machine, [machine])
 
 
 @fault("stalled-save-past-limit", _has_stall_limit_and_local_disks)
@@ -46,7 +46,7 @@ def stalled_save_past_limit(cluster: Cluster):
 
 @fault("stalled-batch-past-limit", _has_stall_limit)
 def stalled_batch_past_limit(cluster: Cluster):
-    yield from _until_replaced(_blocked_loader, cluster)
+    yield from _until_replaced(blocked_loader, cluster)
 
 
 def _frozen_disk(machine: Machine) -> contextlib.AbstractContextManager[None]:
@@ -54,7 +54,7 @@ def _frozen_disk(machine: Machine) -> contextlib.AbstractContextManager[None]:
 
 
 @contextlib.contextmanager
-def _blocked_loader(machine: Machine) -> Iterator[None]:
+def blocked_loader(machine: Machine) -> Iterator[None]:
     """The job's `batch` does not return on this machine while the note exists."""
     (note := machine.directory / "stall-batches").touch()
     try:

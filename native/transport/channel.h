@@ -5,7 +5,6 @@
 #include <poll.h>
 
 #include <memory>
-#include <optional>
 
 #include "fault.h"
 #include "regions.h"
@@ -54,14 +53,6 @@ class Channel {
   // result to end_wait().
   virtual pollfd prepare_wait(Need need) = 0;
   virtual void end_wait(short /*events*/) {}
-
-  // Returns a count that grows while the link works, whatever the peer is doing, or nothing if silence would prove
-  // nothing at the moment. Any thread may call this method and the next, but no other.
-  virtual std::optional<uint32_t> packets_received() const { return std::nullopt; }
-
-  // Sends the last keepalive probe again if it has had no answer. The kernel would wait a second each time, so on a
-  // congested link a few losses in a row would look like a cut (journal/slow-links.md).
-  virtual void repeat_unanswered_probe() const {}
 
  protected:
   Fault closed() const { return {"closed", "rank " + std::to_string(peer_) + " closed its connection", peer_}; }

@@ -9,7 +9,6 @@
 namespace meshcut {
 namespace {
 
-constexpr int kWatchTickMs = 200;
 // The number of pending background collectives is limited, because each is visited whenever a channel is ready.
 constexpr int kMostInFlight = 16;
 
@@ -23,18 +22,11 @@ Generation::Generation(GenerationOptions options, std::shared_ptr<const MessageP
       foreground_({options.identity, options.rank, /*background=*/false, options.spin_ns}, std::move(foreground),
                   abort_flag_, *status_),
       background_({options.identity, options.rank, /*background=*/true, /*spin_ns=*/0}, std::move(background),
-                  abort_flag_, *status_) {
-  auto is_remote = [](const auto& entry) { return !entry.second->is_shared_memory(); };
-  if (std::ranges::any_of(foreground_.channels(), is_remote) ||
-      std::ranges::any_of(background_.channels(), is_remote)) {
-    watcher_ = std::thread(&Generation::watch_links, this);
-  }
-}
+                  abort_flag_, *status_) {}
 
 Generation::~Generation() {
   abort({"aborted", "the transport was closed", std::nullopt});
   if (runner_.joinable()) runner_.join();
-  if (watcher_.joinable()) watcher_.join();
 }
 
 void Generation::next_invocation() {
@@ -137,37 +129,6 @@ void Generation::run_background() {
     if (outcome == CollectiveQueue::Outcome::kInterrupted) continue;
     oldest.done = true;
     changed_.notify_all();
-  }
-}
-
-// Aborts the generation when a link has been silent for too long. Silence is counted in ticks and not by the clock, so
-// that a pause of this process itself is blamed on nobody. An idle link is not silent, because TCP keepalives count.
-void Generation::watch_links() {
-  pthread_setname_np(pthread_self(), "mc-net-watch");
-  struct Link {
-    const Channel* channel;
-    std::optional<uint32_t> packets;
-    int64_t silent_ns;
-  };
-  std::vector<Link> links;
-  for (const CollectiveQueue* queue : {&foreground_, &background_}) {
-    for (const auto& [peer, channel] : queue->channels()) links.push_back({channel.get(), std::nullopt, 0});
-  }
-  status_->silence_ns = 0;
-  for (pollfd abort_flag{abort_flag_.fd(), POLLIN, 0}; poll(&abort_flag, 1, kWatchTickMs) <= 0;) {
-    int64_t longest_ns = 0;
-    for (Link& link : links) {
-      link.channel->repeat_unanswered_probe();
-      std::optional<uint32_t> packets = link.channel->packets_received();
-      link.silent_ns = packets && packets == link.packets ? link.silent_ns + kWatchTickMs * kMillisecondNs : 0;
-      link.packets = packets;
-      longest_ns = std::max(longest_ns, link.silent_ns);
-      if (link.silent_ns < options_.silence_ns) continue;
-      int peer = link.channel->peer();
-      std::string silence = std::to_string(link.silent_ns / kMillisecondNs) + " ms";
-      return abort({"cut", "nothing came over the link from rank " + std::to_string(peer) + " for " + silence, peer});
-    }
-    status_->silence_ns = longest_ns;
   }
 }
 

@@ -25,11 +25,9 @@ struct GenerationOptions {
   Identity identity;
   int rank;
   int64_t spin_ns;
-  // A link that is silent for this long counts as cut.
-  int64_t silence_ns;
 };
 
-// Runs one worker's collectives, and watches its links. Destroying it aborts them and closes the connections.
+// Runs one worker's collectives. Destroying it aborts them and closes the connections.
 class Generation {
  public:
   Generation(GenerationOptions options, std::shared_ptr<const MessagePlans> plans, Channels foreground,
@@ -66,7 +64,6 @@ class Generation {
   const MessagePlan* find(Call call, Buffers buffers);
   bool stop();
   void run_background();
-  void watch_links();
 
   const GenerationOptions options_;
   const std::shared_ptr<const MessagePlans> plans_;
@@ -83,7 +80,7 @@ class Generation {
   std::list<BackgroundCall> calls_, recycled_calls_;
   std::atomic<bool> finishing_ = false;
 
-  std::thread runner_, watcher_;
+  std::thread runner_;
 };
 
 }  // namespace meshcut

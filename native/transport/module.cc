@@ -107,7 +107,6 @@ void bind_status(nb::module_& module) {
            [](StatusHandle& self, nb::capsule cores) { self.status->cores = static_cast<Cores*>(cores.data()); })
       .def("sent_bytes", [](StatusHandle& self) { return self.status->sent_bytes.load(); })
       .def("wakeups", [](StatusHandle& self) { return self.status->wakeups.load(); })
-      .def("silence_ns", [](StatusHandle& self) { return self.status->silence_ns.load(); })
       .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
       .def("network_wait_ns", [](StatusHandle& self) { return self.status->network_wait_ns.load(); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
@@ -122,9 +121,8 @@ void bind_status(nb::module_& module) {
 
 void bind_generation(nb::module_& module) {
   auto make = [](GenerationHandle* self, PlanTable& plan_table, StatusHandle& status, nb::list connections,
-                 uint64_t run, uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, int64_t silence_ns,
-                 bool zero_copy) {
-    GenerationOptions options{{run, plan, generation}, rank, spin_ns, silence_ns};
+                 uint64_t run, uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, bool zero_copy) {
+    GenerationOptions options{{run, plan, generation}, rank, spin_ns};
     new (self) GenerationHandle{
         std::make_shared<Generation>(options, plan_table.plans, to_channels(connections, false, rank, zero_copy),
                                      to_channels(connections, true, rank, zero_copy), status.status)};
@@ -140,7 +138,7 @@ void bind_generation(nb::module_& module) {
   };
   nb::class_<GenerationHandle>(module, "Generation")
       .def("__init__", make, "plans"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "generation"_a, "rank"_a,
-           "spin_ns"_a, "silence_ns"_a, "zero_copy"_a)
+           "spin_ns"_a, "zero_copy"_a)
       .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
       .def("next_invocation", [](GenerationHandle& self) { self.generation->next_invocation(); })
       .def("transfer", transfer)

@@ -63,8 +63,6 @@ struct Status {
   std::atomic<int64_t> stalled_ns = 0;
   // The part of that time in which it needed the network.
   std::atomic<int64_t> network_wait_ns = 0;
-  // The silence of the link that has been silent longest.
-  std::atomic<int64_t> silence_ns = 0;
   SpanLog spans;
   // If this is set, the calling thread offers its core to other workers while it waits.
   Cores* cores = nullptr;

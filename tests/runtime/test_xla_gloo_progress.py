@@ -16,8 +16,8 @@ import pytest
 from meshcut.backends.xla.device import is_communication_failure
 from meshcut.backends.xla.monitors import gloo_progress
 from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
-from meshcut.backends.xla.monitors.tcp_counters import ESTABLISHED, TcpCounters
 from meshcut.rpc import LOOPBACK, Address
+from meshcut.rpc.tcp import TcpInfo
 from meshcut.runtime.protocol import Timing
 from meshcut.threads import ThreadState
 from tests.runtime.commands import eventually
@@ -37,7 +37,9 @@ class Kernel:
         monkeypatch.setattr(gloo_progress, "thread_states", lambda _: [self._thread])
         monkeypatch.setattr(gloo_progress, "times_slept", lambda _: 0)
         monkeypatch.setattr(
-            self._progress, "_connections", lambda: [TcpCounters(ESTABLISHED, 0, self.received_bytes, 0)]
+            self._progress,
+            "_connections",
+            lambda: [TcpInfo(*[0] * len(TcpInfo._fields))._replace(received_bytes=self.received_bytes)],
         )
 
     def stuck_s_after(self, seconds: float, share_of_a_core: float, runnable: bool = True) -> float:

@@ -30,6 +30,7 @@ class ChildProcess(Process):
     """A child of an agent, which sends heartbeats."""
 
     link_silence_s = stuck_s = 0.0
+    silent_peer: int | None = None
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent.clock)
@@ -37,7 +38,6 @@ class ChildProcess(Process):
         self.number, self.pid = number, next(self.world.pids)
         self.hangs = 0
         """While this is above 0, the compute thread is hung and the heartbeats go on."""
-        self.hung_until = 0.0
         self.saver_hangs = 0
         """While set, the thread that saves is stopped outside any disk call."""
         self.saver_hung_s = 0.0
@@ -57,7 +57,7 @@ class ChildProcess(Process):
             self._saver_alive_at, self._checked_at = self._checked_at, self.kernel.now
         saver_silence_s = self.kernel.now - self._saver_alive_at
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, saver_silence_s, self.disk_call_s
-        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits))
+        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
@@ -142,9 +142,11 @@ class WorkerProcess(ChildProcess):
 
     @property
     def stuck_s(self) -> float:
-        return (
-            self.kernel.now - self._waits_since if self._waits_since and self.lease.current and not self.hangs else 0.0
-        )
+        return self.kernel.now - self._waits_since if self._waits_since and self.lease.current else 0.0
+
+    @property
+    def silent_peer(self) -> int | None:
+        return self.rank  # The simulated cut is of a whole machine, so any of its own ranks names it.
 
     # The AgentLink's thread.
 
@@ -153,7 +155,7 @@ class WorkerProcess(ChildProcess):
             left_s = (lease.lease_until - self.clock.read()) / self.clock.rate
             if left_s < self.world.timing.heartbeat_s:
                 self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
-            if self.link_silence_s >= self.world.timing.silence_s:
+            if self.link_silence_s >= self.world.timing.link_silence_s:
                 self.apply(m.Failed(lease.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
         super().tick()
 
@@ -260,7 +262,7 @@ class WorkerProcess(ChildProcess):
         finally:
             self._waits_since = None
         if collective.diverged and len(collective.workers) > 1:
-            self.world.oracle.expect_deadlock_found(generation)
+            self.world.oracle.expect_abort(generation, "a divergence")
         return collective.total
 
     def _restore(self, generation: int, rank: int, checkpoint: Checkpoint) -> int:

@@ -106,7 +106,6 @@ def hang(strike: Strike) -> None:
 
     strike.must_abort([worker])
     worker.hangs += 1
-    worker.hung_until = max(worker.hung_until, strike.world.kernel.now + strike.lasts_s)
     strike.undo(recover)
 
 

@@ -1,6 +1,5 @@
 """Checks the promises during a simulated run. The oracle sees everything, including what would survive a power cut."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -116,19 +115,9 @@ class Oracle:
             self.expect_abort(generation, "the first abort", measured=False)
         self._aborted_at.setdefault(generation, {})[rank] = self.world.kernel.now
 
-    def expect_abort(self, generation: int, cause: str, measured: bool = True, lasts: Callable = lambda: True) -> None:
-        """Requires that all workers of a generation abort within 10 s from now, if the fault still `lasts` then."""
-        began_at = self.world.kernel.now
-        self.world.operator.later(
-            ABORT_WITHIN_S, lambda: lasts() and self._check(generation, cause, began_at, measured)
-        )
-
-    def expect_deadlock_found(self, generation: int) -> None:
-        """Requires an abort within 10 s, unless a waiting thread hangs meanwhile, which looks like one that is slow to
-        read.
-        """
-        began_at, workers = self.world.kernel.now, self._members[generation].values()
-        self.expect_abort(generation, "a divergence", lasts=lambda: all(one.hung_until < began_at for one in workers))
+    def expect_abort(self, generation: int, cause: str, measured: bool = True) -> None:
+        """Requires that all workers of a generation abort within 10 s from now."""
+        self.world.operator.later(ABORT_WITHIN_S, self._check, generation, cause, self.world.kernel.now, measured)
 
     def _check(self, generation: int, cause: str, began_at: float, measured: bool) -> None:
         now, frozen = self.world.kernel.now, False

@@ -54,6 +54,15 @@ LOCAL_DISK_MENU = [
 ]
 STALL_MENU = [(8, faults.stuck_disk, AGENT_OR_COORDINATOR), (8, faults.hang_saver, (WorkerProcess,))]
 """These are drawn only by `play_stall_seed`, so that every other seed still gives the schedule that it always gave."""
+DELAY_MENU = [
+    (8, faults.pause, (WorkerProcess,)),
+    (4, faults.pause, AGENT_OR_COORDINATOR),
+    (3, faults.pause_machine, AGENT_OR_COORDINATOR),
+    (2, faults.hang, (WorkerProcess,)),
+    (1, faults.slow_link, AGENT_OR_COORDINATOR),
+    (1, faults.power_loss, AGENT_OR_COORDINATOR),
+]
+"""The faults that `play_cut_seed` adds to its first."""
 STALL_LIMIT_S = 7.0
 """Short enough for the longest faults to reach it."""
 
@@ -218,6 +227,21 @@ def play_at_every_write(kind: Callable[[Strike], None], lasts_s: float, copies: 
 def play_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Plays the schedule that a seed draws."""
     return play(*draw(seed), seed, history)
+
+
+def play_cut_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Cuts a data link or makes a worker diverge, often in a long kernel, and then piles on faults that delay the news.
+
+    Most are brief pauses of any process, and the rest are a slow link and the loss of a machine.
+    """
+    random = Random(seed)
+    setup = replace(_draw_setup(random), last_step=3, step_s=random.choice((0.6, 6.0, 20.0)))
+    first = random.choice([(faults.cut_data_link, (AgentProcess,))] * 3 + [(faults.diverge, (WorkerProcess,))])
+    schedule = [Fault(*first, lasts_s=12.0, after_s=random.uniform(1.5, 1.5 + setup.step_s))]
+    for _ in range(random.randint(1, 8)):
+        _, kind, victims = random.choices(DELAY_MENU, [weight for weight, *_ in DELAY_MENU])[0]
+        schedule.append(Fault(kind, victims, random.uniform(1, HARMLESS_PAUSE_S), after_s=random.uniform(0, 3)))
+    return play(setup, schedule, seed, history)
 
 
 def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:

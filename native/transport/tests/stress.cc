@@ -67,7 +67,7 @@ void run_generation(Wiring wiring, int64_t spin_ns, std::mt19937& random) {
   for (int rank = 0; rank < kRanks; ++rank) {
     auto plans = std::make_shared<MessagePlans>();
     for (uint64_t key = 0; key < 4; ++key) plans->emplace(key, kCases[key].plan(rank));
-    GenerationOptions options{{1, 2, 3}, rank, spin_ns, 60'000 * kMillisecondNs};
+    GenerationOptions options{{1, 2, 3}, rank, spin_ns};
     generations.push_back(
         std::make_unique<Generation>(options, plans, std::move(foreground[rank]), std::move(background[rank]), status));
   }

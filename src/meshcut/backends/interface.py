@@ -246,6 +246,8 @@ class DeviceSetup:
     heartbeat_s: float
     """The interval between calls of `Device.sample_waits`."""
     silence_s: float
+    """A thread that is paused for this long counts as hung."""
+    link_silence_s: float
     """A link that is silent for this long counts as cut."""
     wakeup_s: float
     """The longest time for which `Device.progress_counter` may stay the same while the device waits for peers."""
@@ -276,9 +278,11 @@ class Waits(NamedTuple):
     """How long a device has been waiting for others. The coordinator finds deadlocks from these figures."""
 
     link_silence_s: float = 0.0
-    """The longest time for which nothing has arrived from some other machine."""
+    """The age of the last packet on the quietest link. Leases rest on it, so it must never be too short."""
     stuck_s: float = 0.0
     """The time for which the current call has made no progress."""
+    silent_peer: int | None = None
+    """The rank at the other end of the quietest link."""
 
 
 class Device(Protocol):

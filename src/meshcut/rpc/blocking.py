@@ -10,7 +10,7 @@ from meshcut.rpc.address import Address
 from meshcut.rpc.channel import connection_failure
 from meshcut.rpc.frames import ChannelClosed
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import tune_for_low_latency
+from meshcut.rpc.tcp import tune_for_control
 
 GROWTH_BYTES = 1 << 22
 """A frame gets memory in steps of this size as it arrives, whatever length it announces."""
@@ -68,7 +68,7 @@ def connect_blocking(address: Address, secret: Secret, incoming: Any, timeout_s:
     """Connects to a server that knows the secret. The channel closes if any wait for the peer lasts `timeout_s`."""
     try:
         with socket.create_connection(address, timeout_s) as plain:
-            tune_for_low_latency(plain)
+            tune_for_control(plain)
             return BlockingChannel(tls_context(secret, server=False).wrap_socket(plain), incoming)
     except OSError as error:
         raise connection_failure(address, error) from None

@@ -12,7 +12,7 @@ from meshcut.rpc import frames
 from meshcut.rpc.address import Address
 from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import tune_for_low_latency
+from meshcut.rpc.tcp import tune_for_control
 
 READ_AHEAD_BYTES = 1 << 20
 MAX_BACKLOG_BYTES = frames.MAX_FRAME_BYTES
@@ -94,7 +94,7 @@ async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: fl
     try:
         async with asyncio.timeout(timeout_s):
             reader, writer = await asyncio.open_connection(*address, ssl=tls, limit=READ_AHEAD_BYTES)
-        tune_for_low_latency(writer.get_extra_info("socket"))
+        tune_for_control(writer.get_extra_info("socket"))
     except OSError as error:
         raise connection_failure(address, error) from None
     return Channel(reader, writer, incoming)

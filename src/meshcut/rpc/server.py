@@ -11,7 +11,7 @@ from meshcut.rpc.address import Address
 from meshcut.rpc.channel import READ_AHEAD_BYTES, Channel
 from meshcut.rpc.frames import ChannelClosed
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import limit_bytes_in_flight, tune_for_low_latency
+from meshcut.rpc.tcp import keep_alive, leaves_machine, limit_bytes_in_flight, tune_for_control
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
@@ -74,10 +74,10 @@ class Server:
 
     async def _prove(self, sock: socket.socket) -> Channel:
         """Carries out the TLS handshake, in which the peer proves the secret."""
-        tune_for_low_latency(sock)
-        if sock.getpeername()[0] != sock.getsockname()[0]:
+        tune_for_control(sock)
+        if leaves_machine(sock):
             limit_bytes_in_flight(sock)  # Servers send the bulk data: shards and the program.
-        _notice_dead_peers(sock)
+        keep_alive(sock, idle_s=30, interval_s=10, probes=3)  # Only to free the socket. Faults are found by leases.
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)
         transport, protocol = await self._loop.connect_accepted_socket(
             lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
@@ -94,11 +94,3 @@ async def listen(address: Address, secret: Secret, incoming: Any, handler: Handl
         raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another address or port.") from None
     listener.setblocking(False)
     return Server(listener, secret, incoming, handler)
-
-
-def _notice_dead_peers(sock: socket.socket) -> None:
-    """Makes TCP close the connection of a vanished machine after about a minute. Faults are found by leases instead."""
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)

@@ -1,39 +1,263 @@
-"""Socket options that every connection between Meshcut's services gets."""
+"""What Meshcut asks of Linux's TCP: its counters, the options of each kind of connection, and the bytes in flight.
+
+TCP alone overloads a slow link. It keeps at least one segment in flight on each connection, so dozens of connections
+with large segments overflow a short queue for good, and it fills a deep queue until packets wait for seconds. Either
+way heartbeats are lost or late, and a machine that is only slow looks dead. `SendWindows` therefore limits the bytes in
+flight. It never limits a rate, so a link does not stand idle while there is data for it (journal/slow-links.md).
+"""
 
 import contextlib
+import os
 import socket
+import stat
 import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
-_TCP_THIN_LINEAR_TIMEOUTS = 16
-_TCP_RTO_MAX_MS = 44
-"""This option caps the retransmission timeout, at one second or more. It exists from Linux 6.15."""
-_MIN_RTT_US = struct.Struct("=148xI")
-"""The field tcpi_min_rtt of Linux's `struct tcp_info`."""
+ESTABLISHED, SYN_SENT = 1, 2
+KEEPALIVE_S = 1
+"""The shortest keepalive period that Linux allows."""
+MAX_PROBES = 127
+"""The most unanswered probes that Linux allows. It must not close a silent connection before that has been reported."""
 
-MIN_BUFFER_BYTES = 128 << 10
-MAX_BUFFER_BYTES = 400 << 10
-"""By default Linux grants no larger buffer on request, so a connection that needs more is left alone."""
 FAST_LINK_BYTES_PER_S = 1.25e9
+MACHINE_BYTES = 8 << 20
+"""What a machine's connections may have in flight together. More only makes small collectives wait behind it."""
+SHORT_LINK_MACHINE_BYTES = 1 << 20
+"""The same where round trips are so short that this costs no speed. A link of 10 Mbit/s drains it in under a second."""
+USUAL_WINDOW_BYTES = 128 << 10
+MIN_WINDOW_BYTES = 8 << 10
+MAX_WINDOW_BYTES = 400 << 10
+"""By default Linux grants no larger buffer on request, so a connection that needs more is left to its autotuning."""
+MANY_CONNECTIONS = 6
+MAX_QUEUE_S = 0.25
+"""On an overloaded link, a connection may have as much in flight as it delivers in this time."""
+LONG_TIMEOUT_S = 0.8
+"""A link is overloaded if retransmissions have backed off this far, or if packets queue for over `MAX_QUEUE_S`."""
+
+_SO_BUF_LOCK = 72
+_TCP_THIN_LINEAR_TIMEOUTS = 16
+_TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 44, 45
+"""These two exist from Linux 6.15."""
+_TCP_INFO = struct.Struct("=BxBB4xI12xI24xII8xI48xQQ4xIII16xQQ")
 
 
-def limit_bytes_in_flight(sock: socket.socket) -> None:
-    """Shrinks a connection's send buffer to what it needs to carry 10 Gbit/s over its shortest round trip.
+class TcpInfo(NamedTuple):
+    """The fields of Linux's `struct tcp_info` that Meshcut uses, in its order. Those that a kernel lacks are 0."""
 
-    Linux lets each connection have 4 MB in flight. If a link turns slow, a few such windows fill its queue with many
-    seconds of data before any sender can notice, and heartbeats wait behind them.
-    """
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_US.size).ljust(_MIN_RTT_US.size, b"\xff")
-    needed = max(int(_MIN_RTT_US.unpack(info)[0] / 1e6 * FAST_LINK_BYTES_PER_S), MIN_BUFFER_BYTES)
-    if needed <= MAX_BUFFER_BYTES:
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, needed // 2)  # The kernel doubles it.
+    state: int
+    timeouts: int
+    """How often in a row the oldest unacknowledged segment has timed out."""
+    unanswered_probes: int
+    timeout_us: int
+    unacked_segments: int
+    since_data_ms: int
+    since_ack_ms: int
+    round_trip_us: int
+    acked_bytes: int
+    received_bytes: int
+    received_segments: int
+    """All packets received, including bare acknowledgements and keepalive probes."""
+    unsent_bytes: int
+    least_round_trip_us: int
+    busy_us: int
+    """The time for which there was something to send or to be acknowledged."""
+    blocked_us: int
+    """The part of that time in which the receiver had no room."""
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether the data in flight is being lost again and again, or waits in a long queue."""
+        is_backing_off = self.timeouts > 0 and self.timeout_us >= LONG_TIMEOUT_S * 1e6
+        is_queued = self.round_trip_us - self.least_round_trip_us >= MAX_QUEUE_S * 1e6
+        return self.unacked_segments > 0 and (is_backing_off or is_queued)
 
 
-def tune_for_low_latency(sock: socket.socket) -> None:
-    """Makes TCP send small messages at once, and resend lost ones without exponential backoff.
+def tcp_info(sock: socket.socket) -> TcpInfo:
+    """Reads the kernel's state and counters of a connection."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return TcpInfo(*_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
+
+
+def own_connections() -> Iterator[socket.socket]:
+    """Yields a duplicate of each TCP socket of this process, whichever library opened it. Each is closed in turn."""
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        try:
+            if not stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                continue
+            duplicate = socket.socket(fileno=os.dup(descriptor))
+        except OSError:
+            continue  # Another thread has closed it.
+        with duplicate:
+            if duplicate.proto == socket.IPPROTO_TCP:
+                yield duplicate
+
+
+def leaves_machine(sock: socket.socket) -> bool:
+    """Returns whether a socket is connected to another address than its own."""
+    try:
+        return sock.getpeername()[0] != sock.getsockname()[0]
+    except OSError:
+        return False
+
+
+# Options.
+
+
+def tune_for_control(sock: socket.socket) -> None:
+    """Makes TCP send small messages at once, and resend lost ones soon and without exponential backoff.
 
     With backoff, three losses in a row on a congested link silence a connection for five seconds, which ends a lease.
     """
+    _retransmit_soon(sock)
+    _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+
+
+def tune_for_collectives(sock: socket.socket) -> None:
+    """Sets the options of a connection between two workers.
+
+    BBR is replaced by CUBIC, because steps on 64 machines were slower with it (journal/cluster.md). Any other
+    congestion control that the site has chosen is kept.
+    """
+    _retransmit_soon(sock)
+    with contextlib.suppress(OSError):
+        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr":
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+
+
+def keep_alive(
+    sock: socket.socket, idle_s: int = KEEPALIVE_S, interval_s: int = KEEPALIVE_S, probes: int = MAX_PROBES
+) -> None:
+    """Makes the kernel probe an idle connection. The peer's kernel answers, whatever its process is doing."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, probes)
+
+
+def repeat_probe(sock: socket.socket) -> None:
+    """Sends an unanswered keepalive probe again now, by restarting the kernel's timer. Linux has no option for it."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_S)
+
+
+def limits_backoff(sock: socket.socket) -> bool:
+    """Returns whether the kernel retransmits, and probes a full window, at least once a second."""
+    try:
+        return sock.getsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS) <= 1000
+    except OSError:
+        return False
+
+
+def _retransmit_soon(sock: socket.socket) -> None:
+    """The whole mesh waits for a lost segment, and the usual timeouts of 0.2 to 120 s are meant for the Internet."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    for option, value in ((_TCP_THIN_LINEAR_TIMEOUTS, 1), (_TCP_RTO_MAX_MS, 1000)):
-        with contextlib.suppress(OSError):
-            sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    _set_if_known(sock, _TCP_RTO_MIN_US, 10_000)
+    if not _set_if_known(sock, _TCP_RTO_MAX_MS, 1000):
+        _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+
+
+def _set_if_known(sock: socket.socket, option: int, value: int) -> bool:
+    try:
+        sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    except OSError:
+        return False
+    return True
+
+
+# Bytes in flight.
+
+
+class Share(NamedTuple):
+    """How a process shares its machine's link, which decides the most that each connection needs in flight."""
+
+    processes: int = 1
+    """How many processes on the machine have as many connections."""
+    bytes_per_s: float = FAST_LINK_BYTES_PER_S / 2
+    """The rate that the process expects. One connection alone must be able to carry it."""
+    latency_s: float = 0.0
+
+    def largest_window(self, connections: int, round_trip_s: float) -> float:
+        """Returns the limit for each of this many connections. `SendWindows` can lower it, but too late for whatever
+        was in flight when a link turned slow.
+        """
+        on_machine = self.processes * connections
+        window = max(MACHINE_BYTES / on_machine, USUAL_WINDOW_BYTES)
+        if connections >= MANY_CONNECTIONS:
+            window = min(window, max(SHORT_LINK_MACHINE_BYTES / on_machine, FAST_LINK_BYTES_PER_S * round_trip_s))
+        return max(window, self.bytes_per_s * max(self.latency_s, 2 * round_trip_s), MIN_WINDOW_BYTES)
+
+
+def limit_bytes_in_flight(sock: socket.socket) -> None:
+    """Limits a connection that nothing watches to what it needs to carry 10 Gbit/s over its shortest round trip."""
+    _set_window(sock, max(FAST_LINK_BYTES_PER_S * tcp_info(sock).least_round_trip_us / 1e6, USUAL_WINDOW_BYTES))
+
+
+def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]]) -> float:
+    """Returns the next limit for the connections to one host, given their counters before and after a period.
+
+    It is what a connection delivers in `MAX_QUEUE_S` beyond its round trip, so it is lifted as soon as the link is fast
+    again. Only an overload lowers it, since connections that had little to send also deliver little.
+    """
+    busy_s = sum(new.busy_us - new.blocked_us - old.busy_us + old.blocked_us for old, new in periods) / 1e6
+    if busy_s <= 0:
+        return window
+    bytes_per_s = sum(new.acked_bytes - old.acked_bytes for old, new in periods) / busy_s
+    round_trip_s = min(new.least_round_trip_us for _, new in periods) / 1e6
+    fitting = max(bytes_per_s * (MAX_QUEUE_S + round_trip_s), MIN_WINDOW_BYTES)
+    return fitting if any(new.is_overloaded for _, new in periods) else max(window, fitting)
+
+
+class SendWindows:
+    """Limits the bytes in flight on a worker's connections, by the size of their send buffers.
+
+    The native transport sends packets of at most half a small buffer, so that a window can be less than one segment.
+    """
+
+    def __init__(self, connections: Callable[[], Iterable[socket.socket]], share: Share) -> None:
+        """`connections` is called in each period, because a library may open its connections at any time."""
+        self._connections, self._share = connections, share
+        self._counters: dict[int, TcpInfo] = {}
+        self._windows: dict[int, float] = {}
+        """The last reading of each connection, and the limit that was set on it, by inode."""
+        self._limits: dict[str, float] = defaultdict(lambda: float("inf"))
+
+    def adjust(self) -> None:
+        """Reads the kernel's counters, and sets the limits that have changed."""
+        before, self._counters = self._counters, {}
+        hosts: dict[int, str] = {}
+        periods: dict[str, list[tuple[TcpInfo, TcpInfo]]] = defaultdict(list)
+        for sock in self._connections():
+            with contextlib.suppress(OSError):
+                host, inode, info = sock.getpeername()[0], os.fstat(sock.fileno()).st_ino, tcp_info(sock)
+                if inode not in before:
+                    tune_for_collectives(sock)
+                hosts[inode], self._counters[inode] = host, info
+                periods[host].append((before.get(inode, info), info))
+        for host, its_periods in periods.items():
+            self._limits[host] = window_on_slow_link(self._limits[host], its_periods)
+        # A handshake on a busy machine overstates the round trip, so the best of a host's connections speaks for all.
+        trips_s = {host: min(new.least_round_trip_us for _, new in each) / 1e6 for host, each in periods.items()}
+        windows = {
+            inode: min(self._limits[host], self._share.largest_window(len(hosts), trips_s[host]), MAX_WINDOW_BYTES + 1)
+            for inode, host in hosts.items()
+        }
+        if windows != self._windows:
+            for sock in self._connections():
+                with contextlib.suppress(OSError, KeyError):
+                    inode = os.fstat(sock.fileno()).st_ino
+                    if windows[inode] > MAX_WINDOW_BYTES >= self._windows.get(inode, windows[inode]):
+                        _restore_autotuning(sock)
+                    _set_window(sock, windows[inode])
+            self._windows = windows
+
+
+def _set_window(sock: socket.socket, window: float) -> None:
+    if window <= MAX_WINDOW_BYTES:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, int(window) // 2)  # The kernel doubles it.
+
+
+def _restore_autotuning(sock: socket.socket) -> None:
+    """Before Linux 5.14 that cannot be done, and the connection keeps the largest buffer that is granted on request."""
+    _set_window(sock, MAX_WINDOW_BYTES)
+    sock.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)

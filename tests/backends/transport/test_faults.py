@@ -19,7 +19,7 @@ from meshcut.backends.cpu.transport.connect import CHALLENGE_BYTES, GREETING, SI
 from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
 from meshcut.backends.cpu.transport.transport import Aborted, Transport, TransportFault
 from meshcut.backends.executable import Bucket, Move
-from meshcut.runtime.os.processes import own_sockets
+from meshcut.rpc.tcp import own_connections
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
 from tests.support.ranks import SECRET, Ranks
@@ -199,14 +199,16 @@ def test_a_cut_link_is_found(busy):
             ranks.start(rank, add_ones(bucket))
         wait_until(ranks.transports[0].fault)
         assert ranks.transports[0].fault()[::2] == ("cut", 1)
-        assert ranks.transports[0].link_silence_s() > 3, "the lease must have been told of the silence as it grew"
+        assert ranks.transports[0].longest_silence().seconds > 3, (
+            "the lease must have been told of the silence as it grew"
+        )
 
 
 def test_an_idle_link_that_loses_its_probes_is_probed_many_times_before_it_is_taken_for_cut():
     """The kernel alone sends five probes in that time, and an overloaded link can lose them all."""
 
     def unanswered_probes(port: int) -> Iterator[int]:
-        for _, sock in own_sockets():
+        for sock in own_connections():
             with contextlib.suppress(OSError):
                 if sock.family == socket.AF_INET and sock.getpeername()[1] == port:
                     yield sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCPI_PROBES + 1)[TCPI_PROBES]

@@ -43,7 +43,7 @@ class CpuDevice:
                 host=setup.bind_host,
                 advertise=setup.advertised_host,
                 ports=setup.ports,
-                silence_s=setup.silence_s,
+                silence_s=setup.link_silence_s,
             )
         except OSError as error:
             raise BadInput(
@@ -54,7 +54,6 @@ class CpuDevice:
         self._failed_connects = 0
         self._planned_rank: int | None = None
         self._connected_generation = 0
-        self._wakeups = 0
         platform.prepare_worker()
         process_client()  # Created now, while the compiler is still at work.
         if setup.cores_path and setup.workers_per_core <= 1:
@@ -123,10 +122,8 @@ class CpuDevice:
     def sample_waits(self, generation: int) -> Waits:
         if generation != self._connected_generation:
             return Waits()
-        # A thread that has not woken since the last sample may only be starved of a core.
-        progress = self.transport.progress()
-        has_woken, self._wakeups = progress.wakeups != self._wakeups, progress.wakeups
-        return Waits(self.transport.link_silence_s(), progress.waited_s if has_woken else 0.0)
+        silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
+        return Waits(silence.seconds, waited_s, silence.peer) if silence else Waits(stuck_s=waited_s)
 
     def progress_counter(self) -> int:
         progress = self.transport.progress()

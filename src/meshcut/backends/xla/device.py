@@ -32,12 +32,13 @@ from meshcut.backends.interface import (
 )
 from meshcut.backends.xla.coordination import join_group, start_coordination_service, start_relay
 from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
-from meshcut.backends.xla.monitors.link_monitor import LinkMonitor, listen_for_probes
 from meshcut.backends.xla.monitors.paused_threads import PausedThreads
 from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.runner import FailedCheck, Runner, driver_for
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
+from meshcut.rpc.links import LinkMonitor, ProbeLink, Silence, listen_for_probes, watched_peers
+from meshcut.rpc.tcp import SendWindows, Share, leaves_machine, own_connections
 
 T = TypeVar("T")
 
@@ -98,7 +99,7 @@ class XlaDevice:
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
         host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, None)
-        self._monitors = _Monitors(LinkMonitor(rank, addresses), PausedThreads(), host, module)
+        self._monitors = _Monitors(self._watch_links(rank, addresses), PausedThreads(), host, module)
         if rank == 0:
             self._port.close()
             self._service = start_coordination_service(
@@ -160,18 +161,16 @@ class XlaDevice:
     def sample_waits(self, generation: int) -> Waits:
         if self._monitors is None:
             return Waits()
-        # Time is added up sample by sample, so that a pause of this process itself is blamed on nobody.
-        now, heartbeat_s = time.monotonic(), self._setup.heartbeat_s
-        elapsed_s, self._sampled_at = min(now - self._sampled_at, 2 * heartbeat_s), now
-        silence = self._monitors.links.longest_silence(elapsed_s)
-        if silence and silence.seconds >= self._setup.silence_s:
-            reason = f"nothing came over the link from the machine of rank {silence.peer} for {silence.seconds:.1f} s"
-            self._fault = DeviceFault(FaultKind.LINK, reason, silence.peer)
-        if self._monitors.threads.sample(elapsed_s) > self._setup.silence_s:
+        now = time.monotonic()
+        elapsed_s, self._sampled_at = now - self._sampled_at, now
+        # A pause of the whole process is left out of a thread's, because the agent judges that one.
+        if self._monitors.threads.sample(min(elapsed_s, 2 * self._setup.heartbeat_s)) > self._setup.silence_s:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
-        # The last packet may have come at any time in the interval before the sample that saw it.
-        silence_s = (silence.seconds if silence else 0.0) + heartbeat_s
-        return Waits(silence_s, self._follow_call(self._monitors, elapsed_s))
+        silence, stalled_s = (
+            self._monitors.links.longest_silence(),
+            self._follow_call(self._monitors, elapsed_s),
+        )
+        return Waits(silence.seconds, stalled_s, silence.peer) if silence else Waits(stuck_s=stalled_s)
 
     def progress_counter(self) -> int:
         return self._progress_counter
@@ -191,6 +190,16 @@ class XlaDevice:
         if not (self._bundle.target.accelerator and (status.reports or call.kind in self._called)):
             return idle_s
         return max(monitors.module.stalled_s(elapsed_s, (call, status.reports)) - status.quiet_s, 0.0)
+
+    def _watch_links(self, rank: int, addresses: Sequence[Address]) -> LinkMonitor:
+        def report(cut: Silence) -> None:
+            self._fault = DeviceFault(FaultKind.LINK, str(cut), cut.peer)
+
+        hosts, planned = [address.host for address in addresses], self._bundle.target.between
+        share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
+        windows = SendWindows(lambda: filter(leaves_machine, own_connections()), share)
+        links = [ProbeLink(peer, addresses[peer]) for peer in watched_peers(rank, hosts)]
+        return LinkMonitor(links, windows, self._setup.link_silence_s, report)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:
         """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""

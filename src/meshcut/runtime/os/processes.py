@@ -6,13 +6,11 @@ import mmap
 import os
 import resource
 import signal
-import socket
-import stat
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from meshcut.threads import HELPER_PREFIX, PAUSED_STATES, read_stat, read_status, thread_states
@@ -132,19 +130,6 @@ def is_paused(pid: int) -> bool:
         return read_stat(f"/proc/{pid}/stat")[1][0] in PAUSED_STATES
     except OSError:
         return False
-
-
-def own_sockets() -> Iterator[tuple[int, socket.socket]]:
-    """Yields the inode and a duplicate of each socket of this process. Each is closed before the next is made."""
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        try:
-            status = os.fstat(descriptor)
-            duplicate = socket.socket(fileno=os.dup(descriptor)) if stat.S_ISSOCK(status.st_mode) else None
-        except OSError:
-            continue  # Another thread has closed it.
-        if duplicate:
-            with duplicate:
-                yield status.st_ino, duplicate
 
 
 def stolen_s() -> float:

@@ -19,15 +19,17 @@ class Timing(msgspec.Struct, frozen=True):
     heartbeat_s: float = 0.5
     """The period of workers' heartbeats and of agents' statuses."""
     silence_s: float = 5.0
-    """A process or link with no sign of life for this long has failed. No lease is longer than this."""
+    """A process with no sign of life for this long has failed. No lease is longer than this."""
+    link_silence_s: float = 7.5
+    """A link between workers that has delivered no packet for this long is cut. A congested link needs every chance, so
+    this is as long as leases allow: they end `abort_by_s` after that packet in any case.
+    """
     abort_by_s: float = 9.0
     """No lease extends further than this past the oldest sign of life in the mesh. So timeouts cannot add up when a
     second fault delays the news of the first.
     """
     deadlock_s: float = 6.5
-    """A step on which no worker has made progress for this long is deadlocked. This exceeds `silence_s`, so that a cut
-    link is found first and is named as the cause.
-    """
+    """A step on which no worker has made progress for this long is deadlocked."""
     slow_s: float = 6.0
     """A disk call, a save or a batch that holds up the run for this long is reported in a `slow` event."""
     grace_s: float = 60.0
@@ -143,6 +145,8 @@ class Stall(msgspec.Struct, frozen=True):
     since: float
     """A lower bound on when it began, on the coordinator's clock. Leases are limited by this, so that they end in time.
     """
+    silent_link: Fault | None = None
+    """A link that has been silent for much of the stall, and so explains it better than a divergence."""
 
 
 class Slowdown(msgspec.Struct, frozen=True):
@@ -347,7 +351,7 @@ class Heartbeat(Message, frozen=True):
     """A number that changes whenever the compute thread gets something done, or wakes while it waits."""
     sent_at: float
     link_silence_s: float = 0.0
-    """How long its quietest link to another worker has been silent. The link may have been cut for all that time."""
+    """The age of the last packet on its quietest link to another worker, which may have been cut ever since."""
     stuck_s: float = 0.0
     """How long it has waited within a step, with no work done and no byte moving."""
     saver_hung_s: float = 0.0
@@ -356,6 +360,8 @@ class Heartbeat(Message, frozen=True):
     """How long ago that thread was certainly alive. Unlike `saver_hung_s`, this includes pauses of the process."""
     disk_call_s: float = 0.0
     """The age of its oldest disk call that has not returned."""
+    silent_peer: int | None = None
+    """The rank at the other end of the quietest link."""
 
 
 class Ready(Message, frozen=True):

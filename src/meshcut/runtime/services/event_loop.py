@@ -14,10 +14,8 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.runtime.config import EventLines
-from meshcut.runtime.os.congestion import CongestionGuard
 from meshcut.runtime.os.supervisor import Done
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
-from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.events import EventTail
 
 logger = logging.getLogger(__name__)
@@ -71,7 +69,6 @@ class EventLoop:
         """Feeds ticks, and a Stop once `stop` is set, until the service finishes."""
         self.spawn(self._tick())
         self.spawn(self._pass_on(stop))
-        self.spawn(self._guard_against_congestion())
         return await self.done
 
     def _finished(self, task: asyncio.Task) -> None:
@@ -85,13 +82,6 @@ class EventLoop:
             await asyncio.sleep(TICK_S)
             # If this process stalled, handle the heartbeats that arrived meanwhile before a tick checks any timeout.
             await asyncio.sleep(0)
-
-    async def _guard_against_congestion(self) -> None:
-        """Slows this process's TCP senders while they overload a link, so that heartbeats still get through."""
-        guard = CongestionGuard()
-        while True:
-            await asyncio.sleep(Timing().heartbeat_s)
-            guard.adjust()
 
     async def _pass_on(self, stop: asyncio.Event) -> None:
         await stop.wait()

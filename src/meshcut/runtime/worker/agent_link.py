@@ -20,7 +20,6 @@ from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
-from meshcut.runtime.os.congestion import CongestionGuard
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import (
@@ -77,7 +76,6 @@ class AgentLink:
         self._unsent: deque[memoryview] = deque()
         self._progress_counter = 0
         self._restart_at = math.inf
-        self._congestion = CongestionGuard()
         start_helper("control", self._serve_agent)
 
     # For the compute thread.
@@ -193,7 +191,6 @@ class AgentLink:
                 elif time.monotonic() >= wake_at:
                     heartbeat_at = time.monotonic() + self._setup.timing.heartbeat_s
                     self._send_heartbeat()
-                    self._congestion.adjust()
                 else:
                     self.tell(None)
 
@@ -222,4 +219,4 @@ class AgentLink:
         disk_call_s = self.disk_timer.longest_call_s() if self.disk_timer else 0.0
         saver_silence_s = max(looked_at - self.saver.confirmed_alive_at, 0.0) if self.saver else 0.0
         ages_s = waits.link_silence_s, waits.stuck_s, saver_hung_s, saver_silence_s, disk_call_s
-        self.tell(Heartbeat(progress_counter, looked_at, *ages_s))
+        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, silent_peer=waits.silent_peer))

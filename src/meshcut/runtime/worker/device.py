@@ -25,6 +25,7 @@ def open_device(setup: ChildSetup) -> Device:
         ports=network.port_range,
         heartbeat_s=timing.heartbeat_s,
         silence_s=timing.silence_s,
+        link_silence_s=timing.link_silence_s,
         wakeup_s=timing.wakeup_s,
         slots=setup.slots,
         workers_per_core=setup.workers_per_core,

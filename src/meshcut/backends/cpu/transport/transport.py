@@ -22,9 +22,10 @@ from meshcut import _transport
 from meshcut.backends.cpu.transport.checksum import install_xxhash
 from meshcut.backends.cpu.transport.connect import ChannelId, Connection, Dialer, Identity, Listener, WorkerAddress
 from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
-from meshcut.backends.cpu.transport.tcp_tuning import limit_bytes_in_flight
 from meshcut.backends.executable import Bucket, Bundle
 from meshcut.errors import MeshcutError
+from meshcut.rpc.links import Link, LinkMonitor, Silence
+from meshcut.rpc.tcp import SendWindows, Share
 from meshcut.sharding import Mesh, SubAxes
 from meshcut.sharding.collective_plan import without
 from meshcut.target import Target
@@ -135,6 +136,7 @@ class Transport:
         self._lock = threading.Lock()
         self._generation_number = -1
         self._generation: _transport.Generation | None = None
+        self._monitor: LinkMonitor | None = None
         self._stop_dialing: Callable[[], object] | None = None
         self._aborted_through = -1
         self._abort = TransportFault("aborted", "the transport is not connected", None)
@@ -174,6 +176,7 @@ class Transport:
             with self._lock:
                 if generation > self._aborted_through:
                     self._generation = self._start_generation(plan, identity, connections)
+                    self._monitor = self._watch(self._generation, connections, peers)
         finally:
             dialer.close()
         self.raise_if_failed()
@@ -216,9 +219,10 @@ class Transport:
         totals = status.sent_bytes(), status.wakeups(), status.stalled_ns() / 1e9, status.network_wait_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
 
-    def link_silence_s(self) -> float:
-        """Returns for how long no packet has come on the quietest link of the latest generation that connected."""
-        return self._status.silence_ns() / 1e9
+    def longest_silence(self) -> Silence | None:
+        """Returns for how long no packet has come on the quietest link to another machine, if there is such a link."""
+        monitor = self._monitor
+        return monitor.longest_silence() if monitor else None
 
     def record_spans(self, capacity: int) -> None:
         """Starts keeping the timings of the latest `capacity` collectives."""
@@ -253,6 +257,9 @@ class Transport:
 
     def _disconnect(self) -> None:
         self.abort("the transport was disconnected")
+        if monitor := self._monitor:
+            self._monitor = None
+            monitor.close()
         with self._lock:
             self._generation = None
             _transport.unbind(int(self.token[0]))
@@ -299,9 +306,6 @@ class Transport:
     def _start_generation(
         self, plan: _LoadedPlan, identity: Identity, connections: list[Connection]
     ) -> _transport.Generation:
-        for background in (False, True):
-            remote = [each.socket for each in connections if each.memory is None and each.background == background]
-            limit_bytes_in_flight(remote, plan.target)
         generation = _transport.Generation(
             plan.table,
             self._status,
@@ -309,11 +313,22 @@ class Transport:
             **identity._asdict(),
             rank=plan.rank,
             spin_ns=int(self._tuning.spin_s * 1e9),
-            silence_ns=int(self._silence_s * 1e9),
             zero_copy=self._tuning.zero_copy,
         )
         generation.bind(int(self.token[0]))
         return generation
+
+    def _watch(
+        self, generation: _transport.Generation, connections: list[Connection], peers: Sequence[WorkerAddress]
+    ) -> LinkMonitor | None:
+        """Starts a monitor that aborts the generation if a link to another machine is cut, if there is such a link."""
+        links = [Link(each.peer, each.socket.dup()) for each in connections if each.memory is None]
+        if not links:
+            return None
+        neighbours, planned = sum(peer.machine == self.address.machine for peer in peers), self._loaded().target.between
+        share = Share(max(neighbours, 1), planned.bytes_per_s, planned.latency_s)
+        windows = SendWindows(lambda: (link.socket for link in links), share)
+        return LinkMonitor(links, windows, self._silence_s, lambda cut: generation.abort("cut", str(cut), cut.peer))
 
 
 def _buffer_weight(channel: ChannelId, message_bytes: int, inside: SubAxes, rank: int) -> float:

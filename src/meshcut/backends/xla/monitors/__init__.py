@@ -4,7 +4,7 @@ Every worker must still abort within 10 seconds of a fault. Each kind of fault i
 
     a crash, or a paused process      the agent's heartbeats and the worker's lease, as on the CPU backend
     a paused thread                   `paused_threads`
-    a cut between two machines        `link_monitor`, with connections of its own
+    a cut between two machines        `rpc.links`, as on the CPU backend
     a deadlock, or a blocked thread   `gloo_progress`, which on accelerators follows the module's `status`
     a flipped bit, or a divergence    the module's `status`
 

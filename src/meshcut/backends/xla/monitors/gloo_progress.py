@@ -17,8 +17,8 @@ import os
 import socket
 from collections.abc import Iterator, Sequence
 
-from meshcut.backends.xla.monitors.tcp_counters import TcpCounters, tcp_counters
 from meshcut.rpc import Address
+from meshcut.rpc.tcp import TcpInfo, own_connections, tcp_info
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states, times_slept
 
 XLA_THREAD_PREFIX = "tf_XLA"
@@ -95,27 +95,13 @@ class GlooProgress:
     def _cpu_s_since_progress(self, thread: ThreadState) -> float:
         return thread.cpu_s - self._cpu_s_at_progress.get(thread.id, 0.0)
 
-    def _connections(self) -> Iterator[TcpCounters]:
+    def _connections(self) -> Iterator[TcpInfo]:
         """Yields the counters of the connections to peers. Those at an announced port are not Gloo's."""
-        for connection in _tcp_sockets():
+        for connection in own_connections():
             with contextlib.suppress(OSError):
                 near, far = _ip_and_port(connection.getsockname()), _ip_and_port(connection.getpeername())
                 if far[0] in self._peer_ips and self._announced.isdisjoint((near, far)):
-                    yield tcp_counters(connection)
-
-
-def _tcp_sockets() -> Iterator[socket.socket]:
-    """Yields a duplicate of each TCP socket of this process, which stays open until the next is asked for."""
-    for name in os.listdir("/proc/self/fd"):
-        try:
-            if not os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
-                continue
-            duplicate = socket.socket(fileno=os.dup(int(name)))
-        except OSError:  # It was closed in the meantime.
-            continue
-        with duplicate:
-            if duplicate.family in (socket.AF_INET, socket.AF_INET6) and duplicate.type == socket.SOCK_STREAM:
-                yield duplicate
+                    yield tcp_info(connection)
 
 
 def _resolve(host: str) -> set[str]:

@@ -418,7 +418,7 @@ class Agent:
             return None
         step = progress.grant.finished + 1
         lasted_s, since = self._processes.stall(self._now, step)
-        return m.Stall(step, lasted_s, assignment.sent_at + since - self._assigned_at)
+        return m.Stall(step, lasted_s, assignment.sent_at + since - self._assigned_at, self._processes.silent_link())
 
     def _describe(self) -> m.Status:
         """Returns the current Status, with the last one's timestamps, so that the two are equal unless something has

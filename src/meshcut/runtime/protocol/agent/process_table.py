@@ -65,6 +65,8 @@ class Child:
     held_rank_in: int = 0
     """The latest generation in which it had its rank."""
     stuck_s: float = 0.0
+    link_silence_s: float = 0.0
+    silent_peer: int | None = None
     saver_hung_s: float = 0.0
     disk_call_s: float = 0.0
     finished: int = 0
@@ -99,6 +101,7 @@ class Child:
                 max(self.confirmed_alive_at, self.heartbeat_at),
             )
         self.heard_at, self.heartbeat_at = now, heartbeat.sent_at
+        self.link_silence_s, self.silent_peer = heartbeat.link_silence_s, heartbeat.silent_peer
         self.all_confirmed_at = heartbeat.sent_at - max(heartbeat.link_silence_s, heartbeat.saver_silence_s)
 
     def finish(self, now: float, step: int) -> None:
@@ -161,6 +164,14 @@ class ProcessTable:
         """Returns the `Child.stall` of the machine, which is that of the worker that made progress last."""
         lengths_s, beginnings = zip(*(child.stall(now, step) for child in self.by_rank.values()), strict=True)
         return min(lengths_s), max(beginnings)
+
+    def silent_link(self) -> Fault | None:
+        """Describes the workers' quietest link, if it has been silent for half the time that makes a deadlock."""
+        child = max(self.by_rank.values(), key=lambda child: child.link_silence_s)
+        if child.silent_peer is None or child.link_silence_s < self._timing.deadlock_s / 2:
+            return None
+        reason = f"nothing came over the link from rank {child.silent_peer} to rank {child.rank}"
+        return Fault(Cause.LINK, f"{reason} for {child.link_silence_s:.1f} s", child.silent_peer)
 
     def unconfirmed_s(self, moment: float) -> float:
         """Returns how long before `moment` all running workers and their links were last certainly alive."""

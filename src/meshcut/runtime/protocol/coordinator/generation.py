@@ -77,7 +77,8 @@ class GenerationState:
         if len(stalls) < len(self._stalls):
             return None
         lasted_s, since = min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls)
-        return Stall(step, max(lasted_s - excused_s, 0.0), since + excused_s)
+        silent_link = next((stall.silent_link for stall in stalls if stall.silent_link), None)
+        return Stall(step, max(lasted_s - excused_s, 0.0), since + excused_s, silent_link)
 
     def complete_save(self) -> SaveReport | None:
         """Returns the mesh's report on the oldest unsettled save, once every machine has reported on it."""

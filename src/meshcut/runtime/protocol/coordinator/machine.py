@@ -493,8 +493,9 @@ class Coordinator:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
-            self._hung_step = stall.step
-            self._fail(Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked"))
+            self._hung_step = None if stall.silent_link else stall.step
+            deadlock = Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked")
+            self._fail(stall.silent_link or deadlock)
         if self.generation:
             self._watch_stragglers()
         if self._membership.missing_slots and (self.generation or not self._membership.has_leader):

@@ -1,0 +1,19 @@
+"""The main job, examples/decoder.py at size "deep", with its batch cut down to the machines at hand.
+
+Each machine then does the work that it would do as one of 64.
+"""
+
+import dataclasses
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "examples"))
+
+import decoder
+
+SEQUENCES_PER_MACHINE = 8
+
+
+def build(mesh):
+    decoder.SIZES["scaled"] = dataclasses.replace(decoder.SIZES["deep"], batch=SEQUENCES_PER_MACHINE * mesh["data"])
+    return decoder.build("scaled", mesh)

@@ -1,0 +1,166 @@
+"""Finds a cut between two workers, on either engine, from the age of the last packet that each link has received.
+
+The coordinator cannot see such a cut, because both machines still reach it. The heartbeats of a link are its own
+packets: data, acknowledgements, or else keepalive probes. The kernels send and answer those and note when they came, so
+a worker that is busy or paused neither looks like a cut nor delays finding one.
+
+The native engine watches each connection of its collectives. XLA hides its own, and on accelerators they need not be
+TCP, so there each machine keeps one idle connection to every other, a `ProbeLink`. Its workers share those out. With
+ranks 0-1 on machine A, 2-3 on B and 4-5 on C:
+
+    rank 0 (A) watches rank 4 (C)      rank 2 (B) watches ranks 1 (A) and 5 (C)      rank 4 (C) watches rank 0 (A)
+    rank 1 (A) watches rank 2 (B)      rank 3 (B) watches nobody                     rank 5 (C) watches rank 2 (B)
+"""
+
+import contextlib
+import errno
+import itertools
+import socket
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from meshcut.rpc import tcp
+from meshcut.rpc.address import Address
+from meshcut.threads import start_helper
+
+SAMPLE_S = 0.2
+"""The monitor's period. It repeats an unanswered probe this often, because a congested link loses probes too."""
+
+
+class Silence(NamedTuple):
+    """The time for which nothing has come from a peer. It is never too short, so leases can rest on it."""
+
+    seconds: float
+    peer: int
+
+    def __str__(self) -> str:
+        return f"nothing came over the link from rank {self.peer} for {self.seconds:.1f} s"
+
+
+class Link:
+    """A connection to one peer, and the latest time at which a packet certainly arrived on it."""
+
+    def __init__(self, peer: int, sock: socket.socket) -> None:
+        """Takes over the socket, and closes it in the end."""
+        self.peer, self.socket = peer, sock
+        self.heard_at = self._sampled_at = time.monotonic()
+        self._segments = 0
+        tcp.keep_alive(sock)
+
+    def sample(self, now: float) -> None:
+        """Updates `heard_at`. The kernel dates data and acknowledgements, but only counts the peer's probes."""
+        info = tcp.tcp_info(self.socket)
+        if info.received_segments != self._segments:
+            dated_at = now - min(info.since_data_ms, info.since_ack_ms) / 1e3
+            self.heard_at = max(self.heard_at, self._sampled_at, dated_at)
+        self._sampled_at, self._segments = now, info.received_segments
+        if info.state not in (tcp.ESTABLISHED, tcp.SYN_SENT):
+            self._closed(now)
+        elif self._is_rightly_silent(info):
+            self.heard_at = now
+        elif info.unanswered_probes:
+            tcp.repeat_probe(self.socket)
+
+    def _is_rightly_silent(self, info: tcp.TcpInfo) -> bool:
+        """Returns whether silence proves nothing, because the kernel counts no packets or sends no probes.
+
+        A sender that waits for room in its peer's window sends no keepalives, and before Linux 6.15 it asks for room
+        ever more seldom.
+        """
+        waits_for_room = info.unsent_bytes > 0 and info.unacked_segments == 0 and info.unanswered_probes == 0
+        counts_nothing = info.state == tcp.ESTABLISHED and info.received_segments == 0
+        return counts_nothing or (waits_for_room and not tcp.limits_backoff(self.socket))
+
+    def _closed(self, now: float) -> None:
+        self.heard_at = now  # The peer is gone, which its agent reports.
+
+
+class ProbeLink(Link):
+    """An idle connection to a socket that was set up by `listen_for_probes`.
+
+    No data travels, and the connection is never even accepted, so a stranger at that port has nothing to talk to.
+    """
+
+    def __init__(self, peer: int, address: Address) -> None:
+        family, _, _, _, resolved = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
+        self._family, self._address = family, resolved
+        super().__init__(peer, self._dial())
+
+    def _closed(self, now: float) -> None:
+        """Dials again. The peer may not be listening yet, or be rank 0, whose service drops idle connections.
+
+        A refusal came from the peer's machine, so it is a sign of life. An unreachable host is not.
+        """
+        if self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNREFUSED:
+            self.heard_at = max(self.heard_at, self._dialed_at)
+        self.socket.close()
+        self.socket, self._segments = self._dial(), 0
+        tcp.keep_alive(self.socket)
+
+    def _dial(self) -> socket.socket:
+        sock, self._dialed_at = socket.socket(self._family), time.monotonic()
+        sock.setblocking(False)
+        with contextlib.suppress(OSError):  # The outcome shows in the connection's state.
+            sock.connect(self._address)
+        return sock
+
+
+def listen_for_probes(bound: socket.socket) -> None:
+    """Lets other machines' `ProbeLink`s connect to a bound socket. The kernel then does the rest."""
+    tcp.keep_alive(bound)  # Connections inherit it. With probes from both ends, a lossy link is seldom silent.
+    bound.listen(socket.SOMAXCONN)
+
+
+def watched_peers(rank: int, hosts: Sequence[str]) -> list[int]:
+    """Returns the ranks that `rank` probes. On each machine, worker `m mod workers` looks after machine number m."""
+    by_host: dict[str, list[int]] = defaultdict(list)
+    for each, host in enumerate(hosts):
+        by_host[host].append(each)
+    machines, neighbours = list(by_host.values()), by_host[hosts[rank]]
+    own = machines.index(neighbours)
+    return [
+        ranks[own % len(ranks)]
+        for other, ranks in enumerate(machines)
+        if other != own and neighbours[other % len(neighbours)] == rank
+    ]
+
+
+class LinkMonitor:
+    """A thread that watches a worker's links, and keeps its send windows fitted to them."""
+
+    def __init__(
+        self, links: Sequence[Link], windows: tcp.SendWindows, limit_s: float, on_cut: Callable[[Silence], None]
+    ) -> None:
+        """Calls `on_cut` once, from its thread, when a link has been silent for `limit_s`."""
+        self._links, self._windows, self._limit_s, self._on_cut = links, windows, limit_s, on_cut
+        self._closing = threading.Event()
+        windows.adjust()
+        self._thread = start_helper("links", self._watch)
+
+    def longest_silence(self) -> Silence | None:
+        """Returns the silence of the quietest link. It goes on growing while the monitor itself does not run."""
+        quietest = min(self._links, key=lambda link: link.heard_at, default=None)
+        return None if quietest is None else Silence(time.monotonic() - quietest.heard_at, quietest.peer)
+
+    def close(self) -> None:
+        """Ends the thread, and closes the links' sockets."""
+        self._closing.set()
+        self._thread.join()
+        for link in self._links:
+            link.socket.close()
+
+    def _watch(self) -> None:
+        for tick in itertools.count():
+            if self._closing.wait(SAMPLE_S):
+                return
+            now = time.monotonic()
+            for link in self._links:
+                link.sample(now)
+                if now - link.heard_at >= self._limit_s:
+                    self._on_cut(Silence(now - link.heard_at, link.peer))
+                    return
+            if tick % 2:
+                self._windows.adjust()

@@ -1,0 +1,107 @@
+"""Tests that every link between two machines is watched, and that only a cut makes one silent."""
+
+import contextlib
+import itertools
+import queue
+import socket
+import time
+
+import pytest
+
+from meshcut.rpc import Address
+from meshcut.rpc.links import Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
+from meshcut.rpc.tcp import SendWindows, Share, limits_backoff, tcp_info
+from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
+from tests.rpc.test_tcp import connected_pair
+
+SAMPLE_S = 0.25
+
+
+@pytest.mark.parametrize(
+    "hosts", ["a", "aaaa", "ab", "aabbcc", "abcab", "aaabccd", "".join(8 * x for x in "abcdefghij")]
+)
+def test_each_machine_watches_every_other_exactly_once(hosts):
+    watched = [(hosts[rank], hosts[peer]) for rank in range(len(hosts)) for peer in watched_peers(rank, hosts)]
+    assert sorted(watched) == sorted(itertools.permutations(set(hosts), 2))
+
+
+def test_the_example_in_the_docstring():
+    assert [watched_peers(rank, "AABBCC") for rank in range(6)] == [[4], [2], [1, 5], [], [0], [2]]
+
+
+def silences_s(link: Link, seconds: float) -> list[float]:
+    found = []
+    for _ in range(round(seconds / SAMPLE_S)):
+        time.sleep(SAMPLE_S)
+        link.sample(now := time.monotonic())
+        found.append(now - link.heard_at)
+    return found
+
+
+def make_deaf(sock: socket.socket) -> None:
+    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, drop_all_filter())
+
+
+@pytest.fixture
+def ends():
+    """Both ends of a connection, each with the keepalive of a link."""
+    with connected_pair() as (near, far):
+        yield Link(1, near), Link(0, far)
+
+
+def test_a_peer_that_does_nothing_or_is_gone_is_no_cut_but_one_that_loses_packets_is():
+    with socket.socket() as idle, socket.socket() as deaf:
+        for listener in (idle, deaf):
+            listener.bind(("127.0.0.2", 0))
+            listen_for_probes(listener)
+        link = ProbeLink(1, Address(*idle.getsockname()))
+        assert max(silences_s(link, 3)) < 2.5
+        idle.close()
+        assert max(silences_s(link, 3)) < 2.5
+        link.socket.close()
+
+        make_deaf(deaf)
+        link = ProbeLink(1, Address(*deaf.getsockname()))
+        assert silences_s(link, 3)[-1] >= 3
+        link.socket.close()
+
+
+def test_a_probe_that_cannot_even_be_sent_is_no_sign_of_life():
+    link = ProbeLink(1, Address("224.0.0.1", 9))  # TCP to a multicast address fails at once, as unreachable.
+    assert silences_s(link, 1)[-1] >= 1
+    link.socket.close()
+
+
+def test_a_cut_keeps_its_true_age_while_the_watcher_is_paused(ends):
+    near, far = ends
+    near.sample(time.monotonic())
+    time.sleep(1.5)  # Packets come during the pause too, and must not be dated at its end.
+    make_deaf(near.socket)
+    cut_at = time.monotonic()
+    time.sleep(2)
+    near.sample(time.monotonic())
+    far.sample(time.monotonic())
+    assert cut_at - 1.3 < near.heard_at <= cut_at + 0.02
+
+
+def test_a_cut_is_found_while_both_ends_have_unread_data(ends):
+    """Both workers are in a long kernel, and their background transfers wait for room."""
+    SendWindows(lambda: (end.socket for end in ends), Share()).adjust()
+    if not limits_backoff(ends[0].socket):
+        pytest.skip("before Linux 6.15, a full window is probed too seldom")
+    for end in ends:
+        while tcp_info(end.socket).unsent_bytes == 0 or tcp_info(end.socket).unacked_segments:
+            with contextlib.suppress(BlockingIOError):
+                end.socket.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+    assert max(silences_s(ends[0], 4)) < 2.5
+    make_deaf(ends[0].socket)
+    assert silences_s(ends[0], 3)[-1] > 2.9
+
+
+def test_the_monitor_names_the_peer_of_the_silent_link(ends):
+    make_deaf(ends[0].socket)
+    cuts = queue.SimpleQueue()
+    monitor = LinkMonitor(ends[:1], SendWindows(list, Share()), 1.5, cuts.put)
+    cut = cuts.get(timeout=10)
+    assert cut.peer == 1 and 1.5 <= cut.seconds <= monitor.longest_silence().seconds
+    monitor.close()
