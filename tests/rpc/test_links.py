@@ -9,7 +9,7 @@ import time
 import pytest
 
 from meshcut.rpc import Address
-from meshcut.rpc.links import Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
+from meshcut.rpc.links import LibraryLinks, Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
 from meshcut.rpc.tcp import SendWindows, Share, limits_backoff, tcp_info
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 from tests.rpc.test_tcp import connected_pair
@@ -104,4 +104,27 @@ def test_the_monitor_names_the_peer_of_the_silent_link(ends):
     monitor = LinkMonitor(ends[:1], SendWindows(list, Share()), 1.5, cuts.put)
     cut = cuts.get(timeout=10)
     assert cut.peer == 1 and 1.5 <= cut.seconds <= monitor.longest_silence().seconds
-    monitor.close()
+    monitor.stop()
+
+
+def test_a_connection_that_was_reset_is_silent(ends):
+    """A firewall may cut a link in that way, in a kernel so long that nobody reads from it."""
+    near, far = ends
+    far.socket.close()
+    near.socket.send(b"this draws a reset")
+    assert silences_s(near, 1)[-1] > 0.7
+
+
+def test_a_cut_of_one_connection_that_a_library_opened_is_found():
+    with (
+        socket.create_server(("127.0.0.3", 0)) as server,
+        socket.create_connection(server.getsockname()) as hidden,
+    ):
+        cuts = queue.SimpleQueue()
+        links = LibraryLinks(0, [Address("127.0.0.4", 1), Address(*server.getsockname())])
+        monitor = LinkMonitor(links, SendWindows(list, Share()), 2.5, cuts.put)
+        time.sleep(3)
+        assert cuts.empty()
+        make_deaf(hidden)
+        assert cuts.get(timeout=10).peer == 1
+        monitor.stop()

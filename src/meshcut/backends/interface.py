@@ -283,6 +283,8 @@ class Waits(NamedTuple):
     """The time for which the current call has made no progress."""
     silent_peer: int | None = None
     """The rank at the other end of the quietest link."""
+    thread_silence_s: float = 0.0
+    """How long ago the device's own threads were all certainly able to run."""
 
 
 class Device(Protocol):

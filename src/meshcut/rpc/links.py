@@ -4,9 +4,10 @@ The coordinator cannot see such a cut, because both machines still reach it. The
 packets: data, acknowledgements, or else keepalive probes. The kernels send and answer those and note when they came, so
 a worker that is busy or paused neither looks like a cut nor delays finding one.
 
-The native engine watches each connection of its collectives. XLA hides its own, and on accelerators they need not be
-TCP, so there each machine keeps one idle connection to every other, a `ProbeLink`. Its workers share those out. With
-ranks 0-1 on machine A, 2-3 on B and 4-5 on C:
+The native engine hands over the connections of its collectives. XLA hides its own, so `LibraryLinks` looks for them
+among the process's sockets. They may be opened late, and on accelerators they need not be TCP at all. So each machine
+also keeps one idle connection to every other, a `ProbeLink`, and its workers share those out. With ranks 0-1 on machine
+A, 2-3 on B and 4-5 on C:
 
     rank 0 (A) watches rank 4 (C)      rank 2 (B) watches ranks 1 (A) and 5 (C)      rank 4 (C) watches rank 0 (A)
     rank 1 (A) watches rank 2 (B)      rank 3 (B) watches nobody                     rank 5 (C) watches rank 2 (B)
@@ -19,7 +20,7 @@ import socket
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from meshcut.rpc import tcp
@@ -44,7 +45,6 @@ class Link:
     """A connection to one peer, and the latest time at which a packet certainly arrived on it."""
 
     def __init__(self, peer: int, sock: socket.socket) -> None:
-        """Takes over the socket, and closes it in the end."""
         self.peer, self.socket = peer, sock
         self.heard_at = self._sampled_at = time.monotonic()
         self._segments = 0
@@ -57,9 +57,7 @@ class Link:
             dated_at = now - min(info.since_data_ms, info.since_ack_ms) / 1e3
             self.heard_at = max(self.heard_at, self._sampled_at, dated_at)
         self._sampled_at, self._segments = now, info.received_segments
-        if info.state not in (tcp.ESTABLISHED, tcp.SYN_SENT):
-            self._closed(now)
-        elif self._is_rightly_silent(info):
+        if info.state == tcp.ESTABLISHED and self._is_rightly_silent(info):
             self.heard_at = now
         elif info.unanswered_probes:
             tcp.repeat_probe(self.socket)
@@ -71,11 +69,7 @@ class Link:
         ever more seldom.
         """
         waits_for_room = info.unsent_bytes > 0 and info.unacked_segments == 0 and info.unanswered_probes == 0
-        counts_nothing = info.state == tcp.ESTABLISHED and info.received_segments == 0
-        return counts_nothing or (waits_for_room and not tcp.limits_backoff(self.socket))
-
-    def _closed(self, now: float) -> None:
-        self.heard_at = now  # The peer is gone, which its agent reports.
+        return info.received_segments == 0 or (waits_for_room and not tcp.limits_backoff(self.socket))
 
 
 class ProbeLink(Link):
@@ -89,11 +83,14 @@ class ProbeLink(Link):
         self._family, self._address = family, resolved
         super().__init__(peer, self._dial())
 
-    def _closed(self, now: float) -> None:
-        """Dials again. The peer may not be listening yet, or be rank 0, whose service drops idle connections.
+    def sample(self, now: float) -> None:
+        """Also dials again. The peer may not be listening yet, or be rank 0, whose service drops idle connections.
 
         A refusal came from the peer's machine, so it is a sign of life. An unreachable host is not.
         """
+        super().sample(now)
+        if tcp.tcp_info(self.socket).state in (tcp.ESTABLISHED, tcp.SYN_SENT):
+            return
         if self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNREFUSED:
             self.heard_at = max(self.heard_at, self._dialed_at)
         self.socket.close()
@@ -128,39 +125,75 @@ def watched_peers(rank: int, hosts: Sequence[str]) -> list[int]:
     ]
 
 
+class LibraryLinks:
+    """The links of a worker whose collectives belong to a library: its share of the probes, and whichever of the
+    process's connections lead to a worker's host at the moment. It keeps none of those open.
+    """
+
+    def __init__(self, rank: int, addresses: Sequence[Address]) -> None:
+        """`addresses` holds, for each rank, the address of a socket that was set up by `listen_for_probes`."""
+        hosts = [address.host for address in addresses]
+        self._probes = [ProbeLink(peer, addresses[peer]) for peer in watched_peers(rank, hosts)]
+        # A connection shows only its peer's host, so any other rank there is named.
+        ranks = {host: peer for peer, host in enumerate(hosts) if peer != rank}
+        self._peers = {ip: peer for host, peer in ranks.items() for ip in tcp.resolve(host)}
+        self._found: dict[int, Link] = {}
+
+    def __iter__(self) -> Iterator[Link]:
+        yield from self._probes
+        known, self._found = self._found, {}
+        for sock in tcp.own_connections():
+            with contextlib.suppress(OSError):
+                peer, key = self._peers.get(tcp.ip_and_port(sock.getpeername())[0]), tcp.inode(sock)
+                if peer is not None and tcp.tcp_info(sock).state == tcp.ESTABLISHED:
+                    link = self._found[key] = known.get(key) or Link(peer, sock)
+                    link.socket = sock
+                    yield link
+
+
 class LinkMonitor:
     """A thread that watches a worker's links, and keeps its send windows fitted to them."""
 
     def __init__(
-        self, links: Sequence[Link], windows: tcp.SendWindows, limit_s: float, on_cut: Callable[[Silence], None]
+        self, links: Iterable[Link], windows: tcp.SendWindows, limit_s: float, on_cut: Callable[[Silence], None]
     ) -> None:
-        """Calls `on_cut` once, from its thread, when a link has been silent for `limit_s`."""
+        """Calls `on_cut` once, from its thread, when a link has been silent for `limit_s`. A connection that was
+        closed or reset is silent too. `links` is iterated over in each period.
+        """
         self._links, self._windows, self._limit_s, self._on_cut = links, windows, limit_s, on_cut
-        self._closing = threading.Event()
+        self._stopping = threading.Event()
+        self._quietest: tuple[float, int] | None = None
+        self._sample()
         windows.adjust()
         self._thread = start_helper("links", self._watch)
 
     def longest_silence(self) -> Silence | None:
         """Returns the silence of the quietest link. It goes on growing while the monitor itself does not run."""
-        quietest = min(self._links, key=lambda link: link.heard_at, default=None)
-        return None if quietest is None else Silence(time.monotonic() - quietest.heard_at, quietest.peer)
+        if self._quietest is None:
+            return None
+        heard_at, peer = self._quietest
+        return Silence(time.monotonic() - heard_at, peer)
 
-    def close(self) -> None:
-        """Ends the thread, and closes the links' sockets."""
-        self._closing.set()
+    def stop(self) -> None:
+        """Ends the thread, after which the links' sockets may be closed."""
+        self._stopping.set()
         self._thread.join()
-        for link in self._links:
-            link.socket.close()
 
     def _watch(self) -> None:
         for tick in itertools.count():
-            if self._closing.wait(SAMPLE_S):
+            if self._stopping.wait(SAMPLE_S):
                 return
-            now = time.monotonic()
-            for link in self._links:
-                link.sample(now)
-                if now - link.heard_at >= self._limit_s:
-                    self._on_cut(Silence(now - link.heard_at, link.peer))
-                    return
+            if (silence := self._sample()) and silence.seconds >= self._limit_s:
+                self._on_cut(silence)
+                return
             if tick % 2:
                 self._windows.adjust()
+
+    def _sample(self) -> Silence | None:
+        """Samples every link, and returns the longest silence as of the start, so that a pause cannot add to it."""
+        now, heard = time.monotonic(), []
+        for link in self._links:
+            link.sample(now)
+            heard.append((link.heard_at, link.peer))
+        self._quietest = min(heard, default=None)
+        return Silence(now - self._quietest[0], self._quietest[1]) if self._quietest else None

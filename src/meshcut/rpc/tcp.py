@@ -94,6 +94,21 @@ def own_connections() -> Iterator[socket.socket]:
                 yield duplicate
 
 
+def inode(sock: socket.socket) -> int:
+    """Returns a number that is the same for all duplicates of a socket."""
+    return os.fstat(sock.fileno()).st_ino
+
+
+def ip_and_port(address: tuple) -> tuple[str, int]:
+    """Spells an IPv4 address in the same way whether an IPv4 or an IPv6 socket reported it."""
+    return address[0].removeprefix("::ffff:"), address[1]
+
+
+def resolve(host: str) -> set[str]:
+    """Returns a host's addresses, spelled as `ip_and_port` does."""
+    return {ip_and_port(address)[0] for *_, address in socket.getaddrinfo(host, None)}
+
+
 def leaves_machine(sock: socket.socket) -> bool:
     """Returns whether a socket is connected to another address than its own."""
     try:
@@ -229,26 +244,26 @@ class SendWindows:
         periods: dict[str, list[tuple[TcpInfo, TcpInfo]]] = defaultdict(list)
         for sock in self._connections():
             with contextlib.suppress(OSError):
-                host, inode, info = sock.getpeername()[0], os.fstat(sock.fileno()).st_ino, tcp_info(sock)
-                if inode not in before:
+                host, key, info = sock.getpeername()[0], inode(sock), tcp_info(sock)
+                if key not in before:
                     tune_for_collectives(sock)
-                hosts[inode], self._counters[inode] = host, info
-                periods[host].append((before.get(inode, info), info))
+                hosts[key], self._counters[key] = host, info
+                periods[host].append((before.get(key, info), info))
         for host, its_periods in periods.items():
             self._limits[host] = window_on_slow_link(self._limits[host], its_periods)
         # A handshake on a busy machine overstates the round trip, so the best of a host's connections speaks for all.
         trips_s = {host: min(new.least_round_trip_us for _, new in each) / 1e6 for host, each in periods.items()}
         windows = {
-            inode: min(self._limits[host], self._share.largest_window(len(hosts), trips_s[host]), MAX_WINDOW_BYTES + 1)
-            for inode, host in hosts.items()
+            key: min(self._limits[host], self._share.largest_window(len(hosts), trips_s[host]), MAX_WINDOW_BYTES + 1)
+            for key, host in hosts.items()
         }
         if windows != self._windows:
             for sock in self._connections():
                 with contextlib.suppress(OSError, KeyError):
-                    inode = os.fstat(sock.fileno()).st_ino
-                    if windows[inode] > MAX_WINDOW_BYTES >= self._windows.get(inode, windows[inode]):
+                    key = inode(sock)
+                    if windows[key] > MAX_WINDOW_BYTES >= self._windows.get(key, windows[key]):
                         _restore_autotuning(sock)
-                    _set_window(sock, windows[inode])
+                    _set_window(sock, windows[key])
             self._windows = windows
 
 

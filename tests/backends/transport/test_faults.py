@@ -72,10 +72,12 @@ def drop_all_filter() -> bytes:
 def deaf(port: int) -> Iterator[None]:
     """Makes the kernel silently drop all that arrives on this process's accepted connections to `port`."""
     with contextlib.ExitStack() as cleanup:
+        seen = set()
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with contextlib.suppress(OSError):
-                if not os.readlink(f"/proc/self/fd/{descriptor}").startswith("socket:"):
+                if not (name := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("socket:") or name in seen:
                     continue
+                seen.add(name)
                 sock = cleanup.enter_context(socket.socket(fileno=os.dup(descriptor)))
                 if sock.family == socket.AF_INET and sock.getsockname()[1] == port and sock.getpeername():
                     sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, drop_all_filter())

@@ -37,7 +37,7 @@ from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.runner import FailedCheck, Runner, driver_for
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
-from meshcut.rpc.links import LinkMonitor, ProbeLink, Silence, listen_for_probes, watched_peers
+from meshcut.rpc.links import LibraryLinks, LinkMonitor, Silence, listen_for_probes
 from meshcut.rpc.tcp import SendWindows, Share, leaves_machine, own_connections
 
 T = TypeVar("T")
@@ -166,11 +166,12 @@ class XlaDevice:
         # A pause of the whole process is left out of a thread's, because the agent judges that one.
         if self._monitors.threads.sample(min(elapsed_s, 2 * self._setup.heartbeat_s)) > self._setup.silence_s:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
-        silence, stalled_s = (
-            self._monitors.links.longest_silence(),
-            self._follow_call(self._monitors, elapsed_s),
+        waits = Waits(
+            stuck_s=self._follow_call(self._monitors, elapsed_s),
+            thread_silence_s=now - self._monitors.threads.all_ran_at,
         )
-        return Waits(silence.seconds, stalled_s, silence.peer) if silence else Waits(stuck_s=stalled_s)
+        silence = self._monitors.links.longest_silence()
+        return waits._replace(link_silence_s=silence.seconds, silent_peer=silence.peer) if silence else waits
 
     def progress_counter(self) -> int:
         return self._progress_counter
@@ -198,7 +199,7 @@ class XlaDevice:
         hosts, planned = [address.host for address in addresses], self._bundle.target.between
         share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
         windows = SendWindows(lambda: filter(leaves_machine, own_connections()), share)
-        links = [ProbeLink(peer, addresses[peer]) for peer in watched_peers(rank, hosts)]
+        links = () if len(addresses) <= self._setup.slots else LibraryLinks(rank, addresses)
         return LinkMonitor(links, windows, self._setup.link_silence_s, report)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:

@@ -356,8 +356,8 @@ class Heartbeat(Message, frozen=True):
     """How long it has waited within a step, with no work done and no byte moving."""
     saver_hung_s: float = 0.0
     """How long the thread that saves has been stopped outside a disk call."""
-    saver_silence_s: float = 0.0
-    """How long ago that thread was certainly alive. Unlike `saver_hung_s`, this includes pauses of the process."""
+    thread_silence_s: float = 0.0
+    """How long ago that thread and the device's were certainly alive. Unlike `saver_hung_s`, this includes pauses."""
     disk_call_s: float = 0.0
     """The age of its oldest disk call that has not returned."""
     silent_peer: int | None = None

@@ -136,6 +136,7 @@ class Transport:
         self._lock = threading.Lock()
         self._generation_number = -1
         self._generation: _transport.Generation | None = None
+        self._links: list[Link] = []
         self._monitor: LinkMonitor | None = None
         self._stop_dialing: Callable[[], object] | None = None
         self._aborted_through = -1
@@ -259,7 +260,9 @@ class Transport:
         self.abort("the transport was disconnected")
         if monitor := self._monitor:
             self._monitor = None
-            monitor.close()
+            monitor.stop()
+        while self._links:
+            self._links.pop().socket.close()
         with self._lock:
             self._generation = None
             _transport.unbind(int(self.token[0]))
@@ -322,7 +325,7 @@ class Transport:
         self, generation: _transport.Generation, connections: list[Connection], peers: Sequence[WorkerAddress]
     ) -> LinkMonitor | None:
         """Starts a monitor that aborts the generation if a link to another machine is cut, if there is such a link."""
-        links = [Link(each.peer, each.socket.dup()) for each in connections if each.memory is None]
+        self._links = links = [Link(each.peer, each.socket.dup()) for each in connections if each.memory is None]
         if not links:
             return None
         neighbours, planned = sum(peer.machine == self.address.machine for peer in peers), self._loaded().target.between

@@ -14,11 +14,10 @@ The first does not hold on an accelerator, where the reports of the module itsel
 
 import contextlib
 import os
-import socket
 from collections.abc import Iterator, Sequence
 
 from meshcut.rpc import Address
-from meshcut.rpc.tcp import TcpInfo, own_connections, tcp_info
+from meshcut.rpc.tcp import TcpInfo, ip_and_port, own_connections, resolve, tcp_info
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states, times_slept
 
 XLA_THREAD_PREFIX = "tf_XLA"
@@ -34,7 +33,7 @@ class GlooProgress:
 
         Without that thread, none is looked at, and only bytes and the call's own position count as progress.
         """
-        ips = {host: _resolve(host) for host in {address.host for address in addresses}}
+        ips = {host: resolve(host) for host in {address.host for address in addresses}}
         self._peer_ips = set().union(*ips.values())
         self._announced = {(ip, port) for host, port in addresses for ip in ips[host]}
         self._calling_thread = calling_thread
@@ -99,15 +98,6 @@ class GlooProgress:
         """Yields the counters of the connections to peers. Those at an announced port are not Gloo's."""
         for connection in own_connections():
             with contextlib.suppress(OSError):
-                near, far = _ip_and_port(connection.getsockname()), _ip_and_port(connection.getpeername())
+                near, far = ip_and_port(connection.getsockname()), ip_and_port(connection.getpeername())
                 if far[0] in self._peer_ips and self._announced.isdisjoint((near, far)):
                     yield tcp_info(connection)
-
-
-def _resolve(host: str) -> set[str]:
-    return {_ip_and_port(address)[0] for *_, address in socket.getaddrinfo(host, None)}
-
-
-def _ip_and_port(address: tuple) -> tuple[str, int]:
-    """Spells an IPv4 address in the same way whether an IPv4 or an IPv6 socket reported it."""
-    return address[0].removeprefix("::ffff:"), address[1]

@@ -4,6 +4,7 @@ The worker's heartbeats come from one thread, and would continue although XLA or
 """
 
 import os
+import time
 
 from meshcut.threads import thread_states
 
@@ -13,9 +14,13 @@ class PausedThreads:
 
     def __init__(self) -> None:
         self._paused_s = 0.0
+        self.all_ran_at = time.monotonic()
+        """The latest time at which no thread was paused. Leases rest on this, so it leaves nothing out."""
 
     def sample(self, elapsed_s: float) -> float:
         """Looks at every thread, `elapsed_s` after the last sample, and returns the length of the pause so far."""
         is_paused = any(thread.paused for thread in thread_states(os.getpid()))
         self._paused_s = self._paused_s + elapsed_s if is_paused else 0.0
+        if not is_paused:
+            self.all_ran_at = time.monotonic()
         return self._paused_s

@@ -53,7 +53,7 @@ class Child:
     never waits too long.
     """
     all_confirmed_at: float = float("-inf")
-    """The latest time at which its links to other workers and its saving thread were certainly alive."""
+    """The latest time at which its links to other workers and its other threads were certainly alive."""
     heartbeat_at: float = float("-inf")
     """The time at which the process sent its latest heartbeat. `heard_at` is when the agent read that."""
     due_at: float = float("inf")
@@ -102,7 +102,7 @@ class Child:
             )
         self.heard_at, self.heartbeat_at = now, heartbeat.sent_at
         self.link_silence_s, self.silent_peer = heartbeat.link_silence_s, heartbeat.silent_peer
-        self.all_confirmed_at = heartbeat.sent_at - max(heartbeat.link_silence_s, heartbeat.saver_silence_s)
+        self.all_confirmed_at = heartbeat.sent_at - max(heartbeat.link_silence_s, heartbeat.thread_silence_s)
 
     def finish(self, now: float, step: int) -> None:
         """Notes that the worker has finished a step."""
