@@ -21,7 +21,7 @@ def after_a_period(window: float, bytes_per_s: float, **symptoms: int) -> float:
 @pytest.mark.parametrize("symptoms", [BACKING_OFF, QUEUED], ids=["overflowing", "bloated"])
 def test_an_overload_limits_the_window_to_a_short_queue_but_never_to_nothing(symptoms):
     assert after_a_period(math.inf, 100e3, **symptoms) == pytest.approx(100e3 * tcp.MAX_QUEUE_S, rel=0.01)
-    assert after_a_period(math.inf, 0, **symptoms) == MIN_WINDOW_BYTES
+    assert (Share(4).smallest_window(8), Share(8).smallest_window(126)) == (32 << 10, MIN_WINDOW_BYTES)
 
 
 def test_little_traffic_and_ordinary_loss_limit_nothing():

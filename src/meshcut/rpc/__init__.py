@@ -9,6 +9,7 @@ from meshcut.rpc.address import LOOPBACK, Address
 from meshcut.rpc.blocking import BlockingChannel, connect_blocking
 from meshcut.rpc.channel import Channel, adopt, connect
 from meshcut.rpc.frames import ChannelClosed, WrongSecret
+from meshcut.rpc.redundant import RedundantChannel
 from meshcut.rpc.secret import Secret
 from meshcut.rpc.server import Server, listen
 
@@ -18,6 +19,7 @@ __all__ = [
     "BlockingChannel",
     "Channel",
     "ChannelClosed",
+    "RedundantChannel",
     "Secret",
     "Server",
     "WrongSecret",

@@ -4,6 +4,7 @@ blocking.py has the same for code that runs on a plain thread.
 """
 
 import asyncio
+import contextlib
 import socket
 import ssl
 from typing import Any
@@ -12,7 +13,7 @@ from meshcut.rpc import frames
 from meshcut.rpc.address import Address
 from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import tune_for_control
+from meshcut.rpc.tcp import tcp_info, tune_for_control
 
 READ_AHEAD_BYTES = 1 << 20
 MAX_BACKLOG_BYTES = frames.MAX_FRAME_BYTES
@@ -38,6 +39,11 @@ class Channel:
     def closed(self) -> bool:
         """Whether the channel is closed or closing."""
         return self._writer.is_closing()
+
+    @property
+    def is_retransmitting(self) -> bool:
+        """Whether a new message would wait behind one that was lost. Only a channel over TCP can say."""
+        return self.closed or tcp_info(self._writer.get_extra_info("socket")).timeouts > 0
 
     def send(self, message: Any) -> None:
         """Queues a message. It never waits, so one stuck peer cannot hold up others. Failures show in `receive`."""
@@ -93,8 +99,12 @@ async def connect(address: Address, secret: Secret, incoming: Any, timeout_s: fl
     tls = tls_context(secret, server=False)
     try:
         async with asyncio.timeout(timeout_s):
-            reader, writer = await asyncio.open_connection(*address, ssl=tls, limit=READ_AHEAD_BYTES)
-        tune_for_control(writer.get_extra_info("socket"))
+            reader, writer = await asyncio.open_connection(*address, limit=READ_AHEAD_BYTES)
+            with contextlib.ExitStack() as on_failure:
+                on_failure.callback(writer.transport.abort)
+                tune_for_control(writer.get_extra_info("socket"))  # Before the handshake, which a slow link also hits.
+                await writer.start_tls(tls)
+                on_failure.pop_all()
     except OSError as error:
         raise connection_failure(address, error) from None
     return Channel(reader, writer, incoming)

@@ -29,6 +29,8 @@ from meshcut.threads import start_helper
 
 SAMPLE_S = 0.2
 """The monitor's period. It repeats an unanswered probe this often, because a congested link loses probes too."""
+HURRY_AFTER_S = 0.4
+"""A link that has been silent for this long resends without backoff. If all did, they would only lose more."""
 
 
 class Silence(NamedTuple):
@@ -47,7 +49,7 @@ class Link:
     def __init__(self, peer: int, sock: socket.socket) -> None:
         self.peer, self.socket = peer, sock
         self.heard_at = self._sampled_at = time.monotonic()
-        self._segments = 0
+        self._segments, self._hurries = 0, False
         tcp.keep_alive(sock)
 
     def sample(self, now: float) -> None:
@@ -61,6 +63,9 @@ class Link:
             self.heard_at = now
         elif info.unanswered_probes:
             tcp.repeat_probe(self.socket)
+        if (hurries := info.unacked_segments > 0 and now - self.heard_at >= HURRY_AFTER_S) != self._hurries:
+            tcp.resend_without_backoff(self.socket, hurries)
+            self._hurries = hurries
 
     def _is_rightly_silent(self, info: tcp.TcpInfo) -> bool:
         """Returns whether silence proves nothing, because the kernel counts no packets or sends no probes.

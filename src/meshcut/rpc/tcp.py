@@ -121,24 +121,20 @@ def leaves_machine(sock: socket.socket) -> bool:
 
 
 def tune_for_control(sock: socket.socket) -> None:
-    """Makes TCP send small messages at once, and resend lost ones soon and without exponential backoff.
+    """Sets the options of a connection between services. It resends its first few losses without backoff.
 
     With backoff, three losses in a row on a congested link silence a connection for five seconds, which ends a lease.
     """
-    _retransmit_soon(sock)
+    _tune(sock)
     _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 
 def tune_for_collectives(sock: socket.socket) -> None:
-    """Sets the options of a connection between two workers.
-
-    BBR is replaced by CUBIC, because steps on 64 machines were slower with it (journal/cluster.md). Any other
-    congestion control that the site has chosen is kept.
+    """Sets the options of a connection between workers. The whole mesh waits for a lost segment, so it is resent after
+    10 ms, and not after the 200 ms that are meant for the Internet.
     """
-    _retransmit_soon(sock)
-    with contextlib.suppress(OSError):
-        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr":
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    _tune(sock)
+    _set_if_known(sock, _TCP_RTO_MIN_US, 10_000)
 
 
 def keep_alive(
@@ -156,6 +152,11 @@ def repeat_probe(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_S)
 
 
+def resend_without_backoff(sock: socket.socket, enabled: bool) -> None:
+    """Turns linear timeouts on or off. Before Linux 6.15 they stay on, since nothing else limits the backoff."""
+    _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, enabled or not limits_backoff(sock))
+
+
 def limits_backoff(sock: socket.socket) -> bool:
     """Returns whether the kernel retransmits, and probes a full window, at least once a second."""
     try:
@@ -164,12 +165,18 @@ def limits_backoff(sock: socket.socket) -> bool:
         return False
 
 
-def _retransmit_soon(sock: socket.socket) -> None:
-    """The whole mesh waits for a lost segment, and the usual timeouts of 0.2 to 120 s are meant for the Internet."""
+def _tune(sock: socket.socket) -> None:
+    """Sends small messages at once, limits the backoff, and replaces BBR by CUBIC.
+
+    BBR ignores loss, so it keeps a short queue overflowing, and steps on 64 machines were slower with it
+    (journal/cluster.md). Any other congestion control that the site has chosen is kept.
+    """
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    _set_if_known(sock, _TCP_RTO_MIN_US, 10_000)
     if not _set_if_known(sock, _TCP_RTO_MAX_MS, 1000):
         _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+    with contextlib.suppress(OSError):
+        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr":
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
 
 
 def _set_if_known(sock: socket.socket, option: int, value: int) -> bool:
@@ -192,15 +199,18 @@ class Share(NamedTuple):
     """The rate that the process expects. One connection alone must be able to carry it."""
     latency_s: float = 0.0
 
+    def smallest_window(self, connections: int) -> float:
+        """Returns the least limit. Still smaller packets would only overflow a queue that counts packets."""
+        return max(SHORT_LINK_MACHINE_BYTES / (self.processes * connections), MIN_WINDOW_BYTES)
+
     def largest_window(self, connections: int, round_trip_s: float) -> float:
         """Returns the limit for each of this many connections. `SendWindows` can lower it, but too late for whatever
         was in flight when a link turned slow.
         """
-        on_machine = self.processes * connections
-        window = max(MACHINE_BYTES / on_machine, USUAL_WINDOW_BYTES)
+        window = max(MACHINE_BYTES / (self.processes * connections), USUAL_WINDOW_BYTES)
         if connections >= MANY_CONNECTIONS:
-            window = min(window, max(SHORT_LINK_MACHINE_BYTES / on_machine, FAST_LINK_BYTES_PER_S * round_trip_s))
-        return max(window, self.bytes_per_s * max(self.latency_s, 2 * round_trip_s), MIN_WINDOW_BYTES)
+            window = min(window, max(self.smallest_window(connections), FAST_LINK_BYTES_PER_S * round_trip_s))
+        return max(window, self.bytes_per_s * max(self.latency_s, 2 * round_trip_s))
 
 
 def limit_bytes_in_flight(sock: socket.socket) -> None:
@@ -219,7 +229,7 @@ def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]
         return window
     bytes_per_s = sum(new.acked_bytes - old.acked_bytes for old, new in periods) / busy_s
     round_trip_s = min(new.least_round_trip_us for _, new in periods) / 1e6
-    fitting = max(bytes_per_s * (MAX_QUEUE_S + round_trip_s), MIN_WINDOW_BYTES)
+    fitting = bytes_per_s * (MAX_QUEUE_S + round_trip_s)
     return fitting if any(new.is_overloaded for _, new in periods) else max(window, fitting)
 
 
@@ -249,14 +259,8 @@ class SendWindows:
                     tune_for_collectives(sock)
                 hosts[key], self._counters[key] = host, info
                 periods[host].append((before.get(key, info), info))
-        for host, its_periods in periods.items():
-            self._limits[host] = window_on_slow_link(self._limits[host], its_periods)
-        # A handshake on a busy machine overstates the round trip, so the best of a host's connections speaks for all.
-        trips_s = {host: min(new.least_round_trip_us for _, new in each) / 1e6 for host, each in periods.items()}
-        windows = {
-            key: min(self._limits[host], self._share.largest_window(len(hosts), trips_s[host]), MAX_WINDOW_BYTES + 1)
-            for key, host in hosts.items()
-        }
+        by_host = {host: self._next_window(host, each, len(hosts)) for host, each in periods.items()}
+        windows = {key: by_host[host] for key, host in hosts.items()}
         if windows != self._windows:
             for sock in self._connections():
                 with contextlib.suppress(OSError, KeyError):
@@ -265,6 +269,13 @@ class SendWindows:
                         _restore_autotuning(sock)
                     _set_window(sock, windows[key])
             self._windows = windows
+
+    def _next_window(self, host: str, periods: Sequence[tuple[TcpInfo, TcpInfo]], connections: int) -> float:
+        self._limits[host] = window_on_slow_link(self._limits[host], periods)
+        limit = max(self._limits[host], self._share.smallest_window(connections))
+        # A handshake on a busy machine overstates the round trip, so the best of a host's connections speaks for all.
+        round_trip_s = min(new.least_round_trip_us for _, new in periods) / 1e6
+        return min(limit, self._share.largest_window(connections, round_trip_s), MAX_WINDOW_BYTES + 1)
 
 
 def _set_window(sock: socket.socket, window: float) -> None:

@@ -32,6 +32,7 @@ from meshcut.checkpoint import (
 )
 from meshcut.checkpoint.replication.copies import remember_address
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc.redundant import CONNECTIONS
 from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program, Welcome
 from meshcut.runtime.input.ring import batches_ahead
 from meshcut.runtime.os import orphans, processes
@@ -79,7 +80,7 @@ class AgentService(EventLoop):
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._copies: CopyService | None = None
         self._has_own_disk = asyncio.Event()
-        self._coordinators: dict[int, rpc.Channel] = {}
+        self._coordinators: dict[int, rpc.RedundantChannel] = {}
         self._children: dict[int, rpc.Channel] = {}
         self._fetching: dict[int, asyncio.Task] = {}
         self._serving: asyncio.Task | None = None
@@ -171,39 +172,52 @@ class AgentService(EventLoop):
         async for message in channel:
             if isinstance(message, Traced):
                 for coordinator in self._coordinators.values():
-                    coordinator.send(message)
+                    coordinator.channels[0].send(message)  # A copy would show twice in the trace.
             else:
                 self.feed(s.ChildSaid(child, message))
         del self._children[child]
 
     # Coordinators.
 
-    async def _keep_connected(self, index: int, address: rpc.Address) -> None:
-        """Feeds one coordinator's messages to the state machine, and reconnects whenever it is lost or silent."""
+    async def _keep_connected(self, index: int, address: rpc.Address, is_backup: bool = False) -> None:
+        """Keeps one connection to a coordinator, and dials again whenever it is lost or silent.
+
+        The first to reach a coordinator on another machine adds the backups that make up a `RedundantChannel`.
+        """
         while self._setup.awaits_command and not self._is_admitted:
             await asyncio.sleep(0.01)
+        backups = 0 if is_backup else CONNECTIONS - 1
         async for channel in connections(address, self._setup.secret, Welcome | FromCoordinator):
             if not await self._accepts(channel):
                 continue
-            checked_generation = 0
-            self._coordinators[index] = channel
-            mirroring = self.spawn(self._mirror_to(channel))
+            while backups and channel.peer_host != channel.local_host:
+                self.spawn(self._keep_connected(index, address, is_backup=True))
+                backups -= 1
+            mirroring = None if is_backup else self.spawn(self._mirror_to(channel))
+            await self._hear_coordinator(index, channel)
+            if mirroring:
+                mirroring.cancel()
+
+    async def _hear_coordinator(self, index: int, channel: rpc.Channel) -> None:
+        """Feeds one connection's messages to the state machine. A coordinator is lost with its last connection."""
+        group, checked_generation = self._coordinators.setdefault(index, rpc.RedundantChannel()), 0
+        group.heard(channel)
+        if len(group.channels) == 1:
             self.feed(s.CoordinatorReached(index))
-            with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
-                while True:
-                    async with asyncio.timeout(self._setup.timing.silence_s + self._setup.timing.heartbeat_s):
-                        message = await channel.receive()
-                    if isinstance(message, Assignment) and message.generation > checked_generation:
-                        checked_generation = message.generation
-                        if (identity := message.retained and message.retained.identity) and not await self._owns(
-                            identity
-                        ):
-                            break
-                    self._heard_at = time.monotonic()
-                    self.feed(s.CoordinatorSaid(index, message))
-            mirroring.cancel()
+        with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+            while True:
+                message = await group.receive(channel, self._setup.timing.silence_s + self._setup.timing.heartbeat_s)
+                if isinstance(message, Assignment) and message.generation > checked_generation:
+                    checked_generation = message.generation
+                    if (identity := message.retained and message.retained.identity) and not await self._owns(identity):
+                        group.close()
+                        break
+                self._heard_at = time.monotonic()
+                self.feed(s.CoordinatorSaid(index, message))
+        group.channels.remove(channel)
+        if not group.channels:
             if index in self._fetching:
-                self._fetching.pop(index).cancel()  # Its connection is as dead as this one, and would not show it.
+                self._fetching.pop(index).cancel()  # Its connection is as dead as these, and would not show it.
             del self._coordinators[index]
             self.feed(s.CoordinatorLost(index))
 

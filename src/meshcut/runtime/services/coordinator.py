@@ -96,7 +96,7 @@ class CoordinatorService(EventLoop):
         self._log: CommitLog | None = None
         self._log_thread = ThreadPoolExecutor(1)
         self._cleanup_thread = ThreadPoolExecutor(1)
-        self._channels: dict[str, rpc.Channel] = {}
+        self._channels: dict[str, rpc.RedundantChannel] = {}
         self._serials: dict[str, int] = {}
         self._finish_message: Finish | None = None
         """Once the run is over, the answer for any agent that connects while the others are being told."""
@@ -148,12 +148,14 @@ class CoordinatorService(EventLoop):
                         channel.send(msgspec.structs.replace(self._setup.welcome, identity=await self._identity()))
                     case Status() if self._finish_message:
                         channel.send(self._finish_message)
-                    case Status() if message.serial >= self._serials.get(message.agent, 0):
-                        # Only then, because a connection that the agent has given up may still deliver.
-                        self._serials[message.agent] = message.serial
-                        agent, self._channels[message.agent] = message.agent, channel
-                        machine, offset_s = message.machine, min(offset_s, time.monotonic() - message.sent_at)
-                        self.feed(message)
+                    case Status():
+                        agent, machine = message.agent, message.machine
+                        self._channels.setdefault(agent, rpc.RedundantChannel()).add(channel)
+                        offset_s = min(offset_s, time.monotonic() - message.sent_at)
+                        if message.serial > self._serials.get(agent, -1):  # Otherwise it is a copy, or was overtaken.
+                            self._channels[agent].heard(channel)
+                            self._serials[agent] = message.serial
+                            self.feed(message)
                     case Finish():
                         self.feed(message)
                     case Traced() if agent and (path := self._setup.timeline_path):
@@ -165,9 +167,11 @@ class CoordinatorService(EventLoop):
                         if agent is None:
                             channel.send(StandingBy())  # Another coordinator, which needs to know that we hear it.
         finally:
-            if agent is not None and self._channels.get(agent) is channel:
-                del self._channels[agent]
-                self.feed(s.AgentLost(agent))
+            if agent is not None:
+                self._channels[agent].channels.remove(channel)
+                if not self._channels[agent].channels:
+                    del self._channels[agent]
+                    self.feed(s.AgentLost(agent))
 
     async def _identity(self) -> Identity | None:
         """Returns the run's identity as of the newest entry that is known, which is the likeliest to expose a copy."""
