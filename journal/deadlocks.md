@@ -56,3 +56,15 @@ suspect. We had believed that Gloo gives up after 30 s. It waited 40 s for a lat
 
 **Not closed:** on the jax engine a thread that is blocked looks like one that waits for a peer, so it is found only once the others
 have run out of work.
+
+## A deadlock is not timed afresh
+
+A native worker used to report no wait at all while its waiting thread did not wake, since that thread might have had something to read.
+So each pause of it put the verdict off, and renewed the leases. The caution was needless. The verdict needs *every* worker to have
+made no progress for 6.5 s, the one that sent last included. A thread that had something to read all that time has not run for over 5 s,
+which is a fault in any case. The wait is now reported as it is, and the simulator's oracle no longer excuses a hung thread. The jax engine left pauses
+of the whole process out of its count, and now counts them.
+
+Two cases remain. Gloo shows no progress of its own, so a thread that is starved but does get a few milliseconds may be a slow worker, which must
+not abort, or a spinner in a deadlock. Only its use of 50 ms tells them apart. And with `--steps 0` no step is ever open, so a worker that is past
+`init` does not count as stalled. That could be cured by treating `init` as a step of its own, and has not been.

@@ -10,7 +10,7 @@ from tests.backends.transport.test_faults import deaf
 
 
 def test_a_connection_that_loses_packets_holds_up_no_later_message(monkeypatch):
-    monkeypatch.setattr(redundant, "COPY_FOR_S", 0.01)
+    monkeypatch.setattr(redundant, "INTRODUCE_FOR_S", 0.01)
 
     async def scenario() -> None:
         secret, arrived, group = rpc.Secret.generate(), asyncio.Queue(), rpc.RedundantChannel()

@@ -12,8 +12,10 @@ from typing import Any
 from meshcut.rpc.channel import Channel
 
 CONNECTIONS = 3
-COPY_FOR_S = 5.0
-"""Messages are sent on every connection for this long after a loss, and after a connection has been added."""
+COPY_FOR_S = 30.0
+"""Messages are sent on every connection for this long after a loss, since more losses are then likely."""
+INTRODUCE_FOR_S = 2.0
+"""The same after a connection has been added. It spans several heartbeats."""
 
 
 class RedundantChannel:
@@ -28,7 +30,7 @@ class RedundantChannel:
         """Makes a connection part of the group. The peer learns of that from the next message, which goes on all."""
         if channel not in self.channels:
             self.channels.append(channel)
-            self._copy_until = time.monotonic() + COPY_FOR_S
+            self._copy_until = max(self._copy_until, time.monotonic() + INTRODUCE_FOR_S)
 
     def heard(self, channel: Channel) -> None:
         """Notes that news has come on this connection, which makes it the best."""
