@@ -11,7 +11,7 @@ from meshcut.rpc.address import Address
 from meshcut.rpc.channel import READ_AHEAD_BYTES, Channel
 from meshcut.rpc.frames import ChannelClosed
 from meshcut.rpc.secret import Secret, tls_context
-from meshcut.rpc.tcp import keep_alive, leaves_machine, limit_bytes_in_flight, tune_for_control
+from meshcut.rpc.tcp import keep_alive, limit_bytes_in_flight, tune_for_control
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
@@ -75,7 +75,7 @@ class Server:
     async def _prove(self, sock: socket.socket) -> Channel:
         """Carries out the TLS handshake, in which the peer proves the secret."""
         tune_for_control(sock)
-        if leaves_machine(sock):
+        if sock.getpeername()[0] != sock.getsockname()[0]:
             limit_bytes_in_flight(sock)  # Servers send the bulk data: shards and the program.
         keep_alive(sock, idle_s=30, interval_s=10, probes=3)  # Only to free the socket. Faults are found by leases.
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)

@@ -109,12 +109,12 @@ def resolve(host: str) -> set[str]:
     return {ip_and_port(address)[0] for *_, address in socket.getaddrinfo(host, None)}
 
 
-def leaves_machine(sock: socket.socket) -> bool:
-    """Returns whether a socket is connected to another address than its own."""
-    try:
-        return sock.getpeername()[0] != sock.getsockname()[0]
-    except OSError:
-        return False
+def remote_connections() -> Iterator[socket.socket]:
+    """Yields those of `own_connections` that lead to another address than their own."""
+    for sock in own_connections():
+        with contextlib.suppress(OSError):
+            if sock.getpeername()[0] != sock.getsockname()[0]:
+                yield sock
 
 
 # Options.
@@ -214,8 +214,14 @@ class Share(NamedTuple):
 
 
 def limit_bytes_in_flight(sock: socket.socket) -> None:
-    """Limits a connection that nothing watches to what it needs to carry 10 Gbit/s over its shortest round trip."""
-    _set_window(sock, max(FAST_LINK_BYTES_PER_S * tcp_info(sock).least_round_trip_us / 1e6, USUAL_WINDOW_BYTES))
+    """Limits a service's new connection at once, because it can fill a queue before `SendWindows` next looks."""
+    _set_window(sock, SERVICE_SHARE.largest_window(1, tcp_info(sock).least_round_trip_us / 1e6))
+
+
+SERVICE_SHARE = Share(processes=64, latency_s=2e-4)
+"""An agent or coordinator sends shards and programs beside the workers' traffic. This gives each of its connections
+`USUAL_WINDOW_BYTES`, or what carries 10 Gbit/s if that is more, and lets an overload take nearly all of that away.
+"""
 
 
 def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]]) -> float:
@@ -234,14 +240,19 @@ def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]
 
 
 class SendWindows:
-    """Limits the bytes in flight on a worker's connections, by the size of their send buffers.
+    """Limits the bytes in flight on a process's connections, by the size of their send buffers.
 
     The native transport sends packets of at most half a small buffer, so that a window can be less than one segment.
     """
 
-    def __init__(self, connections: Callable[[], Iterable[socket.socket]], share: Share) -> None:
-        """`connections` is called in each period, because a library may open its connections at any time."""
-        self._connections, self._share = connections, share
+    def __init__(
+        self,
+        connections: Callable[[], Iterable[socket.socket]],
+        share: Share,
+        tune: Callable[[socket.socket], None] = tune_for_collectives,
+    ) -> None:
+        """`connections` is called in each period, because they may be opened at any time. New ones get `tune`."""
+        self._connections, self._share, self._tune = connections, share, tune
         self._counters: dict[int, TcpInfo] = {}
         self._windows: dict[int, float] = {}
         """The last reading of each connection, and the limit that was set on it, by inode."""
@@ -256,7 +267,7 @@ class SendWindows:
             with contextlib.suppress(OSError):
                 host, key, info = sock.getpeername()[0], inode(sock), tcp_info(sock)
                 if key not in before:
-                    tune_for_collectives(sock)
+                    self._tune(sock)
                 hosts[key], self._counters[key] = host, info
                 periods[host].append((before.get(key, info), info))
         by_host = {host: self._next_window(host, each, len(hosts)) for host, each in periods.items()}

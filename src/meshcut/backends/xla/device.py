@@ -38,7 +38,7 @@ from meshcut.backends.xla.runner import FailedCheck, Runner, driver_for
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
 from meshcut.rpc.links import LibraryLinks, LinkMonitor, Silence, listen_for_probes
-from meshcut.rpc.tcp import SendWindows, Share, leaves_machine, own_connections
+from meshcut.rpc.tcp import SendWindows, Share, remote_connections
 
 T = TypeVar("T")
 
@@ -198,7 +198,7 @@ class XlaDevice:
 
         hosts, planned = [address.host for address in addresses], self._bundle.target.between
         share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
-        windows = SendWindows(lambda: filter(leaves_machine, own_connections()), share)
+        windows = SendWindows(remote_connections, share)
         links = () if len(addresses) <= self._setup.slots else LibraryLinks(rank, addresses)
         return LinkMonitor(links, windows, self._setup.link_silence_s, report)
 

@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any
 
 from meshcut import rpc
+from meshcut.rpc import tcp
 from meshcut.runtime.config import EventLines
 from meshcut.runtime.os.supervisor import Done
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
@@ -21,6 +22,7 @@ from meshcut.runtime.telemetry.events import EventTail
 logger = logging.getLogger(__name__)
 
 TICK_S = 0.1
+ADJUST_WINDOWS_EVERY_S = 0.5
 MIRROR_EVERY_S = 0.1
 MIRROR_LINES = 4096
 FIRST_REDIAL_S = 0.02
@@ -69,6 +71,7 @@ class EventLoop:
         """Feeds ticks, and a Stop once `stop` is set, until the service finishes."""
         self.spawn(self._tick())
         self.spawn(self._pass_on(stop))
+        self.spawn(self._limit_bytes_in_flight())
         return await self.done
 
     def _finished(self, task: asyncio.Task) -> None:
@@ -82,6 +85,13 @@ class EventLoop:
             await asyncio.sleep(TICK_S)
             # If this process stalled, handle the heartbeats that arrived meanwhile before a tick checks any timeout.
             await asyncio.sleep(0)
+
+    async def _limit_bytes_in_flight(self) -> None:
+        """Keeps shards and programs from filling a slow link's queue, in which heartbeats would have to wait."""
+        windows = tcp.SendWindows(tcp.remote_connections, tcp.SERVICE_SHARE, tcp.tune_for_control)
+        while True:
+            await asyncio.sleep(ADJUST_WINDOWS_EVERY_S)
+            windows.adjust()
 
     async def _pass_on(self, stop: asyncio.Event) -> None:
         await stop.wait()
