@@ -10,17 +10,19 @@ from meshcut.rpc import tcp
 from meshcut.rpc.tcp import MIN_WINDOW_BYTES, USUAL_WINDOW_BYTES, SendWindows, Share, TcpInfo, window_on_slow_link
 
 NEW = TcpInfo(*[0] * len(TcpInfo._fields))._replace(round_trip_us=100, least_round_trip_us=100)
+MAX_QUEUE_S = 0.25
 BACKING_OFF = {"unacked_segments": 1, "timeouts": 3, "timeout_us": 1_000_000}
 QUEUED = {"unacked_segments": 1, "round_trip_us": 900_000}
 
 
 def after_a_period(window: float, bytes_per_s: float, **symptoms: int) -> float:
-    return window_on_slow_link(window, [(NEW, NEW._replace(busy_us=500_000, acked_bytes=bytes_per_s / 2, **symptoms))])
+    after = NEW._replace(busy_us=500_000, acked_bytes=bytes_per_s / 2, **symptoms)
+    return window_on_slow_link(window, [(NEW, after)], MAX_QUEUE_S)
 
 
 @pytest.mark.parametrize("symptoms", [BACKING_OFF, QUEUED], ids=["overflowing", "bloated"])
 def test_an_overload_limits_the_window_to_a_short_queue_but_never_to_nothing(symptoms):
-    assert after_a_period(math.inf, 100e3, **symptoms) == pytest.approx(100e3 * tcp.MAX_QUEUE_S, rel=0.01)
+    assert after_a_period(math.inf, 100e3, **symptoms) == pytest.approx(100e3 * MAX_QUEUE_S, rel=0.01)
     assert (Share(4).smallest_window(8), Share(8).smallest_window(126)) == (32 << 10, MIN_WINDOW_BYTES)
 
 
@@ -87,4 +89,4 @@ def test_the_kernels_counters_are_read_from_the_right_places():
     assert (info.state, info.acked_bytes, info.received_bytes) == (tcp.ESTABLISHED, 1001, 300)
     assert (info.unacked_segments, info.unsent_bytes, info.timeouts, info.blocked_us) == (0, 0, 0, 0)
     assert 0 < info.least_round_trip_us <= info.round_trip_us < info.timeout_us
-    assert 2 <= info.received_segments <= 4 and not info.is_overloaded
+    assert 2 <= info.received_segments <= 4 and not info.is_overloaded(MAX_QUEUE_S)

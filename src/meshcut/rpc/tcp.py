@@ -31,10 +31,8 @@ MIN_WINDOW_BYTES = 8 << 10
 MAX_WINDOW_BYTES = 400 << 10
 """By default Linux grants no larger buffer on request, so a connection that needs more is left to its autotuning."""
 MANY_CONNECTIONS = 6
-MAX_QUEUE_S = 0.25
-"""On an overloaded link, a connection may have as much in flight as it delivers in this time."""
 LONG_TIMEOUT_S = 0.8
-"""A link is overloaded if retransmissions have backed off this far, or if packets queue for over `MAX_QUEUE_S`."""
+"""A link on which retransmissions have backed off this far is overloaded, however short its queue."""
 
 _SO_BUF_LOCK = 72
 _TCP_THIN_LINEAR_TIMEOUTS = 16
@@ -66,11 +64,10 @@ class TcpInfo(NamedTuple):
     blocked_us: int
     """The part of that time in which the receiver had no room."""
 
-    @property
-    def is_overloaded(self) -> bool:
+    def is_overloaded(self, max_queue_s: float) -> bool:
         """Whether the data in flight is being lost again and again, or waits in a long queue."""
         is_backing_off = self.timeouts > 0 and self.timeout_us >= LONG_TIMEOUT_S * 1e6
-        is_queued = self.round_trip_us - self.least_round_trip_us >= MAX_QUEUE_S * 1e6
+        is_queued = self.round_trip_us - self.least_round_trip_us >= max_queue_s * 1e6
         return self.unacked_segments > 0 and (is_backing_off or is_queued)
 
 
@@ -198,6 +195,8 @@ class Share(NamedTuple):
     bytes_per_s: float = FAST_LINK_BYTES_PER_S / 2
     """The rate that the process expects. One connection alone must be able to carry it."""
     latency_s: float = 0.0
+    max_queue_s: float = 0.25
+    """The queueing delay that the process accepts. With a longer one, it keeps less in flight."""
 
     def smallest_window(self, connections: int) -> float:
         """Returns the least limit. Still smaller packets would only overflow a queue that counts packets."""
@@ -218,16 +217,17 @@ def limit_bytes_in_flight(sock: socket.socket) -> None:
     _set_window(sock, SERVICE_SHARE.largest_window(1, tcp_info(sock).least_round_trip_us / 1e6))
 
 
-SERVICE_SHARE = Share(processes=64, latency_s=2e-4)
-"""An agent or coordinator sends shards and programs beside the workers' traffic. This gives each of its connections
-`USUAL_WINDOW_BYTES`, or what carries 10 Gbit/s if that is more, and lets an overload take nearly all of that away.
+SERVICE_SHARE = Share(processes=64, latency_s=2e-4, max_queue_s=0.03)
+"""An agent or coordinator sends shards and programs beside the workers' traffic. Each of its connections gets
+`USUAL_WINDOW_BYTES`, or what carries 10 Gbit/s if that is more, but gives way as soon as a queue forms. A few fixed
+windows can otherwise keep a short queue exactly full without a loss of their own, and lock every other packet out.
 """
 
 
-def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]]) -> float:
+def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]], max_queue_s: float) -> float:
     """Returns the next limit for the connections to one host, given their counters before and after a period.
 
-    It is what a connection delivers in `MAX_QUEUE_S` beyond its round trip, so it is lifted as soon as the link is fast
+    It is what a connection delivers in `max_queue_s` beyond its round trip, so it is lifted as soon as the link is fast
     again. Only an overload lowers it, since connections that had little to send also deliver little.
     """
     busy_s = sum(new.busy_us - new.blocked_us - old.busy_us + old.blocked_us for old, new in periods) / 1e6
@@ -235,8 +235,8 @@ def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]
         return window
     bytes_per_s = sum(new.acked_bytes - old.acked_bytes for old, new in periods) / busy_s
     round_trip_s = min(new.least_round_trip_us for _, new in periods) / 1e6
-    fitting = bytes_per_s * (MAX_QUEUE_S + round_trip_s)
-    return fitting if any(new.is_overloaded for _, new in periods) else max(window, fitting)
+    fitting = bytes_per_s * (max_queue_s + round_trip_s)
+    return fitting if any(new.is_overloaded(max_queue_s) for _, new in periods) else max(window, fitting)
 
 
 class SendWindows:
@@ -282,7 +282,7 @@ class SendWindows:
             self._windows = windows
 
     def _next_window(self, host: str, periods: Sequence[tuple[TcpInfo, TcpInfo]], connections: int) -> float:
-        self._limits[host] = window_on_slow_link(self._limits[host], periods)
+        self._limits[host] = window_on_slow_link(self._limits[host], periods, self._share.max_queue_s)
         limit = max(self._limits[host], self._share.smallest_window(connections))
         # A handshake on a busy machine overstates the round trip, so the best of a host's connections speaks for all.
         round_trip_s = min(new.least_round_trip_us for _, new in periods) / 1e6
