@@ -88,7 +88,7 @@ HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
 INFERRED_SHARDINGS = ("sharding", "out_sharding")
 """The parameters in which primitives record the sharding of their whole result."""
 
-STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 12)
+STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 11, 1)
 """Whether XLA keeps a device's slice of a closed-over array as a temporary, instead of fusing it into its user."""
 
 KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
