@@ -56,7 +56,10 @@ on 0.12.2 a `logistic` with `jax_error_checking_behavior_divide`.
 `jax_cpu_flush_subnormals`, new in 0.12.2, is an option of the compiler and not of lowering, and workers' compilers never saw
 it. It is honoured on a `jax.sharding.Mesh`, and refused on workers.
 
-## A wrong guess
+## Wrong guesses
+
+I first reset the default matmul precision, since tracing writes it into every matmul. But a library's lowering and a
+`custom_partitioning` callback are traced later, and their matmuls would silently have lost precision on a GPU. It is recorded.
 
 I expected `lax.reduce` to be exact, since its reducer is a jaxpr. It also keeps the Python function, which made every program
 that uses it uncacheable. The test that all of JAX's own objects are exact found that, and `custom_jvp` in kernels is the same.

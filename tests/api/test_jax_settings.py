@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 from jax import lax
 from jax.experimental import pallas as pl
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -44,7 +46,7 @@ OTHER_VALUES = {
 NAMES = sorted(jax_compat.traced_setting_names() | dict(settings.NEUTRAL).keys() & jax_compat.SETTINGS.keys())
 CHANGED = {
     name: OTHER_VALUES.get(name, not jax_compat.SETTINGS[name].value)
-    for name in NAMES
+    for name in (*NAMES, "jax_default_prng_impl")
     if name in OTHER_VALUES or isinstance(jax_compat.SETTINGS[name].value, bool)
 }
 """Another value for each setting that affects tracing. One that a new release adds is here too, if it is a switch."""
@@ -150,6 +152,34 @@ def test_each_equation_keeps_its_own_context(mesh):
     assert_like_jax(mixing_contexts, strict, mesh)
 
 
+@pytest.mark.parametrize("rewrite", [{"microbatches": 4}, {"stages": 2, "microbatches": 4}], ids=str)
+def test_rewrites_keep_the_contexts(rewrite):
+    def layer(hidden, weights_and_key):
+        def mask():
+            return jax.random.bernoulli(jax.random.split(weights_and_key[1])[0], 0.8, hidden.shape)
+
+        with jax.threefry_partitionable(False):
+            legacy = mask()
+        hidden = jnp.tanh(hidden @ weights_and_key[0]) * (legacy & mask())
+        with jax.enable_x64(True):
+            return ((hidden.astype(np.float64) + 1e6) - 1e6).astype(np.float32), None
+
+    step = jax.grad(lambda weights, key, x: lax.scan(layer, x, (weights, jax.random.split(key, 4)))[0].sum())
+    arguments = RNG.standard_normal((4, 8, 8), np.float32), jax.random.key(0), X
+    rewritten = meshcut.jit(step, jax.sharding.Mesh(jax.devices()[:2], ["a"]), **rewrite)
+    assert rewritten.plan(*arguments).compiled.bundle.rewrites
+    partitioned.assert_all_close(leaves(rewritten(*arguments)), leaves(jax.jit(step)(*arguments)), 1e-5, "")
+
+
+def test_a_matmul_in_a_primitives_lowering_gets_the_default_precision():
+    square_p = Primitive("matrix_square")
+    square_p.def_abstract_eval(lambda x: x)
+    mlir.register_lowering(square_p, mlir.lower_fun(lambda x: x @ x, multiple_results=False))
+    with jax.default_matmul_precision("highest"):
+        assert "HIGHEST" in jax.jit(square_p.bind).lower(X[:8]).as_text()
+        assert "HIGHEST" in meshcut.jit(square_p.bind, DEVICES).lower(X[:8]).as_text()
+
+
 def test_a_lookup_in_a_large_table_is_planned_under_the_strictest_settings():
     table, ids = jax.ShapeDtypeStruct((400_000, 64), np.float32), jax.ShapeDtypeStruct((4096,), np.int32)
     with globally({"jax_numpy_rank_promotion": "raise", "jax_numpy_dtype_promotion": "strict"}):
@@ -163,7 +193,7 @@ def test_a_setting_is_in_the_fingerprint_unless_it_is_neutral():
             return trace_function(lambda x: lax.neg(x), [X], MESH, None, None).fingerprint
 
     usual = fingerprint_under({})
-    for name in SWEPT:
+    for name in set(SWEPT) & set(NAMES):
         assert (fingerprint_under({name: CHANGED[name]}) == usual) == (name in dict(settings.NEUTRAL)), name
 
 

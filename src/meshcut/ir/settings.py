@@ -2,10 +2,11 @@
 
 Only the user's function is traced under all of the user's settings. After that there are three kinds:
 
-- Most have done their work by then. They were checks on the user's code, or have left their mark on the graph, as the
-  default matmul precision does. Meshcut's own JAX code must not depend on them, so `NEUTRAL` fixes their values.
-- The rest can change how a primitive is lowered. `function_settings` records them with the graph, they are part of its
-  fingerprint, and they are restored whenever it is compiled. A setting that a later JAX adds is of this kind.
+- Some have done their work by then, because they are checks on the user's code or steer the tracing of it. Meshcut's
+  own JAX code must not depend on them, so `NEUTRAL` fixes their values.
+- The rest can change how a primitive is lowered, as the default matmul precision does if the lowering has a matmul.
+  `function_settings` records them with the graph, they are part of its fingerprint, and they are restored whenever it
+  is compiled. A setting that a later JAX adds is of this kind.
 - JAX also records a few of those with each equation, such as `jax_threefry_partitionable`. Where an equation's differ
   from its function's, they become the operation's `context`.
 """
@@ -46,11 +47,8 @@ NEUTRAL: Settings = (
     # These decide what is traced.
     ("eager_constant_folding", False),
     ("jax_default_device", None),
-    ("jax_default_matmul_precision", None),
-    ("jax_default_prng_impl", "threefry2x32"),
     ("jax_disable_jit", False),
     ("jax_explicit_x64_dtypes", "warn"),
-    ("jax_random_seed_offset", 0),
     # This chooses among JAX's own partitioners, which have nothing left to do.
     ("jax_partitioning", False),
 )
