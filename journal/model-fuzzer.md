@@ -26,7 +26,7 @@ set of flags. It is planned by `meshcut.jit` or `meshcut.plan`, compiled, run on
 A seed has six cases, or eight if its mesh allows stages. They share the reference and a cache. Only a case that ran and agreed counts
 as clean: a refusal does not. Two caps can lead to one plan, so the totals also count distinct plans.
 
-96% of the seeds run in the fuzzer's own process, 94% of those with LLVM's optimizations off. The rest are jobs on real workers.
+97% of the seeds run in the fuzzer's own process, 96% of those with LLVM's optimizations off. The rest are jobs on real workers.
 Those are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
 
 ## Decisions

@@ -8,11 +8,17 @@ import os
 import queue
 import signal
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
+
+import psutil
+
+PATIENCE = 4
+"""A process that computes too little to reach its limit, as in a deadlock, is killed after this many times as long."""
 
 Task = Callable[[Any], Iterable[Any]]
 """Takes an item, and yields messages. It must be picklable."""
@@ -30,8 +36,8 @@ class Result(NamedTuple):
 def run_in_processes(task: Task, items: Iterable[Any], jobs: int, limit_s: float, reuses: int) -> Iterator[Result]:
     """Yields each item's result as it is finished.
 
-    A process that yields nothing for `limit_s` is killed. Any is replaced after `reuses` items, which drops what JAX
-    has cached.
+    A process is killed if it computes for `limit_s` and yields nothing, so a busy machine alone kills none. Any is
+    replaced after `reuses` items, which drops what JAX has cached.
     """
     waiting, finished = queue.SimpleQueue[Any](), queue.SimpleQueue[Result]()
     for item in (items := list(items)):
@@ -39,9 +45,9 @@ def run_in_processes(task: Task, items: Iterable[Any], jobs: int, limit_s: float
 
     def serve() -> None:
         while not waiting.empty():
-            with contextlib.suppress(queue.Empty), _process(task) as connection:
+            with contextlib.suppress(queue.Empty), _process(task) as (process, connection):
                 for _ in range(reuses):
-                    finished.put(result := _run_item(connection, waiting.get_nowait(), limit_s))
+                    finished.put(result := _run_item(process, connection, waiting.get_nowait(), limit_s))
                     if result.failure:
                         break
 
@@ -53,29 +59,44 @@ def run_in_processes(task: Task, items: Iterable[Any], jobs: int, limit_s: float
         thread.join()
 
 
-def _run_item(connection: Connection, item: Any, limit_s: float) -> Result:
+def _run_item(process: psutil.Process, connection: Connection, item: Any, limit_s: float) -> Result:
     messages = []
     try:
         connection.send(item)
-        while connection.poll(limit_s):
+        while _answers(process, connection, limit_s):
             is_last, message = connection.recv()
             if is_last:
                 return Result(item, messages, message)
             messages.append(message)
     except (EOFError, OSError):
         return Result(item, messages, "Its process crashed.")
-    return Result(item, messages, f"Its process was silent for {limit_s:g} s.", timed_out=True)
+    return Result(item, messages, f"Its process passed the limit of {limit_s:g} s.", timed_out=True)
+
+
+def _answers(process: psutil.Process, connection: Connection, limit_s: float) -> bool:
+    def computed_s() -> float:
+        total_s = 0.0
+        with contextlib.suppress(psutil.Error):
+            for each in [process, *process.children(recursive=True)]:
+                total_s += sum(each.cpu_times()[:4])
+        return total_s
+
+    began_s, deadline = computed_s(), time.monotonic() + PATIENCE * limit_s
+    while not connection.poll(limit_s / 20):
+        if computed_s() - began_s > limit_s or time.monotonic() > deadline:
+            return False
+    return True
 
 
 @contextlib.contextmanager
-def _process(task: Task) -> Iterator[Connection]:
+def _process(task: Task) -> Iterator[tuple[psutil.Process, Connection]]:
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
     process = context.Process(target=_serve, args=(task, theirs))
     process.start()
     theirs.close()
     try:
-        yield ours
+        yield psutil.Process(process.pid), ours
     finally:
         ours.close()
         process.join(5)

@@ -105,7 +105,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 100), metavar=("FIRST", "END"))
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--log", type=Path, help="record each seed in this file, and skip those that it has already")
-    parser.add_argument("--limit", type=float, default=300, help="the seconds after which a compile is a runaway")
+    parser.add_argument("--limit", type=float, default=200, help="the core-seconds after which a compile is a runaway")
     parser.add_argument("--strict", action="store_true", help="fail for false refusals and runaway compiles too")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--shrink", action="store_true", help="with --replay, simplify the first failure")

@@ -106,7 +106,7 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     """Returns all that a seed decides."""
     rng = Random(seed)
     model = draw_model(rng)
-    engine = rng.choices([None, "native", "jax"], [96, 3, 1])[0]
+    engine = rng.choices([None, "native", "jax"], [97, 2, 1])[0]
     mesh = rng.choice(MESHES) if engine or rng.random() < 0.45 else {"data": 1}
     if engine:  # The activations must be large beside a worker's buffers, or no cap would call for a rewrite.
         model = replace(model, length=4 * model.length + 1)
@@ -115,7 +115,7 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     target: Target | str = Target(rng.choice([1, 2, 4]), *links, flops_per_s, flops_per_s * rng.choice([0.2, 5]))
     if not engine and rng.random() < 0.2:
         target = rng.choice(ACCELERATORS)
-    setup = Setup(mesh, target, engine, bool(engine) or rng.random() < 0.06, rng.choice([None, None, *mesh]))
+    setup = Setup(mesh, target, engine, bool(engine) or rng.random() < 0.04, rng.choice([None, None, *mesh]))
 
     def cap(low: float, high: float) -> float:
         return round(rng.uniform(low, high), 2)

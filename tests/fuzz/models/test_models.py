@@ -10,7 +10,7 @@ from meshcut.target import Link, Target
 from tests.fuzz.models.campaign import FAILURES, PLANNER_FAILURES, record_of, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
-from tests.support.campaigns import Log, Result
+from tests.support.campaigns import Log, Result, run_in_processes
 
 SCANNED = Model(
     (("scale_by_maximum", 0),), 4, "scanned", "none", "squared_error", "none", False, "float32", 8, 32, 16, 96, 7
@@ -90,6 +90,17 @@ def test_a_hang_is_a_runaway_while_compiling_and_a_failure_while_running():
     }
     assert totals(records, FAILURES).items() >= {"runaway_seeds": [0], "failed_seeds": [1]}.items()
     assert totals(records, FAILURES | PLANNER_FAILURES)["failed_seeds"] == [0, 1]
+
+
+def test_a_hang_or_a_crash_costs_only_its_own_item():
+    programs = ["[1]", "exec('while True: pass')", "__import__('os')._exit(1)", "[2]"]
+    results = [each[1:] for each in run_in_processes(eval, programs, jobs=1, limit_s=4, reuses=9)]
+    assert [(messages, bool(failure), timed_out) for messages, failure, timed_out in results] == [
+        ([1], False, False),
+        ([], True, True),
+        ([], True, False),
+        ([2], False, False),
+    ]
 
 
 def test_a_log_that_was_cut_short_is_resumed(tmp_path):
