@@ -37,6 +37,8 @@ MESHES = (
     *({"data": data, "model": model} for data, model in ((2, 2), (2, 2), (2, 3), (3, 2), (4, 2), (1, 2))),
 )
 ACCELERATORS = ("h100", "tpu-v4")
+WORKER_BYTES = 6_000_000
+"""About what a worker needs for any step. A cap takes its share only from the rest."""
 
 
 class Kind(enum.StrEnum):
@@ -146,11 +148,11 @@ def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Itera
     with _own_cache(), precision(model.dtype == "float64"):
         warnings.filterwarnings("ignore", ".*does not divide|Some donated buffers")
         finished: list[Outcome] = []
-        uncapped_bytes = None
+        uncapped_bytes, fixed = None, WORKER_BYTES if setup.engine else 0
         for case in cases:
             if case.cap_share and not uncapped_bytes:
                 continue
-            cap_bytes = int(case.cap_share * uncapped_bytes) if case.cap_share else None
+            cap_bytes = fixed + int(case.cap_share * (uncapped_bytes - fixed)) if case.cap_share else None
             for outcome in _run_case(model, setup, case, cap_bytes, samples):
                 if outcome.kind != Kind.REFUSED:
                     yield outcome
