@@ -82,3 +82,28 @@ shared. 100 more ran on real workers. Random strategies after random rewrites (`
 - `KeepActivations` does not see through a loop, so attention's output is always recomputed. At 32,768 that is a large share of the step.
 - A loop does not skip pieces that a causal mask hides, and there is no online softmax.
 - A cut does not enter a `cond` or a `while`, though a loop can be made inside either.
+
+## Through branches and `while` loops
+
+A `cond` or a `while` in a scanned layer used to forbid microbatches, since it needed the whole batch. Both are now opened as scans are.
+What decides whether an operation runs, an index or a test, counts as one more operand that is needed whole. The existing levels then do the
+rest: a branch on the batch's mean waits for an earlier pass.
+
+- A reduction inside a branch leaves as one more result, and the other branches return zeros. Letting the branches share one accumulator
+  would save memory when several have weights. It could also add a whole pass, if one branch's result depends on another reduction, so we did not.
+- A `while` cannot stack a value from each iteration. One that would have to is sealed, and runs on whole arrays. The first version stopped
+  the tiling there, and so refused a step that began with such a loop. It now goes on from the loop's results.
+- In a pipeline, stages may disagree on an index, so they run all branches and select. A `while` is still refused there: an idle stage
+  holds arbitrary values, on which it might never end.
+
+**The wrong line.** A refusal named the first value whose level overflowed, which could be a token count far from the loop. It now follows
+the uses that raised each level until they come round, as Bellman-Ford finds a negative cycle.
+
+**Dropout.** Halving the attention scores seemed to raise the memory from 23.4 to 33.2 GB. The guess was that Threefry's rounds had been
+written out. They had not. It was the 64-bit positions of an array of more than 2^32 elements, whose long multiplication ran at the full
+size. It now runs on vectors, and the estimate is 13.9 GB.
+
+**An attack.** Random nests of `switch`, `while`, scans, checkpoints, dropout, routers and maxima were run under random rewrites on a
+mesh, most with every copy of a float disturbed. Many deep nests were chaotic, and wrong with no rewrite too, so those were screened out.
+One real disagreement remained: the disturbing mode took the write to a pipeline's queue for an addition, and so lost a maximum's gradient.
+The rewrite was right, and the table of what rounds was corrected.

@@ -50,3 +50,42 @@ original. Losses agreed and the memory bound held in every run that finished. Th
 Two more runs of the first two rows, each the first in its checkout, were cut off by the harness's limit of 130 s before they printed anything.
 The others took 100 s. `gqa_lm` needed a cap of 0.9 times
 its original's unconstrained peak, because with more room the planner fits it as written, by splitting its activations further.
+
+## Finding the backward pass
+
+It used to be whatever had "transpose" in its name stack. A scope of that name, or the same equations with no name stack, as another
+front end would give them, got no recomputation and a plan 2.3 times as slow. JAX's marker is now recognised by its type, and what
+nobody declares is inferred (`ir/phases.py`). The three versions of that job are now predicted at 0.76, 0.76 and 0.75 s.
+
+Three signs were considered, and only the last was built.
+
+- **The peak of live bytes.** Every program has one, and with heavy weights it lies in the optimizer.
+- **Matmuls with the shapes of another's gradients.** Attention, tied embeddings and Newton-Schulz steps all have such pairs.
+- **Nested waits, and weights that are read again.** A U-Net has the first without the second, and a recurrence the second without the first.
+
+The first version found the ends of the pass only to within a layer. We thought that harmless. But rerolling matches only operations of
+one phase, so it lost 2 of 12 layers. The ends are now moved out of any repeating code. A backward pass with fewer than six nested
+waits, about three layers, is not found. Tiling and microbatches do not need it.
+
+## Branches, blocks and two levels
+
+- **A `cond`.** Attention under stochastic depth was refused, because its scores were results of one `cond` and operands of another,
+  and a loop cannot span two. The backward branch now recomputes them, and that job fits in 23.2 GB, against 23.6 without the `cond`.
+  This saves little by itself, so a search that wants progress from each move might never take it. The proposer of tiling offers both together.
+- **Blocks of layers.** The inner forward and backward scans are in different regions, so they were no pair until the outer pair had been
+  recomputed, and each layer ran three times. Pairs are now followed through the outer stacks: 2,869 s predicted, against 2,864 s by hand.
+- **Two levels.** Strip-mining both scans makes an outer pair, which the existing pass recomputes. So there is no second mechanism. Layers
+  that the group does not divide are peeled off. Padding them, as stages do, would copy the weights just the same, and add arithmetic.
+
+These are 64 layers of `tanh(x @ w)` on two virtual devices. Times are for three alternating runs on a busy machine, over the step as written.
+
+| | Least memory | Arithmetic | Time | Time with 67 layers |
+|---|--:|--:|---|---|
+| As written | 419 MB | 1.00 | 1 | 1 |
+| Each layer recomputed | 151 MB | 1.33 | 0.67, 0.48, 0.67 | 0.72, 0.67, 0.70 |
+| Groups of 4 recomputed | 80 MB | 1.33 | 0.89, 0.59, 0.83 | 0.83, 0.84, 0.82 |
+| Each layer, and then groups of 8 | 55 MB | 1.67 | 0.79, 0.51, 0.77 | 0.66, 0.82, 0.82 |
+
+We had expected two levels always to cost a second recomputation. Where a layer's activations are only a few times its input, groups
+alone hold half as much as layers alone, for the same arithmetic. So both are offered. All were faster than the step as written, probably
+because this small layer is bound by memory traffic. The predicted time does not show that.

@@ -159,7 +159,7 @@ def test_stages_pass_through_control_flow(model):
 @pytest.mark.parametrize("model", MODELS)
 def test_rewrites_drawn_at_random_change_nothing(model):
     variant = as_written(training(model), *ARGUMENTS)
-    graph, rewrites = rewrite_at_random(variant.graph, random.Random(model.__name__), most_ops=600)
+    graph, rewrites = rewrite_at_random(variant.graph, random.Random(model.__name__))
     assert_unchanged(dataclasses.replace(variant, graph=graph, rewrites=tuple(rewrites)), training(model), ARGUMENTS)
 
 
@@ -187,14 +187,17 @@ def test_a_branch_recomputes_its_own_activations(model):
     assert_unchanged(variant.then(RematerializeBranches((0,))), training(model), ARGUMENTS)
 
 
-def test_attention_inside_a_branch_is_tiled_with_its_mask():
+def test_attention_inside_nested_branches_is_tiled_with_its_mask():
     def model(w, x):
         mask = jnp.tril(jnp.ones((256, 256), bool))
 
         def attention(x, w):
             return x + jax.nn.softmax(jnp.where(mask, x @ w @ x.T, -1e4)) @ x
 
-        return scanned(lambda x, w, index: lax.cond(index != 1, attention, lambda x, w: x, x, w), w, x)
+        def body(x, w, index):
+            return lax.cond(index != 1, lambda: lax.cond(index > 0, attention, layer, x, w), lambda: x)
+
+        return scanned(body, w, x)
 
     arguments = draw(3, 4, 4), draw(256, 4)
     variant = as_written(training(model), *arguments).then(RematerializeScans((0,)))

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from meshcut.compiler.variant import Variant
+from meshcut.ir import Cond, Region
 from meshcut.passes import RematerializeBranches, RematerializeGroups, RematerializeScans, RematerializeSegments
 from meshcut.passes.remat_branches import find_branch_pairs
 from meshcut.passes.remat_groups import best_group, find_stacks
@@ -23,11 +24,19 @@ def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
 
 
 def in_branches(variant: Variant) -> Iterator[Variant]:
-    """Yields a variant in which no large activation passes from one branch to another."""
-    pairs = enumerate(find_branch_pairs(variant.graph))
-    found = {position: pair.saved_bytes for position, pair in pairs}
-    if sum(found.values()) > _least_bytes(variant):
-        yield variant.then(RematerializeBranches(tuple(found)))
+    """Yields a variant in which no large activation passes from one branch to another, however they are nested."""
+    found = variant
+    for _ in range(_depth_of_branches(variant.graph)):  # Recomputing a branch brings the pairs inside it together.
+        pairs = find_branch_pairs(found.graph)
+        if sum(pair.saved_bytes for pair in pairs) > _least_bytes(variant):
+            found = found.then(RematerializeBranches(tuple(range(len(pairs)))))
+    if found is not variant:
+        yield found
+
+
+def _depth_of_branches(region: Region) -> int:
+    depths = (isinstance(op, Cond) + _depth_of_branches(inner) for op in region.ops for inner in op.regions)
+    return max(depths, default=0)
 
 
 def _in_scans(variant: Variant) -> Iterator[Variant]:
