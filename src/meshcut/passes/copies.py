@@ -18,7 +18,7 @@ Context = tuple[Hashable, ...]
 
 
 def number_values(graph: Region) -> dict[Value, int]:
-    """Returns a number for each value that an operation defines. Values with the same number are equal."""
+    """Returns a number for each value that an operation defines or reads. Values with the same number are equal."""
     return _ValueNumbering(graph).known
 
 

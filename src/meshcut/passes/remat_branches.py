@@ -9,9 +9,10 @@ need. This pass lets the second compute them again, so that they never leave a b
 
 from typing import NamedTuple
 
-from meshcut.ir import Cond, Identity, Region, Value
+from meshcut.ir import Cond, Region, Value
 from meshcut.ir.graph import renamed
 from meshcut.passes.base import Pass, chosen_from
+from meshcut.passes.copies import number_values
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
 from meshcut.passes.recompute import recomputed, slice_for
@@ -59,21 +60,19 @@ class BranchPair(NamedTuple):
 
 def find_branch_pairs(graph: Region) -> list[BranchPair]:
     """Returns the pairs of `cond`s that have something to recompute, in every region and outermost first."""
-    return [pair for region in graph.walk_regions() for pair in _pairs_in(region)]
-
-
-def _pairs_in(region: Region) -> list[BranchPair]:
-    if not (conds := [op for op in region.ops if isinstance(op, Cond)]):
+    if not any(isinstance(op, Cond) for op in graph.walk()):
         return []
-    users, same = region.users(), dict[Value, Value]()
-    for op in (op for op in region.ops if isinstance(op, Identity)):
-        same.update(zip(op.results, renamed(op.operands, same), strict=True))
+    numbers = number_values(graph)  # One index may have been saved, and the other recomputed.
+    return [pair for region in graph.walk_regions() for pair in _pairs_in(region, numbers)]
 
-    def path_of(cond: Cond) -> tuple[Value, int]:
-        return same.get(cond.operands[0], cond.operands[0]), len(cond.regions)
 
+def _pairs_in(region: Region, numbers: dict[Value, int]) -> list[BranchPair]:
+    def path_of(cond: Cond) -> tuple[int, int]:
+        return numbers[cond.operands[0]], len(cond.regions)
+
+    users = region.users()
     pairs = []
-    for forward in conds:
+    for forward in (op for op in region.ops if isinstance(op, Cond)):
         dropped: dict[Cond, list[Value]] = {}
         for result in forward.results:
             user, *others = set(users.get(result, [None]))
