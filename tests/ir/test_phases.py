@@ -101,3 +101,16 @@ def in_a_scope(weights, x):
 @pytest.mark.parametrize("function", [unrolled, u_net, in_a_scope, lambda weights, x: unrolled(weights[:1] * 16, x)])
 def test_a_forward_pass_alone_has_no_backward_pass(function):
     assert set(matmul_phases(function, WEIGHTS * 2, X)) == {"f"}
+
+
+def test_a_layer_that_a_declared_backward_pass_reads_is_forward_throughout():
+    def layer(x, w):
+        levels = [x]
+        for _ in range(8):
+            levels.append(jnp.tanh(levels[-1] @ w))
+        for skipped in levels[-2::-1]:
+            levels.append((levels[-1] + skipped) @ w)
+        return levels[-1], None
+
+    gradient = jax.grad(lambda weights, x: jax.lax.scan(jax.checkpoint(layer), x, weights)[0].sum())
+    assert matmul_phases(gradient, np.stack(WEIGHTS), X).startswith("f" * 16 + "b")

@@ -38,8 +38,10 @@ def infer_phases(region: Region) -> None:
     for backward in _backward_passes(region, list(_waits(region))):
         for op in region.ops[backward.start : backward.stop]:
             mark_backward(op)
+    # What a backward pass reads was made by a forward pass, however the waits inside it are nested.
+    saved = {operand for op in region.ops if op.source.is_backward for operand in op.operands}
     for op in region.ops:
-        for inner in () if op.source.is_backward else op.regions:
+        for inner in () if op.source.is_backward or not saved.isdisjoint(op.results) else op.regions:
             infer_phases(inner)
 
 
