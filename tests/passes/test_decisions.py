@@ -26,6 +26,7 @@ from meshcut.passes.loop_over_pieces import Temporary
 from meshcut.passes.remat_branches import find_branch_pairs
 from meshcut.passes.remat_scans import find_scan_pairs
 from meshcut.passes.segment_cuts import choose_segments
+from tests.fuzz.models.blocks import BLOCKS
 from tests.passes.support import as_written, assert_unchanged, draw
 
 LAYERS, EXAMPLES, TOKENS, WIDTH = 4, 4, 64, 8
@@ -267,3 +268,8 @@ def test_a_loop_may_make_the_same_comparison_in_its_test_and_its_body():
         return count(x), count(x) + 1
 
     assert_unchanged(as_written(function, draw(8)), function, [draw(8)])
+
+
+def test_a_comparison_inside_a_kernel_counts():
+    function = tied_gradient(lambda h: BLOCKS["maximum_in_a_kernel"].apply(h, 0, None, w=WEIGHTS[0]), scanned)
+    assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))

@@ -72,6 +72,8 @@ def arithmetic_of(op: Op) -> Arithmetic:
         return Arithmetic.EXACT if is_exact else Arithmetic.POLYNOMIAL
     if name == "update_row" and op.params["reduce_op"] not in (ReduceOp.SUM, ReduceOp.PROD):
         return Arithmetic.EXACT
+    if wraps_code(op) and not any(map(_rounds, jaxprs_in_params(op.params))):
+        return Arithmetic.EXACT
     return _ARITHMETIC.get(name, Arithmetic.ROUNDED)
 
 
@@ -131,6 +133,16 @@ def _decides(code: Jaxpr) -> bool:
         reads, writes = ([is_float(var.aval) for var in each] for each in (equation.invars, equation.outvars))
         jumps = not all(writes) or equation.primitive.name in _TO_WHOLE_NUMBERS
         if (any(reads) and jumps) or any(map(_decides, jaxprs_in_params(equation.params))):
+            return True
+    return False
+
+
+def _rounds(code: Jaxpr) -> bool:
+    """Returns whether code that stays wrapped in an operation does more to floats than select them."""
+    for equation in code.eqns:
+        name, inner = equation.primitive.name, list(jaxprs_in_params(equation.params))
+        is_exact = name in ("get", "swap") or _ARITHMETIC.get(name) is Arithmetic.EXACT
+        if any(map(_rounds, inner)) if inner else not is_exact and any(is_float(var.aval) for var in equation.outvars):
             return True
     return False
 
