@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshcut import jax_compat
+from meshcut import _progress, jax_compat
 from meshcut.backends.accelerator import cuda, drivers
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.xla.coordination import Group
@@ -21,17 +21,23 @@ def driver(monkeypatch):
     monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, H100])
     monkeypatch.setattr(AcceleratorPlatform, "check_machine", lambda *_: None)
     monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)
+    monkeypatch.setattr(drivers, "LocalDevice", lambda client: client)
+    monkeypatch.setattr(drivers, "AcceleratorFunctions", lambda bundle, client, platform, options: options)
     return drivers.CudaDriver(SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9))
 
 
 def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, monkeypatch):
     free_bytes = {1: [0, 31 * 10**9, 79 * 10**9]}
     monkeypatch.setattr(cuda, "free_bytes", lambda index: free_bytes[index].pop(0))
-    opened = driver.open(Group(None, rank=5, size=8, own_host=""), slot=1)
+    monkeypatch.setattr(cuda, "pinned_page", lambda index: f"page of {index}")
+    monkeypatch.setattr(cuda, "copy_to_host_address", lambda: "copy")
+    monkeypatch.setattr(_progress, "use_cuda", lambda *given: reporting.extend(given))
+    reporting = []
+    client = driver.open(Group(None, rank=5, size=8, own_host=""), slot=1)
     wanted = {"visible_devices": [1], "memory_fraction": 0.4, "preallocate": True, "node_id": 5, "num_nodes": 8}
-    assert wanted.items() <= opened.client.items()
-    assert opened.compiler_options["xla_gpu_exclude_nondeterministic_ops"]
-    assert os.environ["NCCL_ALGO"] == "Ring"
+    assert wanted.items() <= client.items()
+    assert driver.load(client)["xla_gpu_exclude_nondeterministic_ops"]
+    assert os.environ["NCCL_RAS_ENABLE"] == "0" and reporting == ["page of 1", "copy"]
     assert free_bytes == {1: []}
 
 

@@ -1,6 +1,7 @@
 """Scripted steps that can never end, and one that only looks so."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.children import LoaderProcess
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
@@ -37,3 +38,17 @@ def test_waiting_for_a_machine_whose_batch_is_late_is_no_deadlock():
         loader.receive(feed)
     assert_goes_on(world)
     assert held_up and not world.events("abort")
+
+
+def test_on_accelerators_a_second_hang_in_an_earlier_step_is_given_no_more_time(monkeypatch):
+    """Only the step that hung may have been merely slow."""
+    config = Scripted.coordinator_config
+    monkeypatch.setattr(Scripted, "coordinator_config", lambda *given: replace(config(*given), infers_stalls=True))
+    world = Scripted(last_step=100, commit_every=100, step_s=1.0, hosts=2, slots=2)
+    world.run(20)
+    for _ in range(2):
+        resumes, began, world.worker(3).diverges = len(world.events("resume")), world.kernel.now, True
+        while len(world.events("resume")) == resumes:
+            world.run(0.5)
+        assert world.kernel.now - began < 10
+        world.run(3)

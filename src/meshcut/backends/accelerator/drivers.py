@@ -23,10 +23,9 @@ SHARING_VARIABLE = "MESHCUT_SHARE_GPUS"
 """Set to 1, it lets a machine run more workers than it has GPUs. That is slow, and meant for trying things out."""
 
 NCCL_SETTINGS = {
-    # Connections are made before a module first reports, and idle ones stay silent, so that a hang moves no bytes.
-    "NCCL_RUNTIME_CONNECT": "0",
+    # Its keepalives would look like progress during a hang.
     "NCCL_RAS_ENABLE": "0",
-    # These buffers would come out of the reserve for nothing, because NCCL only moves floats and never adds them.
+    # These keep its buffers within the reserve. It only moves floats, so none of its settings can change a sum.
     "NCCL_NVLS_ENABLE": "0",
     "NCCL_MAX_NCHANNELS": "16",
 }
