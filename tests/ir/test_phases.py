@@ -1,5 +1,7 @@
 """The backward pass is found whether or not JAX derived it, and nothing else is taken for one."""
 
+import functools
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -93,12 +95,20 @@ def u_net(weights, x):
     return x
 
 
+def with_nested_gates(weights, x):
+    levels = [x / jnp.linalg.norm(x) @ weights[0]]
+    levels += [jnp.sin(levels[0] * scale) for scale in range(8)]
+    return functools.reduce(lambda h, gate: h * gate, levels[::-1]) @ weights[1] + x
+
+
 def in_a_scope(weights, x):
     with jax.named_scope("transpose"):
         return unrolled(weights, x)
 
 
-@pytest.mark.parametrize("function", [unrolled, u_net, in_a_scope, lambda weights, x: unrolled(weights[:1] * 16, x)])
+@pytest.mark.parametrize(
+    "function", [unrolled, u_net, with_nested_gates, in_a_scope, lambda weights, x: unrolled(weights[:1] * 16, x)]
+)
 def test_a_forward_pass_alone_has_no_backward_pass(function):
     assert set(matmul_phases(function, WEIGHTS * 2, X)) == {"f"}
 

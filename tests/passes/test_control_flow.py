@@ -1,6 +1,7 @@
 """Every rewrite gives one device's answer through branches, `while` loops, nested scans and dropout."""
 
 import dataclasses
+import functools
 import random
 
 import jax
@@ -168,6 +169,14 @@ def test_stages_take_the_unrolled_layers_and_not_the_loop_inside_each():
     staged = with_stages(as_written(training(with_inner_loops), *arguments), 2, 2)
     assert staged.candidate(None).rewrites[0].name == "RollUp"
     assert_unchanged(staged, training(with_inner_loops), arguments)
+
+
+def test_stages_take_a_few_layers_that_are_sliced_from_one_stack():
+    function, arguments = (
+        training(lambda w, x: functools.reduce(layer, [w[0], w[1], w[2]], x)),
+        (draw(3, 4, 4), draw(8, 4)),
+    )
+    assert_unchanged(with_stages(as_written(function, *arguments), 2, 2), function, arguments)
 
 
 def test_a_refusal_names_the_value_on_the_cycle_and_its_loop():

@@ -15,6 +15,7 @@ steer rewrites and reports, so a wrong guess can cost time or memory, but never 
 """
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator
 from itertools import takewhile
 from typing import NamedTuple
@@ -74,7 +75,7 @@ def _backward_passes(region: Region, waits: list[_Wait]) -> list[range]:
         return []
     forward = range(round(nest[0].start), round(nest[-1].start) + 1)
     backward = range(round(nest[-1].stop), round(nest[0].stop) + 1)
-    if not _reads_weights_again(region, forward, backward):
+    if _is_differentiated(region, forward) or not _reads_weights_again(region, forward, backward):
         return []
     backward = _at_whole_layers(region, nest, backward)
     earlier = _backward_passes(region, [wait for wait in waits if wait.stop < backward.start])
@@ -117,21 +118,28 @@ def _deepest_nest(waits: list[_Wait]) -> list[_Wait]:
     return nest
 
 
-def _reads_weights_again(region: Region, forward: range, backward: range) -> bool:
-    """Returns whether `backward` reads most of the weights that `forward` does, or casts and slices of them.
+def _is_differentiated(region: Region, span: range) -> bool:
+    """Returns whether a declared backward pass reads what some operations make, so that they have one already."""
+    made = {result for op in region.ops[span.start : span.stop] if not op.source.is_backward for result in op.results}
+    return any(op.source.is_backward and not made.isdisjoint(op.operands) for op in region.ops)
 
-    Any matrix among the region's parameters counts as a weight, and so does a stack that a forward scan reads.
+
+def _reads_weights_again(region: Region, forward: range, backward: range) -> bool:
+    """Returns whether `backward` repeats most of the reads of weights, or of casts and slices of them, in `forward`.
+
+    Any matrix that is made before `forward` counts as a weight.
     """
     origins = {param: param for param in region.params if param.rank > 1}
-    later = set(region.ops[forward.stop :])
-    for op in region.ops[: backward.stop]:
+    for position, op in enumerate(region.ops[: backward.stop]):
         arrays = [operand for operand in op.operands if operand.constant is None]
         if len(arrays) == 1 and arrays[0] in origins:
             origins.update(dict.fromkeys(op.results, origins[arrays[0]]))
-        for stack, _ in op.inputs if isinstance(op, Scan) and op not in later else ():
-            origins.setdefault(stack, stack)
-    first, again = (
-        {origins[operand] for op in region.ops[span.start : span.stop] for operand in op.operands if operand in origins}
-        for span in (forward, backward)
-    )
-    return 2 * len(first & again) >= len(first)
+        elif position < forward.start:
+            origins.update((result, result) for result in op.results if result.rank > 1)
+
+    def reads(span: range) -> Counter[Value]:
+        ops = region.ops[span.start : span.stop]
+        read = ([pair[0] for pair in (*op.consts, *op.inputs)] if isinstance(op, Scan) else op.operands for op in ops)
+        return Counter(origins[operand] for operands in read for operand in operands if operand in origins)
+
+    return 2 * (reads(forward) & reads(backward)).total() > reads(forward).total()

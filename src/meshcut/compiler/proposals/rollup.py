@@ -68,8 +68,8 @@ def may_fit_unrolled(root: Variant, peak_bytes: int, cap_bytes: int) -> bool:
 
 def rolled_up_at_any_cost(variant: Variant) -> Iterator[Variant]:
     """Yields ways to roll up layers for a pipeline, which needs a scan: all long runs, and then each short one."""
-    if MergeRowSlices.applies_to(variant.graph):
-        variant = variant.then(MergeRowSlices())
+    if MergeRowSlices.applies_to(variant.graph, least_rows=2):
+        variant = variant.then(MergeRowSlices(least_rows=2))
     while (rolled := next(_alternatives(variant, least_removed=1), None)) is not None:
         variant = rolled
     yield variant

@@ -23,21 +23,24 @@ class MergeRowSlices(Pass, frozen=True):
 
     activity = "unstacking arrays"
 
+    least_rows: int = LEAST_REPEATS
+    """Shorter stacks are left as they are."""
+
     def apply(self, graph: Region) -> None:
         for region in graph.walk_regions():
-            _unstack_sliced(region)
-            _stack_padded(region)
+            _unstack_sliced(region, self.least_rows)
+            _stack_padded(region, self.least_rows)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:
         return "take apart, all at once, the arrays whose rows are read one by one"
 
     @staticmethod
-    def applies_to(graph: Region) -> bool:
-        return any(_row_reads(region) for region in graph.walk_regions())
+    def applies_to(graph: Region, least_rows: int = LEAST_REPEATS) -> bool:
+        return any(_row_reads(region, least_rows) for region in graph.walk_regions())
 
 
-def _row_reads(region: Region) -> dict[Value, list[tuple[Op, int]]]:
+def _row_reads(region: Region, least_rows: int) -> dict[Value, list[tuple[Op, int]]]:
     """Maps each array that is worth unstacking to the squeezes that read its rows, and the row that each reads."""
     producers = region.producers()
     reads: dict[Value, list[tuple[Op, int]]] = defaultdict(list)
@@ -49,14 +52,14 @@ def _row_reads(region: Region) -> dict[Value, list[tuple[Op, int]]]:
     return {
         stack: found
         for stack, found in reads.items()
-        if len({row for _, row in found}) >= max(LEAST_REPEATS, stack.shape[0] / 2)
+        if len({row for _, row in found}) >= max(least_rows, stack.shape[0] / 2)
     }
 
 
-def _unstack_sliced(region: Region) -> None:
+def _unstack_sliced(region: Region, least_rows: int) -> None:
     renaming: Renaming = {}
     unstacks: dict[Op, Op] = {}
-    for stack, reads in _row_reads(region).items():
+    for stack, reads in _row_reads(region, least_rows).items():
         first = reads[0][0]
         rows = [Value(first.results[0].type) for _ in range(stack.shape[0])]
         unstacks[first] = Op("unstack", [stack], rows, {"axis": 0}, first.source, lax.unstack_p)
@@ -65,7 +68,7 @@ def _unstack_sliced(region: Region) -> None:
     region.substitute(renaming)
 
 
-def _stack_padded(region: Region) -> None:
+def _stack_padded(region: Region, least_rows: int) -> None:
     producers = region.producers()
     rows_of: dict[Value, dict[int, Value]] = {}
     """For each array that is zero but for some rows, those rows."""
@@ -76,7 +79,7 @@ def _stack_padded(region: Region) -> None:
             left, right = (rows_of[operand] for operand in op.operands)
             if left.keys().isdisjoint(right):
                 rows = rows_of[op.results[0]] = left | right
-                if len(rows) == op.results[0].shape[0] >= LEAST_REPEATS:
+                if len(rows) == op.results[0].shape[0] >= least_rows:
                     operands = [rows[index] for index in range(len(rows))]
                     region.ops[position] = Op("stack", operands, op.results, {"axis": 0}, op.source, lax.stack_p)
 
