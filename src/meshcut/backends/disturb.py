@@ -24,7 +24,7 @@ from jax import lax
 
 from meshcut.errors import BadInput
 from meshcut.rules.ops.elementwise import MATERIALIZE
-from meshcut.rules.rounding import Arithmetic, arithmetic_of, name_of, outcomes_of
+from meshcut.rules.rounding import Arithmetic, arithmetic_of, examined_by, name_of, outcomes_of
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Compute, Instruction, MakePartial, Program, Reshard
 
@@ -45,7 +45,7 @@ class Disturbance:
 
     def __init__(self, program: Program, seed: int):
         self._salts = random.Random(seed)
-        self._uses = Counter(array for each in program.main.walk() for array in set(each.operands))
+        self._shared = _shared_arrays(list(program.main.walk()))
         self._fusible: dict[Array, Any] = {}
         """The rounded arrays that need not be stored, each with a mask of its elements that are exact."""
         self._exact_sums: set[Array] = set()
@@ -55,7 +55,7 @@ class Disturbance:
         """Returns the operands as this one instruction sees them."""
         salt = self._salts.getrandbits(31)
         return [
-            _flipped(block, self._fusible[array], salt) if array in self._fusible and self._uses[array] > 1 else block
+            _flipped(block, self._fusible[array], salt) if array in self._fusible and array in self._shared else block
             for array, block in zip(instruction.operands, blocks, strict=True)
         ]
 
@@ -92,6 +92,21 @@ class Disturbance:
         return True
 
 
+def _shared_arrays(instructions: list[Instruction]) -> set[Array]:
+    """Returns the arrays with several readers, apart from gradients that lead to no decision.
+
+    Derivatives cancel exactly, as `g + g * tanh(x)` does where tanh is -1, and a huge Jacobian may follow that zero.
+    """
+    examined: set[Array] = set()
+    for each in reversed(instructions):
+        is_light = not (isinstance(each, Compute) and each.rule.is_heavy)
+        if (isinstance(each, Compute) and examined_by(each.op)) or (is_light and not examined.isdisjoint(each.results)):
+            examined.update(each.operands)
+    readers = Counter(array for each in instructions for array in set(each.operands))
+    made = ((array, each.source.is_backward) for each in instructions for array in each.results)
+    return {array for array, is_backward in made if readers[array] > 1 and (array in examined or not is_backward)}
+
+
 def _is_exact(instruction: Compute, result: Array) -> bool:
     return arithmetic_of(instruction.op) is Arithmetic.EXACT or result.value in outcomes_of(instruction.op)
 
@@ -102,13 +117,13 @@ def _may_fuse(instruction: Compute) -> bool:
 
 
 def _untouched(instruction: Compute, operands: list[Any], block: jax.Array) -> Any:
-    """Returns where an addition of zeros or a multiplication by 1 has only passed an operand on."""
+    """Returns where an addition of zeros or a multiplication by 1 or -1 has only passed an operand on."""
     if instruction.op.name == "reduce_sum":
         return jnp.count_nonzero(operands[0], instruction.op.params["axes"]) <= 1
     is_exact = False
     if name_of(instruction.op) in ("add", "add_any", "sub", "mul"):
         for operand in operands:
-            is_exact |= (block == operand) if jnp.shape(operand) == block.shape else False
+            is_exact |= (abs(block) == abs(operand)) if jnp.shape(operand) == block.shape else False
     return is_exact
 
 

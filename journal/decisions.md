@@ -1,0 +1,93 @@
+# A copy of a value is not that value
+
+## The problem
+
+An independent review trained a step under a memory cap, and its loss never moved. The gradient of `max` looks for the element
+that equals the maximum. Recomputation kept the maximum, which is small, and recomputed the array, whose last bits came out
+differently, so no element was equal. With microbatches, 8 gradients of 10 were zero. `meshcut check` passed the job, because at its
+tiny size no rewrite is taken. Our fuzzers passed it, because they never compared a rounded value with anything derived from it.
+
+## A test mode came first
+
+Whether two copies differ depends on what XLA fuses, so a passing test proved little. `MESHCUT_DISTURB` flips low bits by a hash of
+the element and the instruction (`backends/disturb.py`).
+
+- **It disturbs every rounded result, and not only recomputed ones.** It then needs no knowledge of the passes, and cannot share
+  their blind spots. It also disturbs each reader of a fusible value separately, as XLA may.
+- That showed at once that steps with no rewrite were exposed too. `examples/moe.py` was off by 47% of its update, and passed once
+  compared values were stored. Flax's `LayerNorm` has a `maximum(0, variance)`, whose gradient is a test for equality.
+- With three bits the decoder missed `check`'s tolerance on rounding alone (6.6e-4 against 5e-4), so it flips two. For that reason too,
+  `check` does not use the mode by default.
+- It must spare what is truly exact. Disturbing a Pallas kernel that only takes a maximum gave a false alarm in the fuzzer.
+  So did giving each reader of a gradient its own bits: `g + g * tanh(x)` no longer cancelled where tanh is -1.
+
+## The rules
+
+1. No decision reads two copies of one rounded value.
+2. Two copies of a decision read the same bits.
+
+The options, of which only the last was built:
+
+| Option | Why not |
+|---|---|
+| Save every decision's outcome | A softmax written without `stop_gradient` has a mask the size of the scores. A ReLU's is twice a layer's input |
+| Recompute everything from one copy, as `jax.checkpoint` does | A router may then choose differently in the two passes. With capacities, one token shifts the slots of all later ones. It also cannot serve microbatches, whose maximum spans the trips |
+| Compare with a tolerance | It changes the program, and finds false ties |
+| Teach each pass what to keep | Five passes, and each future one, would need the same reasoning in its own terms |
+| **Mark copies, repair afterwards, and verify** | |
+
+`Op.origin` marks copies. `decide_once` carries the first copy out of its loops and into the other's, and `run_pass` checks both rules
+after every pass. Recomputation in branches and in groups was written at the same time, and needed one call each.
+
+Three refinements keep the price down:
+
+- A decision that only the backward pass needs is made once anyway, so it may be made from recomputed values. Recomputing a scan
+  drops a small maximum, in place of keeping the large array.
+- Whole numbers, and one IEEE operation on stored values, are the same in every copy. So dropout's masks and attention masks are
+  still recomputed.
+- Saved masks are packed, eight to a byte.
+
+Finally, one copy in the graph may be two in the executable. A "materialize" operation stores the value where two paths to a decision
+part, and completes it if it is a partial sum. A barrier does not do that on CPUs, where XLA drops it before fusing. The native engine
+uses a call that does nothing, and the other a loop that makes no trips.
+
+## The price
+
+Certified peak in GB and predicted time, for the commits before and after, under a 32 GB cap. The decoder is the full one on 64x8.
+
+| Step | Peak before | Peak after | Time, after / before |
+|---|---|---|---|
+| Decoder | 29.40 | 29.40 | 1.0000 |
+| ... without checkpoints | 29.40 | 29.40 | 1.0000 |
+| ... and with ReLU | 29.40 | 29.40 | 1.0000 |
+| ... and with leaky ReLU, whose masks are saved | 29.40 | 28.46 | 1.0003, with 2.3% more bytes sent |
+| ... and with a softmax that differentiates its maximum | 29.57 | 29.54 | 1.0006 |
+| ... and with dropout on the attention weights | 29.81 | 29.81 | 0.9995 |
+| Mixture of experts, 4x64x2 | 12.08 | 12.14 | 1.0002 |
+| ... without checkpoints | 11.76 | 11.82 | 1.0004 |
+
+The leaky ReLU's peak fell only because the planner gave up some memory for traffic. Quantised activations are the costly case, and
+were not measured: Meshcut's own recomputation saves each of them.
+
+## Wrong guesses
+
+- Value numbering took a `while` loop's test and its body for copies of each other, and `jax.random.gamma` was refused. The cause was
+  a true fault, though. Our own rewrite of a vmapped loop made each test twice, and a last bit could have kept it running for ever.
+- Packing hid a mask from value numbering, and with it every matmul after a router, so none of them could be kept.
+- Storing every mask that has two users changed the main job's program, for the sake of the sign of a sum of exponentials. XLA does not
+  repeat a reduction, so only masks of elementwise results are stored.
+
+## What the rules do not cover
+
+- A tie is followed through five roundings, and not through a plain sum or a dense matmul. Without a limit, the sign of a gradient
+  would seem to tie with everything in the model. Beyond it, one device does not keep the tie reliably either.
+- Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
+  pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
+- Quantised activations inside the user's own `jax.checkpoint` are recomputed, as written.
+- A primitive with a rule of the user's own is judged by its dtypes, so a comparison hidden inside it is not seen.
+
+## `check` forces the rewrites
+
+It repeats its last step with up to four more plans (`compiler/forced.py`). Planning at the true size and replaying those choices at the
+tiny one would test exactly what will run, but a pass's choices are positions in one graph, and `check` is not told the true size.
+Kinds are combined as the search combines them, which makes four builds of seven. They are built side by side, and without `init`.
