@@ -26,6 +26,14 @@ def test_an_overload_limits_the_window_to_a_short_queue_but_never_to_nothing(sym
     assert (Share(4).smallest_window(8), Share(8).smallest_window(126)) == (32 << 10, MIN_WINDOW_BYTES)
 
 
+def test_a_slow_link_shows_in_its_own_machines_sending_time_and_not_in_its_peers():
+    fast, slow = (NEW._replace(acked_bytes=10**6, busy_us=busy_us) for busy_us in (100_000, 900_000))
+    idle, unread = [NEW] * 20, slow._replace(blocked_us=800_000)
+    assert tcp.usual_sending_s([slow, slow, *idle]) == 0.9
+    assert tcp.usual_sending_s([fast, slow, *idle]) == tcp.usual_sending_s([unread, unread]) == 0.1
+    assert tcp.usual_sending_s([]) == 0
+
+
 def test_little_traffic_and_ordinary_loss_limit_nothing():
     assert after_a_period(math.inf, 100) == math.inf
     assert after_a_period(math.inf, 1e6, unacked_segments=2, timeouts=2, timeout_us=200_000) == math.inf

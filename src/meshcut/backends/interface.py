@@ -285,6 +285,8 @@ class Waits(NamedTuple):
     """The rank at the other end of the quietest link."""
     thread_silence_s: float = 0.0
     """How long ago the device's own threads were all certainly able to run."""
+    sending_s: float = 0.0
+    """For how long its usual connection to other machines has been sending, in this generation."""
 
 
 class Device(Protocol):

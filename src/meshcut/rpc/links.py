@@ -179,6 +179,11 @@ class LinkMonitor:
         heard_at, peer = self._quietest
         return Silence(time.monotonic() - heard_at, peer)
 
+    @property
+    def sending_s(self) -> float:
+        """For how long the worker's usual connection has been sending."""
+        return self._windows.sending_s
+
     def stop(self) -> None:
         """Ends the thread, after which the links' sockets may be closed."""
         self._stopping.set()

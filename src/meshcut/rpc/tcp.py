@@ -6,7 +6,9 @@ way heartbeats are lost or late, and a machine that is only slow looks dead. `Se
 flight. It never limits a rate, so a link does not stand idle while there is data for it (journal/slow-links.md).
 """
 
+import bisect
 import contextlib
+import itertools
 import os
 import socket
 import stat
@@ -239,6 +241,18 @@ def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]
     return fitting if any(new.is_overloaded(max_queue_s) for _, new in periods) else max(window, fitting)
 
 
+def usual_sending_s(connections: Iterable[TcpInfo]) -> float:
+    """Returns the least time in which the connections that carried half of all the bytes were done with them.
+
+    A slow link makes all of its own machine's connections slow, but only a few of any other machine's. So this median
+    tells the two apart. Time in which a receiver did not read is left out.
+    """
+    by_time = sorted((info.busy_us - info.blocked_us, info.acked_bytes) for info in connections)
+    carried = list(itertools.accumulate(acked_bytes for _, acked_bytes in by_time))
+    # Just under half, so that a machine with two peers is judged by its connection to the faster one.
+    return by_time[bisect.bisect_left(carried, 0.4 * carried[-1])][0] / 1e6 if by_time else 0.0
+
+
 class SendWindows:
     """Limits the bytes in flight on a process's connections, by the size of their send buffers.
 
@@ -260,7 +274,7 @@ class SendWindows:
 
     def adjust(self) -> None:
         """Reads the kernel's counters, and sets the limits that have changed."""
-        before, self._counters = self._counters, {}
+        before, counters = self._counters, dict[int, TcpInfo]()
         hosts: dict[int, str] = {}
         periods: dict[str, list[tuple[TcpInfo, TcpInfo]]] = defaultdict(list)
         for sock in self._connections():
@@ -268,8 +282,9 @@ class SendWindows:
                 host, key, info = sock.getpeername()[0], inode(sock), tcp_info(sock)
                 if key not in before:
                     self._tune(sock)
-                hosts[key], self._counters[key] = host, info
+                hosts[key], counters[key] = host, info
                 periods[host].append((before.get(key, info), info))
+        self._counters = counters
         by_host = {host: self._next_window(host, each, len(hosts)) for host, each in periods.items()}
         windows = {key: by_host[host] for key, host in hosts.items()}
         if windows != self._windows:
@@ -280,6 +295,11 @@ class SendWindows:
                         _restore_autotuning(sock)
                     _set_window(sock, windows[key])
             self._windows = windows
+
+    @property
+    def sending_s(self) -> float:
+        """For how long the usual connection has been sending, as of the last adjustment."""
+        return usual_sending_s(self._counters.values())
 
     def _next_window(self, host: str, periods: Sequence[tuple[TcpInfo, TcpInfo]], connections: int) -> float:
         self._limits[host] = window_on_slow_link(self._limits[host], periods, self._share.max_queue_s)

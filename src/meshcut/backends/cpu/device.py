@@ -123,7 +123,9 @@ class CpuDevice:
         if generation != self._connected_generation:
             return Waits()
         silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
-        return Waits(silence.seconds, waited_s, silence.peer) if silence else Waits(stuck_s=waited_s)
+        if silence is None:
+            return Waits(stuck_s=waited_s)
+        return Waits(silence.seconds, waited_s, silence.peer, sending_s=self.transport.sending_s())
 
     def progress_counter(self) -> int:
         progress = self.transport.progress()

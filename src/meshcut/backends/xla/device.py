@@ -169,6 +169,7 @@ class XlaDevice:
         waits = Waits(
             stuck_s=self._follow_call(self._monitors, elapsed_s),
             thread_silence_s=now - self._monitors.threads.all_ran_at,
+            sending_s=self._monitors.links.sending_s,
         )
         silence = self._monitors.links.longest_silence()
         return waits._replace(link_silence_s=silence.seconds, silent_peer=silence.peer) if silence else waits

@@ -362,6 +362,8 @@ class Heartbeat(Message, frozen=True):
     """The age of its oldest disk call that has not returned."""
     silent_peer: int | None = None
     """The rank at the other end of the quietest link."""
+    sending_s: float = 0.0
+    """For how long its usual connection to other machines has been sending, in this generation."""
 
 
 class Ready(Message, frozen=True):

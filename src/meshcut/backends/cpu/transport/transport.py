@@ -225,6 +225,11 @@ class Transport:
         monitor = self._monitor
         return monitor.longest_silence() if monitor else None
 
+    def sending_s(self) -> float:
+        """Returns for how long the usual connection to another machine has been sending in this generation."""
+        monitor = self._monitor
+        return monitor.sending_s if monitor else 0.0
+
     def record_spans(self, capacity: int) -> None:
         """Starts keeping the timings of the latest `capacity` collectives."""
         self._status.reserve_spans(capacity)

@@ -207,6 +207,8 @@ class Agent:
         progress = self._running
         match message:
             case m.Heartbeat():
+                if progress and child.state is State.RUNNING and message.sending_s >= child.sending_s:
+                    progress.spend(m.Cost.LINK, (message.sending_s - child.sending_s) / len(progress.ranks))
                 child.heartbeat(self._now, message)
             case m.StepDone(generation, step) if progress and generation == progress.generation:
                 child.finish(self._now, step)
