@@ -64,9 +64,12 @@ A resume under another jaxlib was refused by a worker, after the log had been ch
 command had pinned the run's numerics without asking whether this machine has them, so it also compiled with one jaxlib and
 filed the code under the other's name. With `--workers 0` no worker of its own objected, and the run committed other bits.
 
-`train` now has two phases. The first only reads, and its agent does not even connect until that has passed. The second
+`train` now has two phases. The first only reads, and its agent waits for that to pass. The second
 runs under `errors.no_refusals`, which turns a late exit code 2 or 3 into 1. So a check that is put in the wrong phase
 shows as a wrong exit code, and cannot break the promise. Numerics are pinned only if this machine has them.
+
+At first the agent waited without limit. An existing fault test showed why it must not: the leader needs a standby's workers,
+and so would wait for the slower of two compilers. The agent now joins after 20 s, and a refusal after that ends with 1.
 
 The resume check used to refuse at the first difference, to save the compiler's time. Its advice then led to a second
 refusal whenever two things had changed, and an upgrade of JAX changes two. It now compiles first and reports everything.

@@ -5,7 +5,7 @@ so these errors are for what the user can fix. A bug in Meshcut raises an ordina
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 
 class MeshcutError(Exception):
@@ -27,14 +27,16 @@ class DoesNotFit(MeshcutError):
 
 
 @contextlib.contextmanager
-def no_refusals() -> Iterator[None]:
-    """Marks the part of a command that follows its first write. A refusal raised in it becomes a plain failure.
+def no_refusals(has_written: Callable[[], object] = lambda: True) -> Iterator[None]:
+    """Turns a refusal that is raised in the block into a plain failure, if the command has written to the run by then.
 
     So the exit codes 2 and 3 always mean that nothing was changed.
     """
     try:
         yield
     except (BadInput, DoesNotFit) as refusal:
+        if not has_written():
+            raise
         raise MeshcutError(str(refusal)) from None
 
 

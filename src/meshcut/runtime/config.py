@@ -138,8 +138,8 @@ class AgentSetup(msgspec.Struct, frozen=True):
     likely_job: JobSource | None = None
     admitted_path: str | None = None
     """An in-memory file that is empty until the command has passed its checks. It outlives an agent that dies."""
-    awaits_command: bool = False
-    """Whether the command makes those checks itself, as `meshcut train` does. The agent then waits for the file."""
+    command_patience_s: float = 0.0
+    """How long the agent waits for its command to fill that file before it looks for a coordinator."""
 
 
 class CoordinatorSetup(msgspec.Struct, frozen=True):

@@ -16,6 +16,8 @@ from meshcut.runtime.protocol import Timing
 
 AGENT_PATIENCE_S = 3600.0
 """By default, `meshcut agent` gives up when no coordinator has answered for this long."""
+CHECKS_PATIENCE_S = 20.0
+"""A standby's agent waits this long for its own command's checks. Then it joins the leader, which needs its workers."""
 
 
 def run_agent(
@@ -30,11 +32,10 @@ def run_agent(
         contextlib.suppress(Interrupted),
         signals.caught(),
         contextlib.closing(MemoryFile("admitted")) as admitted,
+        no_refusals(lambda: os.path.getsize(admitted.path)),
         start_agent(run_dir, cluster, secret, engine, admitted, patience_s=patience_s) as agent,
     ):
-        done = wait_for_agent(agent, signals)
-        with no_refusals() if os.path.getsize(admitted.path) else contextlib.nullcontext():
-            raise_if_failed(done)
+        raise_if_failed(wait_for_agent(agent, signals))
     return signals.received
 
 
@@ -50,8 +51,8 @@ def start_agent(
 ) -> Iterator[Supervised]:
     """Starts an agent with `cluster.workers` workers, and ends it with the context.
 
-    The agent writes nothing to the run while `admitted` is empty, and fills that itself once a coordinator has been
-    checked. `meshcut train` gives its `job` and fills the file instead. Meanwhile the batch loader builds the job.
+    The agent fills `admitted` before its first write to the run. `meshcut train` gives its `job`, which the batch
+    loader builds at once, and fills the file itself when its own checks have passed.
     """
     setup = AgentSetup(
         coordinators=cluster.coordinators,
@@ -65,7 +66,7 @@ def start_agent(
         patience_s=patience_s,
         likely_job=job,
         admitted_path=admitted.path,
-        awaits_command=job is not None,
+        command_patience_s=CHECKS_PATIENCE_S if job else 0.0,
     )
     with contextlib.closing(Supervised("agent")) as agent:
         agent.begin(setup)

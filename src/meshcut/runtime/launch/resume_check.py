@@ -163,8 +163,13 @@ class ResumeCheck:
                     "is still the same, and a new plan may round floats differently"
                 )
             return changes
-        if "numerics" in changes and recorded.target.accelerator == run.target.accelerator:
-            changes["numerics"] = "; ".join(numerics_differences(recorded.numerics)) or changes["numerics"]
+        devices = recorded.target.accelerator, run.target.accelerator
+        if devices[0] != devices[1]:
+            before, now = (device.name if device else "cpu" for device in devices)
+            changes["numerics"] = f"the run is for {before}, and this --target is {now}"
+        elif "numerics" in changes:
+            problems = "; ".join(numerics_differences(recorded.numerics)) or changes["numerics"]
+            changes["numerics"] = f"this command cannot reproduce the run's bits: {problems}"
         old, new = {"jaxlib": recorded.numerics.get("jaxlib", "")} | recorded.versions, run.versions
         upgraded = [f"{name} from {old[name]} to {new[name]}" for name in old if new.get(name, old[name]) != old[name]]
         if "program" in changes and upgraded:

@@ -4,7 +4,8 @@ This process does no training. It starts a coordinator and, if this machine offe
 either one that dies, and reports what they write to events.jsonl.
 
 It has two phases. The first only reads, and makes every check that can refuse the command. The second begins with the
-lock on the run's directory, and nothing in it can end with exit code 2 or 3.
+lock on the run's directory, and nothing in it can end with exit code 2 or 3. A standby that compiles for
+long lends its workers to the leader meanwhile, and that counts as a write.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import ownership, remembered_etcd
 from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.launch.agent import start_agent
+from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
@@ -103,6 +104,7 @@ def _launch(
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
     admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
+    stack.enter_context(no_refusals(lambda: os.path.getsize(admitted.path)))
     agent = None
     if workers := cluster.local_workers(training):
         addresses = cluster.coordinators or (rpc.Address(cluster.listen.host, listener.getsockname()[1]),)
@@ -110,11 +112,15 @@ def _launch(
         agent = stack.enter_context(start_agent(training.run_dir, machine, secret, training.engine, admitted, source))
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
-    prepared = _check(training, cluster, source, secret, reporter)
+    try:
+        prepared = _check(training, cluster, source, secret, reporter)
+    except Interrupted:
+        if agent and os.path.getsize(admitted.path):  # Its workers may be training already, under another coordinator.
+            wait_for_agent(agent, signals)
+        raise
     stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
-    stack.enter_context(no_refusals())
-    prepared, log = _record(training, cluster, source, prepared, reporter)
     os.ftruncate(admitted.fd, 1)
+    prepared, log = _record(training, cluster, source, prepared, reporter)
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
 

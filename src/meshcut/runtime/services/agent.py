@@ -184,7 +184,8 @@ class AgentService(EventLoop):
 
         The first to reach a coordinator on another machine adds the backups that make up a `RedundantChannel`.
         """
-        while self._setup.awaits_command and not self._is_admitted:
+        waits_until = time.monotonic() + self._setup.command_patience_s
+        while time.monotonic() < waits_until and not self._is_admitted:
             await asyncio.sleep(0.01)
         backups = 0 if is_backup else CONNECTIONS - 1
         async for channel in connections(address, self._setup.secret, Welcome | FromCoordinator):
