@@ -5,11 +5,6 @@
 namespace meshcut::solver {
 namespace {
 
-// An all-to-all sends one message to every member. Each costs this fraction of a round's latency.
-constexpr double kMessageFractionOfRound = 0.1;
-// Devices meet once for any collective, and then go through its sub-axes about three to a round.
-constexpr double kRoundsPerSubAxis = 1.0 / 3;
-
 // A sub-axis that splits a dimension is one digit of the block number. Its place is the product of those before it.
 struct Digit {
   int dim = -1;
@@ -100,9 +95,8 @@ double inside_bytes_per_s(const Network& network, SubAxisSet group) {
 double latency_seconds(const Network& network, const Tiling& to, SubAxisSet moved, SubAxisSet involved) {
   const Link& slowest = involved & ~network.inside_sub_axes ? network.between : network.inside;
   const double messages = static_cast<double>(network.num_shards(moved & to.split) - 1);
-  auto rounds = [](SubAxisSet sub_axes) { return sub_axes ? 1 + kRoundsPerSubAxis * std::popcount(sub_axes) : 0; };
-  return rounds(involved & network.inside_sub_axes) * network.inside.latency_s +
-         rounds(involved & ~network.inside_sub_axes) * network.between.latency_s +
+  return rounds(std::popcount(involved & network.inside_sub_axes)) * network.inside.latency_s +
+         rounds(std::popcount(involved & ~network.inside_sub_axes)) * network.between.latency_s +
          messages * kMessageFractionOfRound * slowest.latency_s;
 }
 

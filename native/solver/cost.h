@@ -1,5 +1,5 @@
 // The cost model of communication. It predicts the seconds that resharding an array takes, from the bytes that cross
-// each kind of link and the number of rounds of messages.
+// each kind of link and the number of rounds of messages. labels.cc restates it, so change the two together.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,12 @@
 #include "assignment.h"
 
 namespace meshcut::solver {
+
+// An all-to-all sends one message to every member. Each costs this fraction of a round's latency.
+constexpr double kMessageFractionOfRound = 0.1;
+
+// Devices meet once for any collective, and then go through its sub-axes about three to a round.
+inline double rounds(int sub_axes) { return sub_axes ? 1 + sub_axes / 3.0 : 0; }
 
 struct Link {
   double bytes_per_s;

@@ -10,6 +10,8 @@ namespace meshcut::solver {
 // A move makes thousands of small tables and drops them all together, so they come from one arena.
 using Arena = std::pmr::monotonic_buffer_resource;
 
+constexpr std::size_t kTableLimit = 8192;  // With less, the search got stuck on transformer layers.
+
 struct Table {
   Table(std::initializer_list<int> variables, Arena& arena) : variables(variables, &arena), costs(&arena) {}
 

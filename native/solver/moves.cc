@@ -100,6 +100,20 @@ Candidates sort_sub_axes(const Node& node, const Assignment& current) {
   return {Assignment(slots)};
 }
 
+Candidates sort_within_axes(const Slots& axes, const Node& node, const Assignment& current) {
+  Slots slots = current.slots(node.slots.size());
+  for (std::size_t slot = 0; slot < slots.size(); ++slot)
+    for (const auto& axis : node.slots[slot].required ? Slots{} : axes) {
+      std::vector<int> own;
+      auto is_own = [&](int sub_axis) { return std::ranges::find(axis, sub_axis) != axis.end(); };
+      std::ranges::copy_if(slots[slot], std::back_inserter(own), is_own);
+      std::ranges::sort(own);
+      auto next = own.begin();
+      for (int& sub_axis : slots[slot]) sub_axis = is_own(sub_axis) ? *next++ : sub_axis;
+    }
+  return {Assignment(slots)};
+}
+
 Assignment adopt(const Node& node, const Assignment& current, const Port& port, const Sharding& sharding) {
   const SubAxisSet required = required_sub_axes(node);
   Assignment result =

@@ -28,6 +28,9 @@ Candidates swap_sub_axes(const Node& node, const Assignment& current, int one, i
 // Returns the strategy with each slot's sub-axes in the mesh's order.
 Candidates sort_sub_axes(const Node& node, const Assignment& current);
 
+// Returns the strategy in which each mesh axis has the same places in each slot, but its sub-axes are in order there.
+Candidates sort_within_axes(const Slots& axes, const Node& node, const Assignment& current);
+
 // Returns the nearest strategy in which `port` has this sharding.
 Assignment adopt(const Node& node, const Assignment& current, const Port& port, const Sharding& sharding);
 

@@ -15,8 +15,9 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.cpu import determinism
-from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job, search
+from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
 from meshcut.compiler.dump import dump_stages
+from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
@@ -27,6 +28,7 @@ from meshcut.units import parse_bytes
 
 MESH = {"data": 4, "model": 2}
 FRESH = Options(cache=False)
+AS_WRITTEN = dataclasses.replace(FRESH, as_written=True)
 
 
 @pytest.fixture(autouse=True)
@@ -134,9 +136,9 @@ def test_the_cache_does_not_confuse_programs_whose_jaxprs_read_the_same():
 
 
 def test_a_tighter_cap_costs_traffic_until_nothing_fits():
-    free = compile_job(layers_job(), FRESH)
+    free = compile_job(layers_job(), AS_WRITTEN)
     cap_bytes = int(0.93 * free.peak_bytes)
-    tight = compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes))
+    tight = compile_job(layers_job(), dataclasses.replace(AS_WRITTEN, memory=cap_bytes))
     assert tight.peak_bytes <= cap_bytes and tight.sent_bytes > free.sent_bytes
     with pytest.raises(meshcut.DoesNotFit) as refusal:
         compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3, microbatches=1))
@@ -145,8 +147,10 @@ def test_a_tighter_cap_costs_traffic_until_nothing_fits():
     assert "32 devices" in str(refusal.value)
 
 
-def test_a_roomy_cap_is_spent_on_not_recomputing():
-    free, roomy = (compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap)) for cap in (None, 10**9))
+@pytest.mark.parametrize("cap_bytes", [10**9, None])
+def test_a_roomy_cap_or_none_is_spent_on_not_recomputing(cap_bytes):
+    free = compile_job(layers_job(), AS_WRITTEN)
+    roomy = compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes))
     assert free.peak_bytes < roomy.peak_bytes <= 10**9
     assert roomy.bundle.predicted_step_s < 0.85 * free.bundle.predicted_step_s
     assert roomy.bundle.program_hash == free.bundle.program_hash
@@ -190,10 +194,12 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
 
 def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
-    cap_bytes = compile_job(layers_job(), FRESH).peak_bytes
-    best = search.best_candidate
-    wasteful = best(Variant.as_written(trace_job(layers_job())["step"], Mesh.of(MESH), meshcut.Target()), 10**9)
-    monkeypatch.setattr(search, "best_candidate", lambda root, budget: best(root, None) if budget is None else wasteful)
+    cap_bytes = compile_job(layers_job(), AS_WRITTEN).peak_bytes
+    as_written = Variant.as_written(trace_job(layers_job())["step"], Mesh.of(MESH), meshcut.Target())
+    wasteful = best_candidate(as_written, 10**9)
+    monkeypatch.setattr(Frontier, "best", lambda self, budget_bytes: wasteful)
+    monkeypatch.setattr(Frontier, "best_of_each", lambda self, budget_bytes: [wasteful])
+    monkeypatch.setattr("meshcut.compiler.auxiliary.best_candidate", lambda root, budget_bytes: root.candidate(None))
     assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
 
 

@@ -22,8 +22,8 @@ from meshcut.checkpoint.formats import orbax, safetensors_header
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.shards import shard_file
 from meshcut.compiler import Options, cache, compile_function
+from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import PlanFile
-from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput

@@ -6,10 +6,9 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
-from meshcut.compiler.proposals import proposals
+from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_microbatches
-from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.errors import BadInput
 from meshcut.ir import Constrain, Scan, constrain
 from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply, RematerializeScans
@@ -94,9 +93,8 @@ def test_the_search_loops_inside_scanned_layers_and_around_the_loss():
     plain = as_written(function, *arguments)
     budget_bytes = 53_000
     assert plain.least_bytes > 4 * budget_bytes
-    best = best_candidate(plain, budget_bytes)
+    best = best_candidate(with_microbatches(plain, 1), budget_bytes)
     assert best.estimated_bytes <= budget_bytes
-    assert not any(isinstance(each, Microbatch) for each in best.rewrites)
     for rewrite in best.rewrites:
         plain = plain.then(rewrite)
     assert_unchanged(plain, function, arguments)
@@ -105,7 +103,7 @@ def test_the_search_loops_inside_scanned_layers_and_around_the_loss():
 def test_loops_that_cannot_suffice_wait_for_recomputation():
     """While the saved activations leave no room, the loops would be given far too many trips."""
     plain = as_written(jax.value_and_grad(language_model), *language_inputs(4, 64))
-    order = [each.rewrites[0].name for each in proposals(plain, 35_000)]
+    order = [each.name for each in best_candidate(with_microbatches(plain, 1), 35_000).rewrites]
     assert order.index("RematerializeScans") < order.index("LoopOverPieces")
 
 

@@ -126,7 +126,7 @@ def test_a_job_recomputes_only_under_a_cap_that_needs_it_and_its_plan_replays():
     batch = np.zeros((8192, 64), np.float32)
     job = meshcut.Job({"data": 2}, lambda _: jnp.ones((24, 64, 512)), lambda _: batch, step, {}, {"": P("data")})
     roomy = compile_job(job, Options(memory=10**10, cache=False))
-    options = Options(memory=roomy.peak_bytes // 4, cache=False)
+    options = Options(memory=roomy.peak_bytes // 4, cache=False, microbatches=1)
     tight = compile_job(job, options)
     assert roomy.bundle.rewrites == ()
     assert "recompute" in tight.bundle.rewrites[0] and "test_remat.py" in tight.bundle.rewrites[0]

@@ -10,9 +10,9 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
-from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function

@@ -28,7 +28,7 @@ def all_strategies(node: Node, mesh: Mesh) -> Iterator[Strategy]:
         yield from (strategy for strategy in itertools.product(*orders) if is_valid(node.rule, strategy))
 
 
-def optimum(search: Solver, budget_bytes: float | None = None) -> Solution:
+def optimum(search: Solver, budget_bytes: float | None = None, tolerance: float = 1e-3) -> Solution:
     options = [list(all_strategies(node, search.problem.mesh)) for node in search.nodes]
     base = search.encode([each[0] for each in options])
     scale = 1e3 / search.evaluate(search.seeds()[0]).seconds
@@ -83,7 +83,7 @@ def optimum(search: Solver, budget_bytes: float | None = None) -> Solution:
             solver.qsum([size / budget_bytes * used for buffer in live for size, used in held[buffer]]) <= 1
         )
 
-    solver.setOptionValue("mip_rel_gap", 1e-3)
+    solver.setOptionValue("mip_rel_gap", tolerance)
     solver.run()
     assert solver.getModelStatus() == highspy.HighsModelStatus.kOptimal
     values = solver.getSolution().col_value

@@ -81,7 +81,7 @@ def test_a_constraint_that_replicates_40_gb_is_refused_with_its_line():
         return jnp.sum(meshcut.constrain(jnp.tanh(h), WHOLE) ** 2, axis=0)
 
     with pytest.raises(meshcut.DoesNotFit, match=r"test_regressions\.py:\d+"):
-        plan(function, (ACTIVATION, ROWS), out=ROWS, memory=32 * GB)
+        plan(function, (ACTIVATION, ROWS), out=ROWS, memory=32 * GB, as_written=True)
 
 
 def test_a_constraint_that_replicates_a_large_array_is_obeyed_with_a_warning():
@@ -206,7 +206,9 @@ def plan_stacked_gradient(layer, **options):
         return lax.scan(lambda x, w: (layer(x, w), None), x, weights)[0].sum()
 
     weights, x = array(48, 8192, 8192), array(1 << 21, 8192)
-    return plan(jax.grad(loss), (weights, P(None, "x", "y")), (x, ROWS), out=None, **options), weights, x
+    # The plans by hand have no microbatches, which would save recomputation and send the weights again.
+    arguments = (weights, P(None, "x", "y")), (x, ROWS)
+    return plan(jax.grad(loss), *arguments, out=None, microbatches=1, **options), weights, x
 
 
 def busy_layer(x, w):

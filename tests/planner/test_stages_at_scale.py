@@ -7,7 +7,8 @@ MESH = {"data": 64, "model": 8}
 
 
 def test_the_full_model_in_eight_stages_fits_and_sends_a_third_as_much():
-    plan = meshcut.plan(JOB, MESH, settings={"size": "full"}, stages=8)
+    """On fast links the search would give the room to activations, and gather the weights again, which is faster."""
+    plan = meshcut.plan(JOB, MESH, settings={"size": "full"}, stages=8, as_written=True)
     assert plan.peak_bytes <= 32e9 and plan.sent_bytes <= 23e9
     assert "8-way pipeline parallelism" in plan.parallelism[0]
 

@@ -132,6 +132,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The payload that leaves the worst machine in a step, if each has the target's number of devices."""
     cap_bytes: int | None = None
     """The memory cap that the plan was made for. On an accelerator, it is the size of XLA's pool."""
+    optimality_gap: float = 1.0
+    """The most of the step's time that other shardings of the rewritten step could save, by the planner's model."""
 
     @property
     def has_stand_ins(self) -> bool:
@@ -142,7 +144,7 @@ class Bundle(msgspec.Struct, frozen=True):
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        figures = {name: getattr(self, name) for name in (*names, "machine_sent_bytes")}
+        figures = {name: getattr(self, name) for name in (*names, "machine_sent_bytes", "optimality_gap")}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 
     @property

@@ -6,9 +6,9 @@ shardings, and `evaluate` must take it in them.
 
 from dataclasses import replace
 
+from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
 from meshcut.compiler.proposals.rollup import rolled_up
-from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
 from meshcut.planner import Constraint

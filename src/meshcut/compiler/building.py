@@ -78,6 +78,7 @@ class Builder:
             machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.predicted_s - main.overlapped_s,
+            optimality_gap=main.optimality_gap,
             rewrites=rewrites,
             cap_bytes=self.cap_bytes,
         )

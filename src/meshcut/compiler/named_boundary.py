@@ -13,9 +13,9 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 
+from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
-from meshcut.compiler.rewrite_search import best_candidate
 from meshcut.compiler.search import FIRST_BUDGET
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.annotations import AnnotatedLeaf

@@ -48,6 +48,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     overlaps: bool
     predicted_s: float
     may_rewrite: bool = True
+    optimality_gap: float = 1.0
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -61,6 +62,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             candidate.overlaps,
             candidate.predicted_s,
             candidate.may_rewrite,
+            candidate.optimality_gap,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -77,6 +79,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             variant.target,
             self.overlaps,
             self.predicted_s,
+            optimality_gap=self.optimality_gap,
             may_rewrite=self.may_rewrite,
             earlier_graphs=variant.earlier_graphs,
         )

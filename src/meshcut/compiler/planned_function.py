@@ -36,6 +36,8 @@ class Candidate:
     """The planner's prediction for one call, which allows for overlap only if the target says how much."""
     estimated_bytes: float = 0.0
     """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
+    optimality_gap: float = 1.0
+    """The most of `predicted_s` that other shardings of the same graph could save, within the same memory budget."""
     may_rewrite: bool = True
     """Whether the user allows rewrites. The auxiliary functions follow the main one in this."""
     earlier_graphs: tuple[Region, ...] = ()

@@ -3,7 +3,7 @@
     traced graph --Simplify, DecideOnce--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
 
 The named passes always run. A *rewrite* is a pass that trades one cost for another, such as memory for
-arithmetic. The compiler chooses among them (compiler/rewrite_search.py), and stores its choices with the plan.
+arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
 
 Not every module here defines a `Pass`. Some, such as broadcasts.py and casts.py, are functions that the passes call.
 CONTRIBUTING.md shows how to add a pass.

@@ -2,8 +2,8 @@
 
     problem.py        states the choice as nodes that each need a strategy, joined by edges that cost a reshard
     propagation.py    spreads the user's annotations through the nodes, which gives the search its starting points
-    solver.py         improves on them by local search, in C++ (native/solver/)
-    memory_budget.py  puts a price on memory, and solves again until the solution fits
+    solver.py         adds starts and a lower bound from a relaxation, and searches locally, in C++ (native/solver/)
+    memory_budget.py  puts a price on memory (prices.py), and solves again until the solution fits
     reshard.py        finds the collectives that take an array from one sharding to another
 
 docs/planner.md describes the whole with examples.

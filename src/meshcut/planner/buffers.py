@@ -4,7 +4,7 @@ Live ranges do not depend on shardings, so they are found once. The solver then 
 of the blocks that it chooses.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry
@@ -12,6 +12,9 @@ from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
 from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.target import Target
+
+FUSED_FRACTION = 0.25
+"""The cost of touching an array that never reaches memory, as a fraction of the cost of one that does."""
 
 
 class GraphDialect:
@@ -70,6 +73,16 @@ def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
         return next((liveness.aliases[value] for value in defined if value in liveness.aliases), NEVER)
 
     return [while_needed_by(problem.nodes[edge.consumer]) for edge in problem.edges]
+
+
+def touches(problem: Problem, liveness: Liveness) -> Iterator[tuple[int, int, float]]:
+    """Yields a node, a port, and how many times in a call the block at that port is read or written."""
+    arguments = set(problem.graph.params)
+    for index, node in enumerate(problem.nodes):
+        for port, value in enumerate(node.values):
+            if node.op or value in arguments:
+                fraction = node.rule.touched.get(port, 1 if value in liveness.buffers else FUSED_FRACTION)
+                yield index, port, node.trips * fraction
 
 
 def snapshot_of(problem: Problem, target: Target) -> list[Value]:

@@ -31,6 +31,7 @@ class Plan:
         self.sent_bytes = compiled.bundle.sent_bytes
         self.machine_sent_bytes = compiled.bundle.machine_sent_bytes
         self.collectives = compiled.bundle.collectives
+        self.optimality_gap = compiled.bundle.optimality_gap
 
     @cached_property
     def parallelism(self) -> list[str]:

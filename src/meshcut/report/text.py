@@ -1,5 +1,6 @@
 """Writes a plan as plain text, for terminals, logs and test failures."""
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
@@ -31,6 +32,7 @@ def summary(plan: "Plan") -> str:
             *plan.parallelism,
             headline(plan),
             *_between_machines(plan),
+            optimality(plan),
         ],
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
@@ -40,6 +42,14 @@ def summary(plan: "Plan") -> str:
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
     }
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
+
+
+def optimality(plan: "Plan") -> str:
+    """Returns one sentence on how far the plan can be from the best. docs/planner.md says what the bound covers."""
+    step = "the rewritten step" if plan.compiled.bundle.rewrites else "this step"
+    room = "" if plan.compiled.cap_bytes is None else " in the same memory"
+    percent = math.ceil(1000 * plan.optimality_gap) / 10
+    return f"No other sharding of {step} could save more than {percent:.1f}% of its time{room}, before overlap."
 
 
 def _between_machines(plan: "Plan") -> list[str]:

@@ -1,18 +1,21 @@
 """Finds a function's batch, and decides how many microbatches to make of it."""
 
+import contextlib
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
-from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply
-from meshcut.passes.microbatches import microbatch_choices
+from meshcut.passes import Microbatch, PassDoesNotApply
+from meshcut.passes.microbatches import arrays_of, microbatch_choices, split_batch
+from meshcut.planner.memory_budget import TIE
+from meshcut.sharding.mesh import divisors
 
-LEAST_GAIN = 0.9
-"""Twice the microbatches must bring the memory down to this fraction, to be worth sending the gradients again."""
+MOST_GROWTH = 8
+"""Microbatches may multiply the step's operations by at most this. Each sum over the whole batch, as in a batch norm,
+takes a pass that repeats all before it, so the code can grow with the square of the depth and outweigh the arrays."""
 
 
 def with_microbatches(variant: Variant, count: int) -> Variant:
@@ -20,7 +23,7 @@ def with_microbatches(variant: Variant, count: int) -> Variant:
     if not isinstance(count, int) or count < 1:
         raise BadInput(f"--microbatches is {count!r}. Give a whole number that is at least 1.")
     try:
-        return variant.then(Microbatch(count, batch_of(variant.function))) if count > 1 else variant.in_one_batch()
+        return (_split(variant, Microbatch(count, batch_of(variant.function))) if count > 1 else variant).in_one_batch()
     except PassDoesNotApply as error:
         raise BadInput(
             f"The step cannot run as {count} microbatches: {error}.\nChange --microbatches, or leave it out."
@@ -28,29 +31,42 @@ def with_microbatches(variant: Variant, count: int) -> Variant:
 
 
 def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
-    """Doubles the microbatches until the variant fits or they stop helping, and yields the last that helped.
+    """Yields the fewest microbatches that are possible, or if the variant has some, about twice as many.
 
-    Loops over pieces are chosen afresh for each count, since smaller temporaries need fewer trips or none.
+    The first two can save nothing, since gradients then need accumulators. After that, doubling must save memory.
     """
-    if not variant.may_microbatch or any(isinstance(each, Microbatch) for each in variant.rewrites):
+    if not variant.may_microbatch:
         return
-    base = variant
-    while base.parent and isinstance(base.rewrites[-1], LoopOverPieces):
-        base = base.parent
-    for choice in microbatch_choices(base.graph, batch_of(variant.function)):
-        count, best = 2, variant
-        while not best.fits(budget_bytes):
-            try:
-                other = base.then(replace(choice, count=count))
-            except PassDoesNotApply:
-                break
-            if base is not variant and not other.fits(budget_bytes):
-                other = next(propose_loops(other, budget_bytes), other)
-            if other.least_bytes > LEAST_GAIN * best.least_bytes:
-                break
-            count, best = 2 * count, other
-        if best is not variant:
-            yield best
+    if variant.parent and isinstance(last := variant.rewrites[-1], Microbatch):
+        doubled = _with_more(variant.parent, last)
+        yield from (each for each in doubled if each.least_bytes < (1 - TIE) * variant.least_bytes)
+        return
+    batch = batch_of(variant.function)
+    for cut in dict.fromkeys([Microbatch(2, batch), *microbatch_choices(variant.graph, batch)]):
+        yield from _with_more(variant, replace(cut, count=1)) if cut.batch else ()
+
+
+def _with_more(variant: Variant, fewer: Microbatch) -> Iterator[Variant]:
+    """Yields the variant with at least twice the count. A step that reshapes its batch may allow only some divisors."""
+    arrays = arrays_of(variant.graph)
+    examples = min(arrays[index].shape[dim] for index, dim in fewer.batch)
+    least = min(2 * fewer.count, examples)
+    for count in dict.fromkeys([least, *(each for each in divisors(examples) if each >= least)][:3]):
+        with contextlib.suppress(PassDoesNotApply):
+            if count > fewer.count:
+                yield _split(variant, replace(fewer, count=count))
+            return
+
+
+def _split(variant: Variant, rewrite: Microbatch) -> Variant:
+    split = split_batch(variant.graph, rewrite.count, rewrite.batch)
+    if len(split.levels) > MOST_GROWTH:
+        written = sum(len(split.sites_for(split.closed_by(level), level)) for level in split.levels)
+        if (growth := written / len(split.sites.all)) > MOST_GROWTH:
+            raise PassDoesNotApply(
+                f"its sums over the whole batch would take {len(split.levels)} passes, and {growth:.0f} times its code"
+            )
+    return variant.then(rewrite)
 
 
 def batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:
