@@ -10,7 +10,7 @@ import pytest
 
 from meshcut.rpc import Address
 from meshcut.rpc.links import LibraryLinks, Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
-from meshcut.rpc.tcp import SendWindows, Share, limits_backoff, tcp_info
+from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, limits_backoff, tcp_info, tune_for_collectives
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 from tests.rpc.test_tcp import connected_pair
 
@@ -105,6 +105,16 @@ def test_the_monitor_names_the_peer_of_the_silent_link(ends):
     cut = cuts.get(timeout=10)
     assert cut.peer == 1 and 1.5 <= cut.seconds <= monitor.longest_silence().seconds
     monitor.stop()
+
+
+def test_the_kernel_does_not_give_up_on_a_segment_that_keeps_being_lost(ends):
+    """On an overflowing link, one direction can make no progress for a long time while the other shows life."""
+    near, far = ends
+    tune_for_collectives(near.socket)
+    make_deaf(far.socket)
+    near.socket.send(b"lost")
+    silences_s(near, 17)
+    assert tcp_info(near.socket).state == ESTABLISHED
 
 
 def test_a_connection_that_was_reset_is_silent(ends):

@@ -31,6 +31,8 @@ SAMPLE_S = 0.2
 """The monitor's period. It repeats an unanswered probe this often, because a congested link loses probes too."""
 HURRY_AFTER_S = 0.4
 """A link that has been silent for this long resends without backoff. If all did, they would only lose more."""
+QUEUED_ROUND_TRIP_S = 0.02
+"""With a shorter round trip, it has tried often enough by then. More tries would only add to a queue that is new."""
 
 
 class Silence(NamedTuple):
@@ -49,7 +51,7 @@ class Link:
     def __init__(self, peer: int, sock: socket.socket) -> None:
         self.peer, self.socket = peer, sock
         self.heard_at = self._sampled_at = time.monotonic()
-        self._segments, self._hurries = 0, False
+        self._segments, self._hurries, self._is_stuck = 0, False, False
         tcp.keep_alive(sock)
 
     def sample(self, now: float) -> None:
@@ -63,9 +65,15 @@ class Link:
             self.heard_at = now
         elif info.unanswered_probes:
             tcp.repeat_probe(self.socket)
-        if (hurries := info.unacked_segments > 0 and now - self.heard_at >= HURRY_AFTER_S) != self._hurries:
+        self._help_retransmissions(info, now - self.heard_at)
+
+    def _help_retransmissions(self, info: tcp.TcpInfo, silent_s: float) -> None:
+        is_sending, is_queued = info.unacked_segments > 0, info.round_trip_us >= QUEUED_ROUND_TRIP_S * 1e6
+        if (hurries := is_sending and is_queued and silent_s >= HURRY_AFTER_S) != self._hurries:
             tcp.resend_without_backoff(self.socket, hurries)
-            self._hurries = hurries
+        if (is_stuck := is_sending and info.timeouts > 1) != self._is_stuck:
+            tcp.keep_retransmitting(self.socket, is_stuck)
+        self._hurries, self._is_stuck = hurries, is_stuck
 
     def _is_rightly_silent(self, info: tcp.TcpInfo) -> bool:
         """Returns whether silence proves nothing, because the kernel counts no packets or sends no probes.

@@ -22,6 +22,7 @@ KEEPALIVE_S = 1
 """The shortest keepalive period that Linux allows."""
 MAX_PROBES = 127
 """The most unanswered probes that Linux allows. It must not close a silent connection before that has been reported."""
+RETRANSMIT_FOR_S = 120
 
 FAST_LINK_BYTES_PER_S = 1.25e9
 MACHINE_BYTES = 8 << 20
@@ -124,7 +125,7 @@ def tune_for_control(sock: socket.socket) -> None:
 
     With backoff, three losses in a row on a congested link silence a connection for five seconds, which ends a lease.
     """
-    _tune(sock)
+    tune_for_bulk(sock)
     _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 
@@ -132,7 +133,7 @@ def tune_for_collectives(sock: socket.socket) -> None:
     """Sets the options of a connection between workers. The whole mesh waits for a lost segment, so it is resent after
     10 ms, and not after the 200 ms that are meant for the Internet.
     """
-    _tune(sock)
+    tune_for_bulk(sock)
     _set_if_known(sock, _TCP_RTO_MIN_US, 10_000)
 
 
@@ -156,6 +157,13 @@ def resend_without_backoff(sock: socket.socket, enabled: bool) -> None:
     _set_if_known(sock, _TCP_THIN_LINEAR_TIMEOUTS, enabled or not limits_backoff(sock))
 
 
+def keep_retransmitting(sock: socket.socket, enabled: bool) -> None:
+    """Keeps the kernel from closing a connection that has resent one segment for 14 s, as it does once the backoff is
+    limited. This must not stay on, because it also limits how long the peer may leave its window full.
+    """
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, RETRANSMIT_FOR_S * 1000 if enabled else 0)
+
+
 def limits_backoff(sock: socket.socket) -> bool:
     """Returns whether the kernel retransmits, and probes a full window, at least once a second."""
     try:
@@ -164,7 +172,7 @@ def limits_backoff(sock: socket.socket) -> bool:
         return False
 
 
-def _tune(sock: socket.socket) -> None:
+def tune_for_bulk(sock: socket.socket) -> None:
     """Sends small messages at once, limits the backoff, and replaces BBR by CUBIC.
 
     BBR ignores loss, so it keeps a short queue overflowing, and steps on 64 machines were slower with it

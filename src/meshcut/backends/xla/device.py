@@ -38,7 +38,7 @@ from meshcut.backends.xla.runner import FailedCheck, Runner, driver_for
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
 from meshcut.rpc.links import LibraryLinks, LinkMonitor, Silence, listen_for_probes
-from meshcut.rpc.tcp import SendWindows, Share, remote_connections
+from meshcut.rpc.tcp import SendWindows, Share, remote_connections, tune_for_bulk
 
 T = TypeVar("T")
 
@@ -199,7 +199,8 @@ class XlaDevice:
 
         hosts, planned = [address.host for address in addresses], self._bundle.target.between
         share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
-        windows = SendWindows(remote_connections, share)
+        # Gloo's packets cannot be made smaller, so resending them as soon as the native engine does would flood a link.
+        windows = SendWindows(remote_connections, share, tune_for_bulk)
         links = () if len(addresses) <= self._setup.slots else LibraryLinks(rank, addresses)
         return LinkMonitor(links, windows, self._setup.link_silence_s, report)
 
