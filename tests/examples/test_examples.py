@@ -54,8 +54,8 @@ def test_matches_one_device(example, mesh, pytestconfig):
 
 
 @pytest.mark.skipif(jax.__version__ != NEWEST_WITH_NNX, reason="the test above covers the oldest release")
-def test_an_nnx_model_matches_one_device():
-    test_matches_one_device("vit", tiny_meshes("vit")[-1])
+def test_an_nnx_model_matches_one_device(pytestconfig):
+    test_matches_one_device("vit", tiny_meshes("vit")[-1], pytestconfig)
 
 
 def test_the_quickstart_matches_one_device():
