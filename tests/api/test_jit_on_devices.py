@@ -75,7 +75,8 @@ def test_it_trains_as_one_device_does_in_the_given_shardings_and_starts_no_proce
         with jax.set_mesh(mesh if in_context else None):
             loss, params = train(params, put(x, "data", mesh=mesh))
         wanted_loss, wanted = step(wanted, x)
-        assert_close((loss, params), (wanted_loss, wanted))
+        # On JAX 0.11.2 an array that NumPy has read is no longer donated, by `jax.jit` either.
+        assert_close((loss, jax.tree.map(jnp.copy, params)), (wanted_loss, wanted))
         assert {name: leaf.sharding for name, leaf in params.items()} == shardings
         assert all(leaf.is_deleted() for leaf in old.values())
     assert set(psutil.Process(os.getpid()).children()) <= set(children)
