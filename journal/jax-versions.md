@@ -44,6 +44,7 @@ Testing the two ends was a wrong guess: each of these passed on both 0.10.2 and 
 | 0.11.0, 0.11.1 | `lax.composite` and `scaled_dot` crashed. The parameter was renamed in 0.11.2, and we had guessed 0.11 | the right release in `COMPOSITE_BODY` |
 | 0.11.2 | XLA crashed on any `shard_map` that reads an array with no elements, which `x.at[:].set(y)` makes. Plain JAX does too | the body makes such arrays itself (`avoid_empty_operands`) |
 | 0.12.1 | every job that closed over an array was refused, because a limit of -1 on embedded constants means "none" there and "all" in 0.12.2 | a very large limit, which means the same everywhere |
+| 0.12.1 | JAX's harnesses bind `reduce_max` without its new `out_sharding`, which only one device forgives | the importer adds it |
 | 0.11.0 | draws from `threefry4x32` keys never finish on a CPU, under plain `jax.jit` as well | none; it is documented |
 
 For the crash I first blamed the number of operands, since there were just over 57, which is what LLVM's small bit vector holds.

@@ -105,3 +105,12 @@ def test_arrays_with_no_elements_pass_through_a_shard_map(on_workers):
     mesh = {"a": 2} if on_workers else jax.sharding.Mesh(jax.devices()[:2], ["a"])
     got = meshcut.jit(function, mesh, jax.P("a"), **{"engine": "jax"} if on_workers else {})(*arguments)
     jax.tree.map(np.testing.assert_array_equal, got, jax.jit(function)(*arguments))
+
+
+@pytest.mark.skipif(jax.__version_info__ >= (0, 12, 2), reason="JAX now refuses this on one device too")
+def test_a_reduction_that_is_bound_as_older_releases_did_it_runs():
+    def function(x):
+        return jax.lax.reduce_max_p.bind(x, axes=(0,)), jax.lax.reduce_min_p.bind(x, axes=(1,))
+
+    x, mesh = np.arange(8.0).reshape(4, 2), jax.sharding.Mesh(jax.devices()[:2], ["a"])
+    jax.tree.map(np.testing.assert_array_equal, meshcut.jit(function, mesh, jax.P("a"))(x), jax.jit(function)(x))

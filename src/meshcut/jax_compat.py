@@ -88,6 +88,13 @@ HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
 INFERRED_SHARDINGS = ("sharding", "out_sharding")
 """The parameters in which primitives record the sharding of their whole result."""
 
+NEEDED_UNDER_A_MESH = {
+    name: {"out_sharding": None}
+    for name in ("reduce_max", "reduce_min")
+    if "out_sharding" in inspect.signature(getattr(jax.lax, name)).parameters
+}
+"""Parameters that JAX 0.12.0 and 0.12.1 let code leave out on one device, but not inside a `shard_map`."""
+
 STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 11, 1)
 """Whether XLA keeps a device's slice of a closed-over array as a temporary, instead of fusing it into its user."""
 

@@ -14,7 +14,7 @@ from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, Literal
 from meshcut.errors import BadInput
 from meshcut.ir.graph import ArrayType, Op, Value
 from meshcut.ir.settings import Settings, applied, context_of
-from meshcut.jax_compat import INFERRED_SHARDINGS, to_plain_jaxpr
+from meshcut.jax_compat import INFERRED_SHARDINGS, NEEDED_UNDER_A_MESH, to_plain_jaxpr
 
 
 def jaxpr_of(function: Callable[..., Any], operands: Sequence[Value], context: Settings = ()) -> ClosedJaxpr:
@@ -40,11 +40,12 @@ def read_jaxpr(
         return constant_like(atom.val, atom.aval) if isinstance(atom, Literal) else values[atom]
 
     for equation in jaxpr.eqns:
+        params = NEEDED_UNDER_A_MESH.get(equation.primitive.name, {}) | dict(equation.params)
         op = Op(
             equation.primitive.name,
             [read(atom) for atom in equation.invars],
             [value_like(var.aval) for var in equation.outvars],
-            {key: None if key in INFERRED_SHARDINGS else value for key, value in equation.params.items()},
+            {key: None if key in INFERRED_SHARDINGS else value for key, value in params.items()},
             primitive=equation.primitive,
             context=context_of(equation),
         )
