@@ -61,7 +61,7 @@ def test_a_right_job_passes(flags):
     figures = json.loads(done.stdout.splitlines()[-1])
     assert figures["passed"] and figures["mesh"] == MESH
     assert {leaf["stage"] for leaf in figures["leaves"]} == {"init", "step 1", "step 2", "evaluate"}
-    assert "microbatches" in figures["covered"] and "roll-up" in figures["not_covered"]
+    assert "microbatches" in figures["covered"] and "rerolling" in figures["not_covered"]
     assert all(run["passed"] and run["rewrites"] and run["leaves"] for run in figures["forced"])
     assert {leaf["leaf"] for leaf in figures["leaves"] if leaf["rtol"] is None} >= {"key", "count"}
 
@@ -97,13 +97,13 @@ def layered_job():
 
 
 def test_a_wrong_rewrite_fails_although_this_size_does_not_need_it(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.pieces.loops._accumulate", lambda reduce_op, total, term: term)
+    monkeypatch.setattr("meshcut.passes.tiling.loops._accumulate", lambda reduce_op, total, term: term)
     result = meshcut.check(layered_job(), virtual=True)
     assert not result.bundle.rewrites and all(each.passed for each in result.comparisons)
     assert "step 1 with microbatches" in {each.stage for each in result.failures} and not result
     assert "run the batch as 2 microbatches" in str(result)
-    assert set(result.covered) == {"recomputation", "kept activations", "loops over pieces", "microbatches", "stages"}
-    assert "Not covered: roll-up, because it has no layers that Python unrolled." in str(result)
+    assert set(result.covered) == {"recomputation", "kept activations", "loop tiling", "microbatches", "stages"}
+    assert "Not covered: rerolling, because it has no layers that Python unrolled." in str(result)
 
 
 @pytest.mark.parametrize("given", [{"as_written": True}, {"force_rewrites": False}, {"steps": 0}])

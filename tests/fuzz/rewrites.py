@@ -13,7 +13,6 @@ from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import from_stored, stored_type
 from meshcut.passes import (
     KeepActivations,
-    LoopOverPieces,
     MergeRowSlices,
     Microbatch,
     Pass,
@@ -23,16 +22,17 @@ from meshcut.passes import (
     RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
-    RollUp,
+    Reroll,
+    TileTemporaries,
     run_passes,
 )
-from meshcut.passes.keep_activations import find_recomputations
-from meshcut.passes.loop_over_pieces import Temporary
-from meshcut.passes.pieces import cuts
-from meshcut.passes.remat_branches import find_branch_pairs
-from meshcut.passes.remat_groups import find_stacks
-from meshcut.passes.remat_scans import find_scan_pairs
-from meshcut.passes.rollup import find_tables
+from meshcut.passes.remat.branches import find_branch_pairs
+from meshcut.passes.remat.groups import find_stacks
+from meshcut.passes.remat.keep_activations import find_recomputations
+from meshcut.passes.remat.scans import find_scan_pairs
+from meshcut.passes.rerolling import find_tables
+from meshcut.passes.tiling import tiles
+from meshcut.passes.tiling.temporaries import Temporary
 
 MOST_REWRITES = 3
 MOST_DRAWS = 24
@@ -62,7 +62,7 @@ def _poisoned_padding() -> Iterator[None]:
         array = ArrayType(lax.slice_in_dim(whole, 0, size, axis=dim).shape, whole.dtype)
         return from_stored(poisonous(*stored_type(array)), array)
 
-    with mock.patch.object(cuts, "_padding", padding):
+    with mock.patch.object(tiles, "_padding", padding):
         yield
 
 
@@ -83,7 +83,7 @@ def _loop(graph: Region, rng: random.Random) -> Pass | None:
         if size > 1
     ]
     chosen = rng.sample(places, min(len(places), rng.choice([1, 1, 2])))
-    return LoopOverPieces(tuple(Temporary(*place, _trips(rng, size)) for *place, size in chosen)) if chosen else None
+    return TileTemporaries(tuple(Temporary(*place, _trips(rng, size)) for *place, size in chosen)) if chosen else None
 
 
 def _microbatch(graph: Region, rng: random.Random) -> Microbatch | None:
@@ -136,7 +136,7 @@ def _keep(graph: Region, rng: random.Random) -> Pass | None:
 def _roll_up(graph: Region, rng: random.Random) -> Pass | None:
     number, region = rng.choice(list(enumerate(graph.walk_regions())))
     tables = list(find_tables(region, {}))
-    return RollUp(number, rng.choice(tables)) if tables else None
+    return Reroll(number, rng.choice(tables)) if tables else None
 
 
 def _merge_row_slices(graph: Region, rng: random.Random) -> Pass | None:

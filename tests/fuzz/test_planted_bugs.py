@@ -10,7 +10,7 @@ from jax import lax
 from meshcut.backends import emit
 from meshcut.backends.blocks import ReplicasDiffer
 from meshcut.backends.xla import collectives, exchange
-from meshcut.passes.pieces import Cut, loops
+from meshcut.passes.tiling import Tiling, loops
 from meshcut.planner import reshard_path
 from meshcut.rules import ShardInfo
 from meshcut.rules.ops.elementwise import additive, elementwise
@@ -102,7 +102,7 @@ def test_the_fuzzer_finds(plant, generator, monkeypatch):
 
 
 def number_pieces_as_if_contiguous(patch):
-    patch.setattr(Cut, "positions", lambda cut, in_piece, trip: in_piece + trip * in_piece.max())
+    patch.setattr(Tiling, "positions", lambda tiling, in_tile, trip: in_tile + trip * in_tile.max())
 
 
 def keep_only_the_last_term(patch):

@@ -6,6 +6,7 @@ import random
 
 import jax
 import jax.numpy as jnp
+import msgspec
 import numpy as np
 import pytest
 from jax import lax
@@ -16,9 +17,9 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.errors import BadInput
 from meshcut.ir import Scan
-from meshcut.passes import Microbatch, RematerializeBranches, RematerializeGroups, RematerializeScans
-from meshcut.passes.microbatches import microbatch_choices
-from meshcut.passes.remat_branches import find_branch_pairs
+from meshcut.passes import Microbatch, RematerializeBranches, RematerializeGroups, RematerializeScans, Rewrite
+from meshcut.passes.remat.branches import find_branch_pairs
+from meshcut.passes.tiling.microbatches import microbatch_choices
 from tests.fuzz.rewrites import rewrite_at_random
 from tests.passes.support import as_written, assert_unchanged, draw
 
@@ -167,7 +168,7 @@ def test_rewrites_drawn_at_random_change_nothing(model):
 def test_stages_take_the_unrolled_layers_and_not_the_loop_inside_each():
     arguments = list(ARGUMENTS[0]), ARGUMENTS[1]
     staged = with_stages(as_written(training(with_inner_loops), *arguments), 2, 2)
-    assert staged.candidate(None).rewrites[0].name == "RollUp"
+    assert staged.candidate(None).rewrites[0].name == "Reroll"
     assert_unchanged(staged, training(with_inner_loops), arguments)
 
 
@@ -255,6 +256,18 @@ def test_a_loop_may_be_over_any_long_dimension(is_drawn):
     assert looped.least_bytes < plain.least_bytes / 3
     assert "loop over dimension" in choice.describe(plain.graph)
     assert_unchanged(looped, function, arguments)
+
+
+@pytest.mark.parametrize(
+    ("stored", "name"),
+    [
+        ('{"pass": "LoopOverPieces", "temporaries": []}', "TileTemporaries"),
+        ('{"pass": "RollUp", "region": 0, "loops": []}', "Reroll"),
+        ('{"pass": "Microbatch", "count": 2, "batch": [[1, 0]]}', "Microbatch"),
+    ],
+)
+def test_rewrites_that_older_plans_stored_still_load(stored, name):
+    assert msgspec.json.decode(stored, type=Rewrite).name == name
 
 
 def test_a_tile_of_a_huge_dropout_mask_takes_less_memory():

@@ -12,20 +12,20 @@ from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.ir.verify import InvalidGraph
 from meshcut.passes import (
     KeepActivations,
-    LoopOverPieces,
     Microbatch,
     PipelineStages,
     RematerializeBranches,
     RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
+    TileTemporaries,
     run_passes,
 )
-from meshcut.passes.keep_activations import find_recomputations
-from meshcut.passes.loop_over_pieces import Temporary
-from meshcut.passes.remat_branches import find_branch_pairs
-from meshcut.passes.remat_scans import find_scan_pairs
-from meshcut.passes.segment_cuts import choose_segments
+from meshcut.passes.remat.branches import find_branch_pairs
+from meshcut.passes.remat.keep_activations import find_recomputations
+from meshcut.passes.remat.scans import find_scan_pairs
+from meshcut.passes.remat.segments import choose_segments
+from meshcut.passes.tiling.temporaries import Temporary
 from tests.fuzz.models.blocks import BLOCKS
 from tests.passes.support import as_written, assert_unchanged, draw
 
@@ -150,18 +150,18 @@ def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeyp
 
 
 def test_a_pass_that_repeats_a_decision_is_caught(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.microbatches.decide_once", lambda graph: None)
+    monkeypatch.setattr("meshcut.passes.tiling.microbatches.decide_once", lambda graph: None)
     with pytest.raises(InvalidGraph, match='After the pass Microbatch, rounding could flip the "eq"'):
         rewritten(tied_gradient(TIES["maximum"], scanned), [in_microbatches])
 
 
 @pytest.mark.parametrize("dim", [0, 1])
-def test_pieces_are_compared_with_the_maximum_of_the_same_pieces(dim):
+def test_tiles_are_compared_with_the_maximum_of_the_same_tiles(dim):
     function = jax.value_and_grad(lambda w, x: (jnp.tanh(x @ x.T @ w) * 1.7).max(0).sum())
     arguments = draw(32, 48), draw(32, 4)
     variant = as_written(function, *arguments)
     position = next(n for n, op in enumerate(variant.graph.ops) if op.name == "tanh")
-    assert_unchanged(variant.then(LoopOverPieces((Temporary(0, position, dim, 4),))), function, arguments)
+    assert_unchanged(variant.then(TileTemporaries((Temporary(0, position, dim, 4),))), function, arguments)
 
 
 def until_past(limit, h):

@@ -22,7 +22,7 @@ from meshcut.ir import Region, Spec
 from meshcut.ir.keys import to_stored
 from meshcut.jax_compat import KEEPS_NANS
 from meshcut.passes import AddReshardPoints, KeepActivations, Simplify, run_passes
-from meshcut.passes.keep_activations import find_recomputations
+from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.planner import Boundary, Constraint, Problem
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.propagation import propagate

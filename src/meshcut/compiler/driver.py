@@ -25,7 +25,7 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import main_name
 from meshcut.compiler.proposals import starting_point
-from meshcut.compiler.proposals.rollup import may_fit_unrolled
+from meshcut.compiler.proposals.rerolling import may_fit_unrolled
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant

@@ -18,7 +18,7 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.proposals.microbatches import batch_of
-from meshcut.compiler.proposals.rollup import rolled_up_at_any_cost
+from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
@@ -26,30 +26,30 @@ from meshcut.ir import Region, Scan
 from meshcut.ir.settings import own_settings
 from meshcut.passes import (
     KeepActivations,
-    LoopOverPieces,
     Microbatch,
     PassDoesNotApply,
     RematerializeBranches,
     RematerializeGroups,
     RematerializeScans,
     RematerializeSegments,
+    TileTemporaries,
 )
-from meshcut.passes.keep_activations import find_recomputations
-from meshcut.passes.loop_over_pieces import Temporary, members_around
-from meshcut.passes.microbatches import microbatch_choices
-from meshcut.passes.pieces import Sites, Split
-from meshcut.passes.remat_branches import find_branch_pairs
-from meshcut.passes.remat_groups import find_stacks
-from meshcut.passes.remat_scans import find_scan_pairs
-from meshcut.passes.segment_cuts import choose_segments
+from meshcut.passes.remat.branches import find_branch_pairs
+from meshcut.passes.remat.groups import find_stacks
+from meshcut.passes.remat.keep_activations import find_recomputations
+from meshcut.passes.remat.scans import find_scan_pairs
+from meshcut.passes.remat.segments import choose_segments
+from meshcut.passes.tiling import Sites, Split
+from meshcut.passes.tiling.microbatches import microbatch_choices
+from meshcut.passes.tiling.temporaries import Temporary, members_around
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding.mesh import divisors
 
 COMBINATIONS = (
-    ("recomputation", "kept activations", "loops over pieces"),
+    ("recomputation", "kept activations", "loop tiling"),
     ("microbatches", "recomputation", "recomputation in groups"),
     ("stages", "recomputation"),
-    ("roll-up", "recomputation"),
+    ("rerolling", "recomputation"),
 )
 """The kinds of rewrite to force in each plan. Loops come last, or they might leave nothing to keep."""
 MOST_LOOPS = 3
@@ -57,7 +57,7 @@ MOST_LOOPS = 3
 MOST_TRIED = 8
 """How many of a region's arrays are tried, before it is taken to have no temporary."""
 LEAST_ROLLED = 0.03
-"""The fraction of the operations that rolling up must remove. A few like operations in a row are no layers."""
+"""The fraction of the operations that rerolling must remove. A few like operations in a row are no layers."""
 
 
 Kinds = tuple[str, ...]
@@ -103,7 +103,7 @@ def _variants(as_written: Variant, options: Options, skipped: dict[str, str]) ->
     start, variants = starting_point(as_written, options), list[tuple[Kinds, Variant]]()
     has_flags = (options.microbatches, options.stages) != (None, None)
     for combination in COMBINATIONS:
-        variant, kinds = as_written if "roll-up" in combination else start, list[str]()
+        variant, kinds = as_written if "rerolling" in combination else start, list[str]()
         for kind in combination:
             try:
                 if has_flags and kind in ("microbatches", "stages"):
@@ -161,7 +161,7 @@ def _keeping(start: Variant) -> Variant:
 def _looping(start: Variant) -> Variant:
     found = [each for number, region in enumerate(start.graph.walk_regions()) for each in _loop_in(region, number)]
     chosen = tuple(temporary for _, temporary in sorted(found, key=lambda each: -each[0])[:MOST_LOOPS])
-    variant = start.then(LoopOverPieces(chosen)) if chosen else start
+    variant = start.then(TileTemporaries(chosen)) if chosen else start
     return _changed(start, variant, "it has no temporary array that can be computed in pieces")
 
 
@@ -173,7 +173,7 @@ def _loop_in(region: Region, number: int) -> list[tuple[int, Temporary]]:
         value = site.results[0]
         for dim in sorted((dim for dim in range(value.rank) if value.shape[dim] > 1), key=lambda d: -value.shape[d]):
             split = Split(sites, 2, [(value, dim)], members_around(sites, value))
-            if split.made.get(value) and value not in split.closing:
+            if split.made.get(value) and value not in split.live_out:
                 return [(value.type.size, Temporary(number, region.ops.index(site.op), dim, 2))]
     return []
 
@@ -193,7 +193,7 @@ def _rolling_up(start: Variant) -> Variant:
     def size(variant: Variant) -> int:
         return sum(1 for _ in variant.graph.walk())
 
-    shorter = (each for each in rolled_up_at_any_cost(start) if size(each) <= (1 - LEAST_ROLLED) * size(start))
+    shorter = (each for each in rerolled_at_any_cost(start) if size(each) <= (1 - LEAST_ROLLED) * size(start))
     return _changed(start, next(shorter, start), "it has no layers that Python unrolled")
 
 
@@ -201,9 +201,9 @@ KINDS: dict[str, Callable[[Variant], Variant]] = {
     "recomputation": _recomputing,
     "recomputation in groups": _grouping,
     "kept activations": _keeping,
-    "loops over pieces": _looping,
+    "loop tiling": _looping,
     "microbatches": _microbatching,
-    "roll-up": _rolling_up,
+    "rerolling": _rolling_up,
     "stages": _staging,
 }
 """For each kind of rewrite, a function that adds it to a variant, or raises BadInput with the reason why it cannot."""

@@ -2,7 +2,7 @@
 
 A variant is a point in a small space, and a *move* changes one coordinate. Moves are made in a fixed order:
 
-    rolled up --> stages --> microbatches --> recomputation --> loops over pieces --> kept activations
+    rerolled --> stages --> microbatches --> recomputation --> loop tiling --> kept activations
 
 So a flag that forces an early coordinate only picks a subtree of the search. Every solution of every variant is a point
 on one *frontier* of seconds and bytes, which outlives the budget that it was found for.

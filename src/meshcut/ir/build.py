@@ -1,13 +1,14 @@
-"""Provides the tools with which passes write new code: inlining, a builder of scans and a topological sort."""
+"""Provides the tools with which passes write new code: slicing, inlining, a builder of scans and a topological sort."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from meshcut.ir.control_flow import Carry, Const, Input, Output, Scan
-from meshcut.ir.graph import ArrayType, Op, Region, Source, Value, renamed
+from meshcut.ir.graph import ArrayType, Op, Region, Renaming, Source, Value, renamed
+from meshcut.ir.phases import mark_backward
 
 
 def constant(array: Any) -> Value:
@@ -21,6 +22,24 @@ def inline(code: Region, operands: Sequence[Value], ops: list[Op]) -> list[Value
     renaming = dict(zip(code.params, operands, strict=True))
     ops += [op.clone(renaming) for op in code.ops]
     return renamed(code.results, renaming)
+
+
+def slice_for(ops: Sequence[Op], wanted: Iterable[Value], known: Collection[Value] = ()) -> list[Op]:
+    """Returns those of `ops` that are needed to compute `wanted`, if the values in `known` are available already."""
+    needed, found = set(wanted), []
+    for op in reversed(ops):
+        if any(result in needed and result not in known for result in op.results):
+            needed.update(op.operands)
+            found.append(op)
+    return found[::-1]
+
+
+def recomputed(ops: Sequence[Op], renaming: Renaming) -> list[Op]:
+    """Returns copies of `ops` that belong to the backward pass. Their results are added to `renaming`."""
+    copies = [op.clone(renaming) for op in ops]
+    for copy in copies:
+        mark_backward(copy)
+    return copies
 
 
 @dataclass

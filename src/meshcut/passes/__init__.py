@@ -5,27 +5,31 @@
 The named passes always run. A *rewrite* is a pass that trades one cost for another, such as memory for
 arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
 
-Not every module here defines a `Pass`. Some, such as broadcasts.py and casts.py, are functions that the passes call.
+    remat/      recomputes activations in the backward pass
+    tiling/     loops over tiles of large temporaries, or over microbatches
+    rerolling/  turns unrolled layers back into scans
+    stages/     runs layers as a pipeline
+
 CONTRIBUTING.md shows how to add a pass.
 """
 
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.decide_once import DecideOnce
-from meshcut.passes.keep_activations import KeepActivations
-from meshcut.passes.loop_over_pieces import LoopOverPieces
-from meshcut.passes.microbatches import Microbatch
-from meshcut.passes.remat_branches import RematerializeBranches
-from meshcut.passes.remat_groups import RematerializeGroups
-from meshcut.passes.remat_scans import RematerializeScans
-from meshcut.passes.remat_segments import RematerializeSegments
+from meshcut.passes.remat.branches import RematerializeBranches
+from meshcut.passes.remat.groups import RematerializeGroups
+from meshcut.passes.remat.keep_activations import KeepActivations
+from meshcut.passes.remat.scans import RematerializeScans
+from meshcut.passes.remat.segments import RematerializeSegments
+from meshcut.passes.rerolling import MergeRowSlices, Reroll
 from meshcut.passes.reshard_points import AddReshardPoints
-from meshcut.passes.rollup import MergeRowSlices, RollUp
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
+from meshcut.passes.tiling.microbatches import Microbatch
+from meshcut.passes.tiling.temporaries import TileTemporaries
 
 Rewrite = (
     KeepActivations
-    | LoopOverPieces
+    | TileTemporaries
     | MergeRowSlices
     | Microbatch
     | PipelineStages
@@ -33,7 +37,7 @@ Rewrite = (
     | RematerializeGroups
     | RematerializeScans
     | RematerializeSegments
-    | RollUp
+    | Reroll
 )
 """The passes that a plan file may name."""
 
@@ -41,7 +45,6 @@ __all__ = [
     "AddReshardPoints",
     "DecideOnce",
     "KeepActivations",
-    "LoopOverPieces",
     "MergeRowSlices",
     "Microbatch",
     "Pass",
@@ -51,9 +54,10 @@ __all__ = [
     "RematerializeGroups",
     "RematerializeScans",
     "RematerializeSegments",
+    "Reroll",
     "Rewrite",
-    "RollUp",
     "Simplify",
+    "TileTemporaries",
     "graph_after_each",
     "run_pass",
     "run_passes",

@@ -25,7 +25,8 @@ class Pass(msgspec.Struct, frozen=True, tag=True, tag_field="pass"):
     """A transformation of a graph, together with all its choices.
 
     The choices are the fields of a subclass. They are plain data, so a plan file can store the pass, and a resumed
-    run can repeat it exactly. `apply` must therefore depend on nothing but those fields and the graph.
+    run can repeat it exactly. `apply` must therefore depend on nothing but those fields and the graph. A class that
+    is renamed keeps its old name as its `tag`, so that stored plans still load.
     """
 
     activity: ClassVar[str] = "rewriting the program"

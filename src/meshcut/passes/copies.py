@@ -11,7 +11,7 @@ from typing import Any
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
 from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
-from meshcut.passes.pieces.tracing import trace
+from meshcut.passes.tracing import trace
 
 Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""

@@ -1,8 +1,8 @@
 """Finds nodes that repeat, such as those of layers unrolled in Python, so that the solver decides each kind once.
 
 Two nodes count as the same if they have the same rule, and the graph looks the same for several edges around them.
-This is colour refinement, as in the Weisfeiler-Leman test. It serves the large programs that were not rolled up into
-scans (passes/rollup/). In those that were, only the leaves of each stack are left to merge.
+This is colour refinement, as in the Weisfeiler-Leman test. It serves the large programs that were not rerolled into
+scans (passes/rerolling/). In those that were, only the leaves of each stack are left to merge.
 """
 
 from collections.abc import Hashable, Iterable

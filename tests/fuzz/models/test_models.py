@@ -25,7 +25,7 @@ def capped(*shares):
 
 OCCASIONS = {
     "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
-    "LoopOverPieces": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
+    "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
     "MergeRowSlices": (replace(SCANNED, stack="sliced", depth=6), [Case(None, {"stages": 2}, DISTURBANCE)]),
     "Microbatch": (replace(SCANNED, loss="worst_example"), [Case(None, {"microbatches": 2}, DISTURBANCE)]),
     "PipelineStages": (replace(SCANNED, blocks=(("top_k_experts", 1),)), [Case(None, {"stages": 2}, DISTURBANCE)]),
@@ -33,7 +33,7 @@ OCCASIONS = {
     "RematerializeGroups": (replace(SCANNED, checkpoint="layer", depth=25), capped(0.7, 0.5)),
     "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
     "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("maxout", 0),)), capped(0.8, 0.6)),
-    "RollUp": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "Reroll": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
 }
 """For each rewrite, a model and some cases in one of which the search should choose it."""
 

@@ -11,7 +11,7 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import propose_microbatches, with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
-from meshcut.compiler.proposals.rollup import rolled_up
+from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
@@ -28,8 +28,8 @@ Loops come last because their trips are sized to the room that the others leave.
 def starting_point(
     as_written: Variant, options: Options, cap_bytes: int | None = None, may_roll: bool = True
 ) -> Variant:
-    """Returns the variant from which the search starts: with its layers rolled up, and the rewrites the user forces."""
-    start = rolled_up(as_written, cap_bytes) if may_roll and not options.as_written else as_written
+    """Returns the variant from which the search starts: with its layers rerolled, and the rewrites the user forces."""
+    start = rerolled(as_written, cap_bytes) if may_roll and not options.as_written else as_written
     if options.stages not in (None, 1):
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:

@@ -1,4 +1,4 @@
-"""Decides which large temporaries to compute in pieces, along which dimension, and in how many trips.
+"""Decides which large temporaries to compute in tiles, along which dimension, and in how many trips.
 
 Removing one peak of memory gains nothing while another stands, so a single proposal covers them all. It is based on
 the memory that an even split over the mesh would need, which costs no run of the solver.
@@ -13,9 +13,9 @@ import numpy as np
 from meshcut.compiler.proposals.remat import in_branches
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Value
-from meshcut.passes import LoopOverPieces
-from meshcut.passes.loop_over_pieces import Temporary, members_around
-from meshcut.passes.pieces import Site, Sites, Split
+from meshcut.passes import TileTemporaries
+from meshcut.passes.tiling import Site, Sites, Split
+from meshcut.passes.tiling.temporaries import Temporary, members_around
 from meshcut.planner import Problem
 from meshcut.planner.buffers import liveness_of
 
@@ -26,7 +26,7 @@ LEAST_CUT = 0.8
 NEGLIGIBLE = 0.02
 """An array that takes less than this fraction of the budget is not worth a loop."""
 LEAST_ROOM = 0.05
-"""Pieces may always take this fraction of the budget. Making them smaller would only add trips."""
+"""Tiles may always take this fraction of the budget. Making them smaller would only add trips."""
 MOST_REPEATED = 1.0
 """The most arithmetic that a loop may repeat, as a multiple of the arithmetic of the operations in it."""
 
@@ -39,7 +39,7 @@ class _Loop:
     dim: int
     split: Split
     held: np.ndarray
-    """The bytes on a device, at each program point, of the arrays that would only ever exist as pieces."""
+    """The bytes on a device, at each program point, of the arrays that would only ever exist as tiles."""
     repeated: float
     """The arithmetic that would be done again, as a multiple of the arithmetic of the operations in the loop."""
 
@@ -49,7 +49,7 @@ def propose_loops(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     # A loop cannot span two branches, so an activation that passes between them must first be recomputed in the second.
     for each in (variant, *in_branches(variant)):
         if temporaries := _Chooser(each, budget_bytes).choose():
-            yield each.then(LoopOverPieces(temporaries))
+            yield each.then(TileTemporaries(temporaries))
 
 
 class _Chooser:
@@ -112,17 +112,17 @@ class _Chooser:
 
     def _loop(self, sites: Sites, members: dict[Site, None], value: Value, dim: int) -> _Loop:
         split = Split(sites, _next_divisor(value.shape[dim], 2), [(value, dim)], members)
-        inner = split.made.keys() - split.closing.keys()
+        inner = split.made.keys() - split.live_out.keys()
         held = self.liveness.profile(lambda each: self._bytes(each) if each in inner else 0)
-        rules = {site: sites.rule(site) for site in split.piecewise}
+        rules = {site: sites.rule(site) for site in split.tiled}
         work_s = {site: self.variant.target.seconds(rule.work) for site, rule in rules.items() if rule}
-        runs = (site for level in split.levels for site in split.sites_for(split.closed_by(level), level))
+        runs = (site for level in split.levels for site in split.sites_for(split.live_outs_of(level), level))
         once_s = math.fsum(work_s.values())
         repeated = math.fsum(work_s.get(site, 0) for site in runs) / once_s - 1 if once_s else 0
         return _Loop(value, dim, split, held, repeated)
 
     def _trips(self, loop: _Loop) -> int:
-        """Returns the fewest trips whose pieces fit beside everything else."""
+        """Returns the fewest trips whose tiles fit beside everything else."""
         room_bytes = np.maximum(self.goal_bytes - self.profile, max(LEAST_ROOM * self.budget_bytes, 1))
         size = loop.value.shape[loop.dim]
         return _next_divisor(size, min(max(math.ceil((loop.held / room_bytes).max()), 2), size))

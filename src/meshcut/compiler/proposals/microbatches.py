@@ -9,7 +9,7 @@ from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
 from meshcut.passes import Microbatch, PassDoesNotApply
-from meshcut.passes.microbatches import arrays_of, microbatch_choices, split_batch
+from meshcut.passes.tiling.microbatches import arrays_of, microbatch_choices, split_batch
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding.mesh import divisors
 
@@ -61,7 +61,7 @@ def _with_more(variant: Variant, fewer: Microbatch) -> Iterator[Variant]:
 def _split(variant: Variant, rewrite: Microbatch) -> Variant:
     split = split_batch(variant.graph, rewrite.count, rewrite.batch)
     if len(split.levels) > MOST_GROWTH:
-        written = sum(len(split.sites_for(split.closed_by(level), level)) for level in split.levels)
+        written = sum(len(split.sites_for(split.live_outs_of(level), level)) for level in split.levels)
         if (growth := written / len(split.sites.all)) > MOST_GROWTH:
             raise PassDoesNotApply(
                 f"its sums over the whole batch would take {len(split.levels)} passes, and {growth:.0f} times its code"

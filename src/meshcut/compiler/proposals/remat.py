@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Cond, Region
 from meshcut.passes import RematerializeBranches, RematerializeGroups, RematerializeScans, RematerializeSegments
-from meshcut.passes.remat_branches import find_branch_pairs
-from meshcut.passes.remat_groups import best_group, find_stacks
-from meshcut.passes.remat_scans import find_scan_pairs
-from meshcut.passes.segment_cuts import choose_segments
+from meshcut.passes.remat.branches import find_branch_pairs
+from meshcut.passes.remat.groups import best_group, find_stacks
+from meshcut.passes.remat.scans import find_scan_pairs
+from meshcut.passes.remat.segments import choose_segments
 
 LEAST_SAVING = 0.02
 """The fraction of a variant's memory that recomputing something must promise to save."""

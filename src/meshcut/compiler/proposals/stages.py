@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import chain
 
 from meshcut.compiler.proposals.microbatches import batch_of
-from meshcut.compiler.proposals.rollup import rolled_up_at_any_cost
+from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.ir import Region
@@ -44,13 +44,13 @@ def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Vari
 
 
 def _best_layers(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
-    """Finds the layers, in the program as it is or once rolled up. Raises PassDoesNotApply if there are too few.
+    """Finds the layers, in the program as it is or once rerolled. Raises PassDoesNotApply if there are too few.
 
     A loop that is there already may be only a part of each unrolled layer. So scans with their own weights for each
     trip are preferred, and then those that hold more of the arithmetic.
     """
     found, reasons = [], []
-    for each in chain([variant], rolled_up_at_any_cost(variant)):
+    for each in chain([variant], rerolled_at_any_cost(variant)):
         try:
             formula = _Formula.of(each, stages, microbatches)
         except PassDoesNotApply as error:
@@ -60,11 +60,11 @@ def _best_layers(variant: Variant, stages: int, microbatches: int | None) -> "_F
         work_s = sum(scan.work_s for scan in formula.scans)
         if has_weights and 2 * work_s >= _work_s(each.graph, each.target):
             return formula
-        if work_s or each is variant:  # Two like operations in a row can be rolled up too, but they are no layers.
+        if work_s or each is variant:  # Two like operations in a row can be rerolled too, but they are no layers.
             found.append(((has_weights, work_s), formula))
     if found:
         return max(found, key=lambda pair: pair[0])[1]
-    # The second reason is that of the program with all its long runs of layers rolled up.
+    # The second reason is that of the program with all its long runs of layers rerolled.
     unexplained = NoLayers("it has no scan over layers that the batch passes through, and no run of identical layers")
     raise next((error for error in reasons[1::-1] if not isinstance(error, NoLayers)), unexplained)
 

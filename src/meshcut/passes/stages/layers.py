@@ -1,7 +1,7 @@
 """Finds the scans that run a model's layers, and splits each into microbatches.
 
-Nothing is recognised by name. The batch is cut, the cut spreads through the graph (pieces/split.py), and a scan over
-layers is one whose carry it reaches.
+The batch is tiled, the tiling spreads through the graph (tiling/split.py), and a scan over layers
+is one whose carry it reaches.
 """
 
 from collections.abc import Iterator
@@ -10,16 +10,15 @@ from typing import NamedTuple
 import jax.numpy as jnp
 
 from meshcut.ir import Cond, Identity, Region, Scan, Value
-from meshcut.ir.build import ScanBuilder
+from meshcut.ir.build import ScanBuilder, slice_for
 from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.decisions import Decisions
-from meshcut.passes.pieces import Link, Site, Sites, Split
-from meshcut.passes.recompute import slice_for
+from meshcut.passes.tiling import Link, Site, Sites, Split
 
 
 class NoLayers(PassDoesNotApply):
-    """No scan carries the batch. Rolling up the program's layers may change that."""
+    """No scan carries the batch. Rerolling the program's layers may change that."""
 
 
 class Layers(NamedTuple):
@@ -32,7 +31,7 @@ class Layers(NamedTuple):
 def find_layers(batch: Split, stages: int) -> list[Layers]:
     """Returns the outermost scans that carry the batch through at least one layer for each stage, in program order.
 
-    If some have a stack of weights, the others are not layers: they may be a recurrence, or a loop over pieces.
+    If some have a stack of weights, the others are not layers: they may be a recurrence, or a tiled loop.
     """
 
     def search(region: Region, least_length: int, needs_weights: bool) -> Iterator[Layers]:
@@ -60,8 +59,8 @@ def flowing(scan: Scan, batch: Split) -> list[Value]:
 
 def stacked_weights(scan: Scan, batch: Split) -> list[Value]:
     """Returns the scan's stacked floats that are the same for all examples."""
-    uncut = (stack for stack, row in scan.inputs if row not in batch.made and stack.constant is None)
-    return [stack for stack in uncut if not stack.type.is_key and jnp.issubdtype(stack.dtype, jnp.inexact)]
+    untiled = (stack for stack, row in scan.inputs if row not in batch.made and stack.constant is None)
+    return [stack for stack in untiled if not stack.type.is_key and jnp.issubdtype(stack.dtype, jnp.inexact)]
 
 
 def decide_ahead(layers: Layers, batch: Split, decisions: Decisions) -> bool:
@@ -99,7 +98,7 @@ class LayerSplit(Split):
     def __init__(self, layers: Layers, batch: Split):
         scan, users = layers.scan, layers.region.users()
         alone = Region([], [scan], [result for result in scan.results if result in users])
-        seeds = [(param, cut) for param in scan.body.params if (cut := batch.made.get(param))]
+        seeds = [(param, tiling) for param in scan.body.params if (tiling := batch.made.get(param))]
         super().__init__(Sites(alone, opens=True), batch.trips, seeds)
 
     def sum_in_carry(self, carry: Site) -> None:

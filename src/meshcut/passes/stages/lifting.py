@@ -17,7 +17,7 @@ from meshcut.ir import ArrayType, Cond, Constrain, Identity, Op, Region, Scan, S
 from meshcut.ir.build import inline
 from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
-from meshcut.passes.pieces.tracing import call
+from meshcut.passes.tracing import call
 from meshcut.rules.ops.stages import PerStage
 
 _OWN_PRIMITIVES = {name: Primitive(name) for name in ("read_row", "update_row", "hop", "first_stage")}

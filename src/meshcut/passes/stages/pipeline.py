@@ -12,14 +12,14 @@ from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.decisions import Decisions, mark_originals
-from meshcut.passes.keep_activations import keep_forward_values
-from meshcut.passes.microbatches import split_batch
-from meshcut.passes.pieces import Split
-from meshcut.passes.pieces.loops import write_uncut_results
+from meshcut.passes.remat.keep_activations import keep_forward_values
 from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
 from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
+from meshcut.passes.tiling import Split
+from meshcut.passes.tiling.loops import write_untiled_results
+from meshcut.passes.tiling.microbatches import split_batch
 
 
 class PipelineStages(Pass, frozen=True):
@@ -48,7 +48,7 @@ class PipelineStages(Pass, frozen=True):
             for level in split.levels:
                 ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
             position = region.ops.index(scan)
-            region.ops[position : position + 1] = [*ops, *write_uncut_results(split, scan, shared[region].wholes)]
+            region.ops[position : position + 1] = [*ops, *write_untiled_results(split, scan, shared[region].wholes)]
         for region, each in shared.items():
             region.substitute(each.wholes)
         bypass_unchanged_stacks(graph)
@@ -59,7 +59,7 @@ class PipelineStages(Pass, frozen=True):
         scans = [layers.scan for layers in self.find(graph)[1]]
         places = " and ".join(dict.fromkeys(str(scan.source) for scan in scans))
         idle_fraction = max(self.schedule(scan.length).idle_fraction for scan in scans)
-        laps = f" in {self.laps} laps" if self.laps > 1 else ""
+        laps = f" in a circular schedule of {self.laps} laps" if self.laps > 1 else ""
         return (
             f"pipeline the layers at {places} over {self.stages} stages, with {self.microbatches} microbatches{laps}, "
             f"which leaves the stages idle for {idle_fraction:.0%} of that time"
@@ -92,7 +92,7 @@ class PipelineStages(Pass, frozen=True):
         batch, found = self.find(graph)
         mark_equal_operations(graph)
         for region in dict.fromkeys(layers.region for layers in found):
-            keep_forward_values(region, {value for value in batch.closing if batch.made[value] is None})
+            keep_forward_values(region, {value for value in batch.live_out if batch.made[value] is None})
         remove_dead_code(graph)
         decide_once(graph)
         mark_originals(graph)

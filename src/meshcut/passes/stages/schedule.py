@@ -1,6 +1,7 @@
 """Says which layer and which microbatch each stage works on in each tick.
 
-The layers go round the stages in *laps*, and the microbatches follow in groups of one for each stage. This is 8 layers
+It is a circular schedule, also called interleaved: each stage has several separate runs of layers, so a microbatch goes
+round the stages in several *laps*. The microbatches follow in groups of one for each stage. This is 8 layers
 on 2 stages in 2 laps, with microbatches a to d. Each slot is a microbatch and the layers that are applied to it:
 
     tick      0    1    2    3    4    5    6    7    8

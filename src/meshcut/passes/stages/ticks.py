@@ -25,12 +25,12 @@ from jax import lax
 from meshcut.ir import ArrayType, Op, Scan, Value
 from meshcut.ir.build import ScanBuilder, constant
 from meshcut.ir.graph import Renaming
-from meshcut.passes.pieces import Cut, Site, Split
-from meshcut.passes.pieces.loops import Writer, accumulator_type, rounded
-from meshcut.passes.pieces.operation import piece_type
-from meshcut.passes.pieces.tracing import call
 from meshcut.passes.stages.lifting import Lifter, stage_op
 from meshcut.passes.stages.schedule import Schedule
+from meshcut.passes.tiling import Site, Split, Tiling
+from meshcut.passes.tiling.loops import Writer, accumulator_type, rounded
+from meshcut.passes.tiling.tiles import tile_type
+from meshcut.passes.tracing import call
 from meshcut.rules import identity
 from meshcut.sharding import ReduceOp
 
@@ -44,8 +44,8 @@ class Shared:
     """Maps each result of the old scan to its replacement. A value from the scan's body maps to a stack over layers."""
     weights: Renaming = field(default_factory=dict)
     """For each stack with a row for each layer, the array in which each stage has its own rows."""
-    saved: dict[tuple[Value, Cut | None], Value] = field(default_factory=dict)
-    """For each stacked output of a scan, and its cut into microbatches, the same data stacked by tick."""
+    saved: dict[tuple[Value, Tiling | None], Value] = field(default_factory=dict)
+    """For each stacked output of a scan, and its tiling into microbatches, the same data stacked by tick."""
 
 
 @dataclass
@@ -59,27 +59,27 @@ class _Flow:
 
 
 class PipelineWriter:
-    """Writes one pipeline, which computes the values that one level of a scan's `Split` closes."""
+    """Writes one pipeline, which computes the live-outs of one level of a scan's `Split`."""
 
     def __init__(self, scan: Scan, split: Split, level: int, schedule: Schedule, shared: Shared):
         self.scan, self.split, self.schedule, self.shared = scan, split, schedule, shared
-        self.closed = split.closed_by(level)
+        self.live_outs = split.live_outs_of(level)
         self.before: list[Op] = []
         self.after: list[Op] = []
         self.ticks = ScanBuilder(schedule.ticks, scan.source, scan.reverse)
         self.layers = ScanBuilder(schedule.depth, scan.source, scan.reverse)
-        self.body = Writer(split, split.sites_for(self.closed, level), self.closed, self._closed_earlier)
+        self.body = Writer(split, split.sites_for(self.live_outs, level), self.live_outs, self._completed_earlier)
         self.layers.ops = self.body.ops
         self.layers.const(self._per_tick(schedule.microbatch), self.body.trip)
         self.row, self.is_real = self._per_layer(schedule.row), self._per_layer(schedule.is_real)
 
     def write(self) -> list[Op]:
-        """Returns the pipeline with the operations around it, and adds the values that it closes to `shared`."""
+        """Returns the pipeline with the operations around it, and adds its live-outs to `shared`."""
         flows = self._add_parameters()
         self.body.add_all(self.scan.body.ops)
         updates = [self._update_of(flow) for flow in flows]
         finishers = [
-            self._collect(value) for value in self.closed if all(value not in f.link.results[1:] for f in flows)
+            self._collect(value) for value in self.live_outs if all(value not in f.link.results[1:] for f in flows)
         ]
         queues = self._add_flows(flows, updates)
         loop = self.ticks.build()
@@ -115,7 +115,7 @@ class PipelineWriter:
         own = self._everywhere(shared.weights[stack], row.stacked(self.schedule.rows))
         return self._stage_op("read_row", [own, self.row], row, self.body.ops)
 
-    def _closed_earlier(self, value: Value) -> Value:
+    def _completed_earlier(self, value: Value) -> Value:
         return self._row_of(self.shared.wholes[value])
 
     def _add_parameters(self) -> list[_Flow]:
@@ -125,36 +125,38 @@ class PipelineWriter:
         for link in (*consts, *inputs):
             (outer,), (param,) = link.operands, link.results
             if link in inputs and (saved := self.shared.saved.get((outer, made.get(param)))):
-                in_slot = Value(piece_type(param, made[param]).stacked(self.schedule.depth))
-                body.pieces[param] = self.layers.input(self.ticks.input(saved, in_slot))
+                in_slot = Value(tile_type(param, made[param]).stacked(self.schedule.depth))
+                body.tiles[param] = self.layers.input(self.ticks.input(saved, in_slot))
                 continue
             whole = self._row_of(outer) if link in inputs else self._everywhere(outer, param.type)
-            if cut := made.get(param):
-                body.pieces[param] = self._call(cut.take, [whole, body.trip], body.ops)
+            if tiling := made.get(param):
+                body.tiles[param] = self._call(tiling.take, [whole, body.trip], body.ops)
             else:
                 body.wholes[param] = whole
         flows = []
         for link in carries:
             if self.split.is_term(param := link.results[0]):  # Each stage adds up its own terms, in `_collect`.
-                body.pieces[param] = self._call(partial(lax.full, param.shape, 0, param.dtype), [], body.ops)
+                body.tiles[param] = self._call(partial(lax.full, param.shape, 0, param.dtype), [], body.ops)
             else:
                 flows.append(_Flow(link, self._fill_queue(link.operands[0], made.get(param)), body.define(param)))
         return flows
 
-    def _fill_queue(self, initial: Value, cut: Cut | None) -> Value:
-        def pieces(whole: jax.Array) -> jax.Array:
-            return lax.broadcast(cut.stack(whole) if cut else lax.broadcast(whole, (self.schedule.microbatches,)), (1,))
+    def _fill_queue(self, initial: Value, tiling: Tiling | None) -> Value:
+        def tiles(whole: jax.Array) -> jax.Array:
+            return lax.broadcast(
+                tiling.stack(whole) if tiling else lax.broadcast(whole, (self.schedule.microbatches,)), (1,)
+            )
 
-        on_first = self._call(pieces, [initial], self.before)
+        on_first = self._call(tiles, [initial], self.before)
         staged = on_first.type._replace(shape=(self.schedule.stages, *on_first.shape[1:]))
         return self.shared.lifter.declare(self._stage_op("first_stage", [on_first], staged, self.before))
 
     def _empty_queue(self, final: Value, queue: Value) -> None:
-        if final in self.closed and (cut := self.split.made[final]):
+        if final in self.live_outs and (tiling := self.split.made[final]):
             on_first = queue.type._replace(shape=(1, *queue.shape[1:]))
-            pieces = self._stage_op("first_stage", [queue], on_first, self.after)
+            tiles = self._stage_op("first_stage", [queue], on_first, self.after)
             whole = self._call(
-                lambda each: cut.join(lax.squeeze(each, (0,)), final.shape[cut.dim]), [pieces], self.after
+                lambda each: tiling.join(lax.squeeze(each, (0,)), final.shape[tiling.dim]), [tiles], self.after
             )
             self.shared.wholes[final] = whole
 
@@ -171,17 +173,17 @@ class PipelineWriter:
         leaves, leaving = map(self._per_tick, self.schedule.at_end(is_last=not is_reversed))
         queues = []
         for flow, update in zip(flows, updates, strict=True):
-            piece, cut = flow.in_layer.type, self.split.made.get(flow.link.results[0])
-            hop = partial(self._stage_op, "hop", result=piece, examples_dim=cut and cut.dim + 1)
-            held, queue = Value(piece), Value(piece.stacked(self.schedule.microbatches))
-            x = self._call(lax.select, [enters, self._stage_op("read_row", [queue, entering], piece, ops), held], ops)
+            tile, tiling = flow.in_layer.type, self.split.made.get(flow.link.results[0])
+            hop = partial(self._stage_op, "hop", result=tile, examples_dim=tiling and tiling.dim + 1)
+            held, queue = Value(tile), Value(tile.stacked(self.schedule.microbatches))
+            x = self._call(lax.select, [enters, self._stage_op("read_row", [queue, entering], tile, ops), held], ops)
             x = self.layers.carry(hop([x], ops=ops, step=-1) if is_reversed else x, flow.in_layer, update)
             x = x if is_reversed else hop([x], ops=after_layers, step=1)
             filled = self._stage_op("update_row", [queue, leaving, leaves, x], queue.type, after_layers, reduce_op=None)
             # What a stage holds at first is never used, but not every dtype has a zero to put there.
             first_rows = constant(np.zeros(self.schedule.stages, np.int32))
             anything = self._stage_op(
-                "read_row", [flow.queue, first_rows], piece.stacked(first_rows.shape[0]), self.before
+                "read_row", [flow.queue, first_rows], tile.stacked(first_rows.shape[0]), self.before
             )
             self.ticks.carry(self.shared.lifter.declare(anything), held, x)
             queues.append(self.ticks.carry(flow.queue, queue, filled))
@@ -189,28 +191,28 @@ class PipelineWriter:
         return queues
 
     def _collect(self, value: Value) -> Callable[[], None]:
-        """Makes the loops collect a closed value. Returns the function that writes the code to make it whole."""
-        site, cut = self.split.sites.producers[value], self.split.made[value]
+        """Makes the loops collect a live-out. Returns the function that writes the code to make it whole."""
+        site, tiling = self.split.sites.producers[value], self.split.made[value]
         is_result = value in self.scan.results
-        piece = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.pieces[value]
-        if cut:
-            by_tick = self.ticks.output(self.layers.output(piece))
+        tile = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.tiles[value]
+        if tiling:
+            by_tick = self.ticks.output(self.layers.output(tile))
             if is_result:
-                self.shared.saved[value, cut.shifted(-1)] = by_tick
-            in_piece = cut.shifted(piece.rank - value.rank)
-            return partial(self._join, value, by_tick, in_piece, value.shape[cut.dim])
-        reduce_op = self.split.piecewise[site].reduce_op or ReduceOp.SUM
-        total = accumulator_type(piece.type, reduce_op).stacked(1 if is_result else self.schedule.rows)
+                self.shared.saved[value, tiling.shifted(-1)] = by_tick
+            in_tile = tiling.shifted(tile.rank - value.rank)
+            return partial(self._join, value, by_tick, in_tile, value.shape[tiling.dim])
+        reduce_op = self.split.tiled[site].reduce_op or ReduceOp.SUM
+        total = accumulator_type(tile.type, reduce_op).stacked(1 if is_result else self.schedule.rows)
         fill = partial(lax.full, (self.schedule.stages, *total.shape), identity(reduce_op, total.dtype), total.dtype)
         initial = self.shared.lifter.declare(self._call(fill, [], self.before))
         in_tick, in_layer, row = Value(total), Value(total), constant(np.int32(0)) if is_result else self.row
-        operands = [in_layer, row, self.is_real, piece]
+        operands = [in_layer, row, self.is_real, tile]
         added = stage_op("update_row", operands, total, site.op.source, self.body.ops, reduce_op=reduce_op)
         totals = self.ticks.carry(initial, in_tick, self.layers.carry(in_tick, in_layer, added))
         return partial(self._add_to_carry if is_result else self._order_totals, value, totals)
 
-    def _join(self, value: Value, by_tick: Value, cut: Cut, size: int) -> None:
-        """Makes a whole stack of pieces that are stacked by tick. It is dead code if only pipelines read them."""
+    def _join(self, value: Value, by_tick: Value, tiling: Tiling, size: int) -> None:
+        """Makes a whole stack of tiles that are stacked by tick. It is dead code if only pipelines read them."""
         schedule, lifter, ops = self.schedule, self.shared.lifter, list[Op]()
         own, stage = Value(_without_dim(by_tick.type, lifter.stage_dims.get(by_tick))), constant(np.int32(0))
         busy_ticks = partial(lax.dynamic_slice_in_dim, slice_size=schedule.busy_ticks, allow_negative_indices=False)
@@ -221,7 +223,7 @@ class PipelineWriter:
         self.after += lifter.lift(ops)
 
         def join(busy: jax.Array) -> jax.Array:
-            return cut.shifted(1).join(jnp.swapaxes(schedule.by_layer(schedule.by_row(busy)), 0, 1), size)
+            return tiling.shifted(1).join(jnp.swapaxes(schedule.by_layer(schedule.by_row(busy)), 0, 1), size)
 
         self.shared.wholes[value] = self._call(join, [busy], self.after)
 

@@ -102,7 +102,7 @@ def convert(op: Op) -> Rule:
 
 @rule(ROUND_TERMS)
 def round_terms(op: Op) -> Rule:
-    """Splits the cast that narrows the float32 accumulator of a loop over pieces (passes/pieces/loops.py).
+    """Splits the cast that narrows the float32 accumulator of a tiled loop (passes/tiling/loops.py).
 
     The sum was narrow as the user wrote it, so its terms would have been rounded had there been no loop. They may be
     here too, if no range is lost, and the all-reduce then sends half as much.

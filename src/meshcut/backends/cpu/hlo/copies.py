@@ -42,7 +42,7 @@ def store_broadcast_sines(module: ir.Module) -> None:
 
 
 def unstack_results(module: ir.Module) -> None:
-    """Copies all the rows of a stack into the function's results with one call, as rolled-up layers return their state.
+    """Copies all the rows of a stack into the function's results with one call, as rerolled layers return their state.
 
     XLA would compile a kernel for each row, and a model has thousands.
     """

@@ -11,14 +11,14 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.compiler import Options, compile_function
 from meshcut.compiler.plan_file import FunctionPlan
-from meshcut.compiler.proposals import rollup, starting_point
+from meshcut.compiler.proposals import rerolling, starting_point
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
 from meshcut.ir import Scan
-from meshcut.passes import MergeRowSlices, PassDoesNotApply, RematerializeScans, RollUp
-from meshcut.passes.keep_activations import find_recomputations
-from meshcut.passes.remat_scans import find_scan_pairs
-from meshcut.passes.rollup import RolledLoop, find_tables
+from meshcut.passes import MergeRowSlices, PassDoesNotApply, RematerializeScans, Reroll
+from meshcut.passes.remat.keep_activations import find_recomputations
+from meshcut.passes.remat.scans import find_scan_pairs
+from meshcut.passes.rerolling import RerolledLoop, find_tables
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
@@ -57,7 +57,7 @@ def training(model):
 
 def rolled(variant, region=0):
     variant = variant.then(MergeRowSlices())
-    return variant.then(RollUp(region, next(find_tables(list(variant.graph.walk_regions())[region], {}))))
+    return variant.then(Reroll(region, next(find_tables(list(variant.graph.walk_regions())[region], {}))))
 
 
 def scans(variant):
@@ -187,7 +187,7 @@ def with_a_loop_and_a_side_loss(params, x):
         (with_a_loop_and_a_side_loss, LAYERS - 1),
     ],
 )
-def test_irregular_layers_roll_up_in_both_passes(model, least_trips):
+def test_irregular_layers_reroll_in_both_passes(model, least_trips):
     step, arguments = training(model), (weights(), X)
     variant = rolled(as_written(step, *arguments))
     pair = next(pair for pair in find_scan_pairs(variant.graph) if pair.forward.length > 2)
@@ -206,7 +206,7 @@ def test_a_python_loop_over_stacked_weights_becomes_a_scan_over_those_stacks():
     assert_unchanged(variant, step, arguments)
 
 
-def test_layers_inside_the_users_own_loop_roll_up():
+def test_layers_inside_the_users_own_loop_reroll():
     def step(params, xs):
         return jax.lax.map(lambda x: jax.grad(lambda params: plain(params, x).sum())(params), xs)
 
@@ -216,7 +216,7 @@ def test_layers_inside_the_users_own_loop_roll_up():
     assert_unchanged(variant, step, arguments)
 
 
-def test_a_step_traced_op_by_op_rolls_up():
+def test_a_step_traced_op_by_op_rerolls():
     """As from PyTorch: the backward pass is ordinary code, and the optimizer finishes one leaf before the next."""
 
     def step(params, x):
@@ -257,8 +257,8 @@ def test_an_init_with_a_key_for_each_layer_gives_the_same_numbers():
 
 @pytest.fixture
 def any_size(monkeypatch):
-    monkeypatch.setattr(rollup, "LEAST_OPERATIONS", 0)
-    monkeypatch.setattr(rollup, "LEAST_REMOVED", 20)
+    monkeypatch.setattr(rerolling, "LEAST_OPERATIONS", 0)
+    monkeypatch.setattr(rerolling, "LEAST_REMOVED", 20)
 
 
 def test_a_small_function_and_one_that_must_run_as_written_stay_unrolled(request):
@@ -273,7 +273,7 @@ def test_a_small_function_and_one_that_must_run_as_written_stay_unrolled(request
 def test_the_less_memory_there_is_the_less_is_stacked():
     variant = as_written(training(plain), weights(), X)
     block_bytes = sum(leaf.nbytes for leaf in jax.tree.leaves(weights())) / 2
-    caps = [int(copies * block_bytes / rollup.MOST_MEMORY) for copies in (10, 2.5, 0.5)]
+    caps = [int(copies * block_bytes / rerolling.MOST_MEMORY) for copies in (10, 2.5, 0.5)]
     everything, only_layers, nothing = (starting_point(variant, Options(), cap) for cap in caps)
     assert max(len(scan.body.ops) for scan in scans(only_layers)) < len(scans(everything)[-1].body.ops)
     assert [scan.num_carry for scan in scans(only_layers)[:2]] == [1, 1]
@@ -283,7 +283,7 @@ def test_the_less_memory_there_is_the_less_is_stacked():
 @pytest.mark.usefixtures("any_size")
 def test_a_function_that_fits_only_unrolled_is_not_refused(monkeypatch):
     for limit in ("MOST_MEMORY", "NEGLIGIBLE_S"):
-        monkeypatch.setattr(rollup, limit, 100)
+        monkeypatch.setattr(rerolling, limit, 100)
 
     def compiled(**options):
         def decay(leaves):
@@ -311,7 +311,7 @@ def test_leaves_with_different_annotations_are_not_stacked_together():
     assert_unchanged(variant, decay, [leaves])
 
 
-def test_a_stored_plan_rolls_up_in_the_same_way():
+def test_a_stored_plan_rerolls_in_the_same_way():
     original = as_written(training(plain), weights(), X)
     candidate = rolled(original).candidate(None)
     stored = msgspec.json.decode(msgspec.json.encode(FunctionPlan.of(candidate)), type=FunctionPlan)
@@ -321,22 +321,22 @@ def test_a_stored_plan_rolls_up_in_the_same_way():
 @pytest.mark.parametrize(
     ("region", "loops"),
     [
-        (1, [RolledLoop(((0, 2, 4), (1, 3, 5)))]),
+        (1, [RerolledLoop(((0, 2, 4), (1, 3, 5)))]),
         (0, []),
-        (0, [RolledLoop(())]),
-        (0, [RolledLoop(((0,),))]),
-        (0, [RolledLoop(((0, 2, 4), (1, 3)))]),
-        (0, [RolledLoop(((0, 2, 6), (1, 3, 7)))]),
-        (0, [RolledLoop(((0, 2, -2), (1, 3, -1)))]),
-        (0, [RolledLoop(((0, 2, 2), (1, 3, 3)))]),
-        pytest.param(0, [RolledLoop(((0, 1, 2), (3, 4, 5)))], id="different operations"),
-        pytest.param(0, [RolledLoop(((1, 3, 5), (0, 2, 4)))], id="body out of order"),
-        pytest.param(0, [RolledLoop(((0, 2, 4), (1, 3, 5)), reverse=True)], id="wrong direction"),
-        pytest.param(0, [RolledLoop(((0, 2, 4),))], id="trips depend on what is outside"),
+        (0, [RerolledLoop(())]),
+        (0, [RerolledLoop(((0,),))]),
+        (0, [RerolledLoop(((0, 2, 4), (1, 3)))]),
+        (0, [RerolledLoop(((0, 2, 6), (1, 3, 7)))]),
+        (0, [RerolledLoop(((0, 2, -2), (1, 3, -1)))]),
+        (0, [RerolledLoop(((0, 2, 2), (1, 3, 3)))]),
+        pytest.param(0, [RerolledLoop(((0, 1, 2), (3, 4, 5)))], id="different operations"),
+        pytest.param(0, [RerolledLoop(((1, 3, 5), (0, 2, 4)))], id="body out of order"),
+        pytest.param(0, [RerolledLoop(((0, 2, 4), (1, 3, 5)), reverse=True)], id="wrong direction"),
+        pytest.param(0, [RerolledLoop(((0, 2, 4),))], id="trips depend on what is outside"),
     ],
 )
 def test_a_damaged_table_is_refused(region, loops):
     variant = as_written(lambda x: jnp.cos(jnp.sin(jnp.cos(jnp.sin(jnp.cos(jnp.sin(x)))))), X)
-    assert scans(variant.then(RollUp(0, (RolledLoop(((0, 2, 4), (1, 3, 5))),))))
+    assert scans(variant.then(Reroll(0, (RerolledLoop(((0, 2, 4), (1, 3, 5))),))))
     with pytest.raises(PassDoesNotApply):
-        variant.then(RollUp(region, tuple(loops)))
+        variant.then(Reroll(region, tuple(loops)))

@@ -9,6 +9,10 @@
 
 What one scan makes for another is passed as a whole stack. Only values that the rest of the program defines or uses,
 such as the state's leaves, are stacked or unstacked. Neither operation communicates.
+
+Small arrays that every layer computes alike, such as a causal mask or rotary tables, stay outside the scans.
+XLA merges such repeats in unrolled code, and JAX hoists them out of a scan as it differentiates it. Left inside, they
+would be computed in every trip, and stacked for the backward pass.
 """
 
 from collections.abc import Sequence
@@ -20,17 +24,17 @@ from jax import lax
 from meshcut.ir import Op, Region, Value
 from meshcut.ir.build import DependencyCycle, ScanBuilder, in_dependency_order
 from meshcut.ir.fingerprint import operation_key
+from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.describe import caller_of, describe_code
-from meshcut.passes.rollup.invariants import are_equal_constants, merge_invariant_columns
-from meshcut.passes.rollup.trips import Route, Series, Trips, operand_series, result_series
-from meshcut.passes.rollup.unstacked import bypass_restacking, sum_whole_stacks
+from meshcut.passes.rerolling.stacks import bypass_restacking, sum_whole_stacks
+from meshcut.passes.rerolling.trips import Route, Series, Trips, operand_series, result_series
 from meshcut.passes.simplify import Simplify
 
-_DOES_NOT_APPLY = "The program does not have the repeated layers that the plan rolls up into loops."
+_DOES_NOT_APPLY = "The program does not have the repeated layers that the plan rerolls into loops."
 
 
-class RolledLoop(msgspec.Struct, frozen=True):
+class RerolledLoop(msgspec.Struct, frozen=True):
     """The operations that become one scan."""
 
     columns: tuple[tuple[int, ...], ...]
@@ -39,14 +43,14 @@ class RolledLoop(msgspec.Struct, frozen=True):
     """Whether the trips go from the last row to the first."""
 
 
-class RollUp(Pass, frozen=True):
+class Reroll(Pass, frozen=True, tag="RollUp"):
     """Replaces repeated operations by scans, which shrinks the program and lets the passes for loops apply to it."""
 
     activity = "rerolling layers into a loop"
 
     region: int
     """A position in the graph's `walk_regions`."""
-    loops: tuple[RolledLoop, ...]
+    loops: tuple[RerolledLoop, ...]
 
     def apply(self, graph: Region) -> None:
         region = self._region_in(graph)
@@ -74,10 +78,10 @@ class RollUp(Pass, frozen=True):
         lines = describe_code(ops[column[0]] for column in columns)
         return f"run the {len(columns[0])} repeats of {lines} as a loop"
 
-    def _without_invariants(self, region: Region) -> list[RolledLoop]:
+    def _without_invariants(self, region: Region) -> list[RerolledLoop]:
         invariant = merge_invariant_columns(region, [column for loop in self.loops for column in loop.columns])
         varying = ([column for column in loop.columns if column not in invariant] for loop in self.loops)
-        return [RolledLoop(tuple(kept), loop.reverse) for loop, kept in zip(self.loops, varying, strict=True) if kept]
+        return [RerolledLoop(tuple(kept), loop.reverse) for loop, kept in zip(self.loops, varying, strict=True) if kept]
 
     def _region_in(self, graph: Region) -> Region:
         """Returns the region to rewrite, after checking that each column holds distinct operations of one kind."""
@@ -122,7 +126,7 @@ class _Stacks:
 class _LoopWriter:
     """Builds one scan. Its own series are in the order of its trips, while stacks are in the order of the rows."""
 
-    def __init__(self, ops: Sequence[Op], loop: RolledLoop, stacks: _Stacks):
+    def __init__(self, ops: Sequence[Op], loop: RerolledLoop, stacks: _Stacks):
         self.stacks, self.reverse = stacks, loop.reverse
         self.last_position = max(map(max, loop.columns))
         self.columns = [[ops[position] for position in self._flipped(column)] for column in loop.columns]
@@ -187,3 +191,33 @@ class _LoopWriter:
             self.scan.input(self.stacks.of(self._flipped(series), user), param)
         self.inner[series] = param
         return param
+
+
+SMALL_FRACTION = 1 / 64
+"""A hoisted array lives as long as the loops, so it may be at most this fraction of the table's average array."""
+
+
+def merge_invariant_columns(region: Region, columns: Sequence[tuple[int, ...]]) -> set[tuple[int, ...]]:
+    """Returns the columns whose operations all compute the same, and gives their users the earliest one's results."""
+    sizes = [result.type.bytes for column in columns for result in region.ops[column[0]].results]
+    most_bytes = SMALL_FRACTION * sum(sizes) / len(sizes)
+    invariant, renaming = set(), Renaming()
+    for column in columns:
+        ops = [region.ops[position] for position in sorted(column)]
+        operands = (tuple(renamed(series, renaming)) for series in operand_series(ops))
+        is_small = all(result.type.bytes <= most_bytes for result in ops[0].results)
+        if is_small and all(len(set(series)) == 1 or are_equal_constants(series) for series in operands):
+            invariant.add(column)
+            renaming.update((value, series[0]) for series in result_series(ops) for value in series[1:])
+    region.substitute(renaming)
+    return invariant
+
+
+def are_equal_constants(series: Series) -> bool:
+    """Returns whether all the values are constants with the same bits."""
+    if any(value.constant is None for value in series):
+        return False
+    arrays = list({id(value.constant): value.constant for value in series}.values())
+    if len(arrays) > 1 and series[0].type.is_key:
+        return False
+    return all(array.tobytes() == arrays[0].tobytes() for array in arrays[1:])

@@ -94,7 +94,7 @@ class _DifferenceProgram:
 
     def solve(self) -> list[int]:
         """Returns the best values of the variables, or zeros if the constraints contradict each other."""
-        # Importing these takes a third of a second, which programs with nothing to roll up should not pay.
+        # Importing these takes a third of a second, which programs with nothing to reroll should not pay.
         from scipy.optimize import linprog
         from scipy.sparse import coo_array
 

@@ -19,13 +19,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from meshcut.ir import Barrier, Region, Scan, Value
+from meshcut.ir.build import recomputed, slice_for
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.decide_once import decide_once, is_settled
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
-from meshcut.passes.recompute import recomputed, slice_for
 from meshcut.passes.simplify import Simplify
 
 SMALL_FRACTION = 1 / 64

@@ -1,17 +1,17 @@
-"""Spreads a cut through a region, and works out which loops then compute the same as the region did.
+"""Spreads a tiling through a region, and works out which loops then compute the same as the region did.
 
-A value *closes* where it is a sum over the cut dimension, or where a user needs all of it. That user must wait until a
-loop has ended, so closings that depend on each other need a loop each. Cutting the batch of
+A value is *live-out* of a loop if it is a reduction over the tiled dimension, or if a user needs all its tiles. That
+user must wait until the loop has ended, so live-outs that depend on each other need a loop each. Tiling the batch of
 
-    count = sum(mask)                  closes, in the first loop
-    loss  = sum(errors) / count        the sum closes, in the second loop
-    grads = backward(1 / count)        they close, in the second loop
+    count = sum(mask)                  a reduction, in the first loop
+    loss  = sum(errors) / count        a reduction, in the second loop
+    grads = backward(1 / count)        more reductions, in the second loop
 
-gives a cheap loop that counts the tokens, and then the usual one. Only closed values pass from one loop to the next.
-Each loop recomputes any other piece that it needs, so each value closes in the last loop that it can.
+gives a cheap loop that counts the tokens, and then the usual one. Only live-outs pass from one loop to the next.
+Each loop recomputes any other tile that it needs, so each live-out is left to the last loop that can make it.
 
 A branch's index and a loop's test are needed whole. A `while` cannot hand on a value from each of its iterations, since
-their number is unknown, so if anything would close inside one, it is *sealed*: it runs once, on whole arrays.
+their number is unknown, so one that would make a live-out is *sealed*: it runs once, on whole arrays.
 """
 
 from collections import Counter, deque
@@ -20,9 +20,8 @@ from typing import NamedTuple
 
 from meshcut.ir import Cond, Loop, Op, Value, While
 from meshcut.passes.base import PassDoesNotApply
-from meshcut.passes.pieces.cuts import Cut
-from meshcut.passes.pieces.operation import Piecewise, resized
-from meshcut.passes.pieces.sites import Link, Site, Sites
+from meshcut.passes.tiling.sites import Link, Site, Sites
+from meshcut.passes.tiling.tiles import Tiled, Tiling, resized
 from meshcut.sharding import ReduceOp
 
 
@@ -31,55 +30,59 @@ class _Use(NamedTuple):
 
     site: Site | None
     value: Value
-    closes: bool
+    needs_whole: bool
 
 
 class Split:
-    """The sites that are computed piece by piece, and the loops that do it.
+    """The sites that are computed tile by tile, and the loops that do it.
 
     Loops are numbered by their *level*, which counts down to 1 for the last one.
     """
 
     def __init__(
-        self, sites: Sites, trips: int, seeds: Iterable[tuple[Value, int | Cut]], members: Container[Site] | None = None
+        self,
+        sites: Sites,
+        trips: int,
+        seeds: Iterable[tuple[Value, int | Tiling]],
+        members: Container[Site] | None = None,
     ):
-        """Cuts each seed along the given dimension, and spreads that through `members`, or through all the sites."""
+        """Tiles each seed along the given dimension, and spreads that through `members`, or through all the sites."""
         self.sites, self.trips = sites, trips
-        self.piecewise: dict[Site, Piecewise] = {}
-        self.made: dict[Value, Cut | None] = {}
-        """The cut of each result of those sites. It is None if each trip makes a term of the result."""
-        self.closing: dict[Value, int] = {}
-        """The level of the loop that closes each value."""
+        self.tiled: dict[Site, Tiled] = {}
+        self.made: dict[Value, Tiling | None] = {}
+        """The tiling of each result of those sites. It is None if each trip makes a term of the result."""
+        self.live_out: dict[Value, int] = {}
+        """The level of the loop that completes each live-out."""
         self.needed_at = Counter[Value]()
         """The level of the first loop that needs each value, directly or not."""
-        cuts = [(value, cut if isinstance(cut, Cut) else Cut(cut, trips)) for value, cut in seeds]
-        self._spread(cuts, members)
-        while loops := self._whiles_with_closings():
-            # The cut goes on from a sealed loop's results, as if it had passed through.
-            cuts += [(final, cut) for loop in loops for final in loop.results if (cut := self.made.get(final))]
+        tilings = [(value, tiling if isinstance(tiling, Tiling) else Tiling(tiling, trips)) for value, tiling in seeds]
+        self._spread(tilings, members)
+        while loops := self._whiles_with_live_outs():
+            # The tiling goes on from a sealed loop's results, as if it had passed through.
+            tilings += [(final, tiling) for loop in loops for final in loop.results if (tiling := self.made.get(final))]
             self.sites = Sites(sites.region, opens=True, sealed={*self.sites.sealed, *loops})
-            self.piecewise, self.made = {}, {}
-            self._spread(cuts, members)
+            self.tiled, self.made = {}, {}
+            self._spread(tilings, members)
         self._find_levels()
 
     @property
     def levels(self) -> list[int]:
         """The loops' levels, in the order in which they run."""
-        return sorted(set(self.closing.values()), reverse=True)
+        return sorted(set(self.live_out.values()), reverse=True)
 
-    def closed_by(self, level: int) -> list[Value]:
-        """Returns the values that one loop closes, in program order."""
-        return [value for value in reversed(self.closing) if self.closing[value] == level]
+    def live_outs_of(self, level: int) -> list[Value]:
+        """Returns one loop's live-outs, in program order."""
+        return [value for value in reversed(self.live_out) if self.live_out[value] == level]
 
     def is_term(self, value: Value) -> bool:
         """Returns whether each trip makes one term of a sum that is this value."""
-        is_uncut = value in self.made and self.made[value] is None
-        return is_uncut and self.piecewise[self.sites.producers[value]].reduce_op is ReduceOp.SUM
+        is_untiled = value in self.made and self.made[value] is None
+        return is_untiled and self.tiled[self.sites.producers[value]].reduce_op is ReduceOp.SUM
 
     def sites_for(self, wanted: Iterable[Value], level: int) -> set[Site]:
         """Returns the sites that must run to compute `wanted` at a level.
 
-        What earlier loops have closed is known by then, and so is every uncut value outside loops and branches.
+        What earlier loops have completed is known by then, and so is every untiled value outside loops and branches.
         """
         producers = self.sites.producers
         waiting = [producers[value] for value in wanted]
@@ -95,33 +98,33 @@ class Split:
 
     def _is_known(self, value: Value, site: Site, level: int) -> bool:
         if value in self.made:
-            return self.closing.get(value, level) > level
+            return self.live_out.get(value, level) > level
         return not site.within and value in site.op.results
 
-    def _spread(self, seeds: list[tuple[Value, Cut]], members: Container[Site] | None) -> None:
-        """Each site takes the first cut that reaches it, if its rule allows, and passes it on to its other arrays."""
+    def _spread(self, seeds: list[tuple[Value, Tiling]], members: Container[Site] | None) -> None:
+        """Each site takes the first tiling that reaches it, if its rule allows, and passes it to its other arrays."""
         waiting, seen = deque(seeds), set(seeds)
         while waiting:
-            value, cut = waiting.popleft()
+            value, tiling = waiting.popleft()
             for site, port in self.sites.ports[value]:
-                if site in self.piecewise or (members is not None and site not in members):
+                if site in self.tiled or (members is not None and site not in members):
                     continue
-                if found := self.sites.piecewise(site, port, cut):
-                    self.piecewise[site] = found
-                    self.made.update(zip(site.results, found.cuts[len(site.operands) :], strict=True))
-                    for other, its_cut in zip(site.values, found.cuts, strict=True):
-                        if its_cut and other.constant is None and (other, its_cut) not in seen:
-                            seen.add((other, its_cut))
-                            waiting.append((other, its_cut))
+                if found := self.sites.tile(site, port, tiling):
+                    self.tiled[site] = found
+                    self.made.update(zip(site.results, found.tilings[len(site.operands) :], strict=True))
+                    for other, its_tiling in zip(site.values, found.tilings, strict=True):
+                        if its_tiling and other.constant is None and (other, its_tiling) not in seen:
+                            seen.add((other, its_tiling))
+                            waiting.append((other, its_tiling))
         for site in reversed(self.sites.all):
-            if site.link is Link.CARRY and site not in self.piecewise:
+            if site.link is Link.CARRY and site not in self.tiled:
                 self.sum_in_carry(site)
 
     def sum_in_carry(self, carry: Site) -> None:
         """Lets a loop's carry add up each trip's terms, if adding things up is all that it does.
 
-        It is then, for example, the gradient of weights that all iterations share. Without this, the terms would close
-        inside that loop, and there would be a copy of that gradient for each iteration.
+        It is then, for example, the gradient of weights that all iterations share. Without this, the terms would be
+        live-outs of that loop, and there would be a copy of that gradient for each iteration.
         """
         param = carry.results[0]
         path = self._linear_path(carry)
@@ -130,7 +133,7 @@ class Split:
             return
         for site, linear in (path | {carry: (0, 1)}).items():
             code = None if site.is_link else resized(site.op, [value.type for value in site.values])
-            self.piecewise[site] = Piecewise([None] * len(site.values), ReduceOp.SUM, code, linear)
+            self.tiled[site] = Tiled([None] * len(site.values), ReduceOp.SUM, code, linear)
             self.made.update(dict.fromkeys(site.results))
 
     def _linear_path(self, carry: Site) -> dict[Site, Sequence[int]]:
@@ -154,62 +157,62 @@ class Split:
 
     def _linear_groups(self, site: Site, value: Value) -> Sequence[Sequence[int]]:
         """Returns the groups of operands in which a site is linear, if its result `value` may become a term."""
-        if piecewise := self.piecewise.get(site):
-            return [piecewise.linear]
+        if tiled := self.tiled.get(site):
+            return [tiled.linear]
         if len(self.sites.ports[value]) != 2 or (site.link is Link.ENTRY and not isinstance(site.op, Cond)):
             return []
         if site.link:
             return [range(len(site.operands))]
         return rule.linear if (rule := self.sites.rule(site)) else []
 
-    def _closes(self, site: Site, port: int) -> bool:
+    def _needs_whole(self, site: Site, port: int) -> bool:
         """Returns whether a site needs more of an operand than one trip makes."""
-        value, piecewise = site.operands[port], self.piecewise.get(site)
-        if value not in self.made or piecewise is None:
+        value, tiled = site.operands[port], self.tiled.get(site)
+        if value not in self.made or tiled is None:
             return value in self.made
-        if port in piecewise.linear:
+        if port in tiled.linear:
             return not self.is_term(value)
-        return piecewise.cuts[port] is None or piecewise.cuts[port] != self.made[value]
+        return tiled.tilings[port] is None or tiled.tilings[port] != self.made[value]
 
     def _uses(self) -> list[_Use]:
         uses = []
         for site in self.sites.all:
-            uses += [_Use(site, value, self._closes(site, port)) for port, value in enumerate(site.operands)]
+            uses += [_Use(site, value, self._needs_whole(site, port)) for port, value in enumerate(site.operands)]
             uses += [_Use(site, value, value in self.made) for value in site.controls]
         return uses + [_Use(None, result, result in self.made) for result in self.sites.region.results]
 
-    def _whiles_with_closings(self) -> list[Op]:
-        """Returns, for each value that closes inside a `while`, the innermost one."""
+    def _whiles_with_live_outs(self) -> list[Op]:
+        """Returns, for each live-out that is made inside a `while`, the innermost one."""
         if not any(site.link and isinstance(site.op, While) for site in self.sites.all):
             return []
         found: list[Op] = []
-        for value in (use.value for use in self._uses() if use.closes):
+        for value in (use.value for use in self._uses() if use.needs_whole):
             site = self.sites.producers[value]
             around = site.within if value in site.op.results else (*site.within, site.op)
             found += [op for op in around if isinstance(op, While)][-1:]
         return list(dict.fromkeys(found))
 
     def _find_levels(self) -> None:
-        """Sweeps backward, counting the closings that follow each value. Carries may take several sweeps to settle."""
+        """Sweeps backward, counting the live-outs that follow each value. Carries may take several sweeps to settle."""
         uses = self._uses()
-        closed = {use.value for use in uses if use.closes}
-        self.closing = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in closed}
+        live_outs = {use.value for use in uses if use.needs_whole}
+        self.live_out = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in live_outs}
         raised_by: dict[Value, tuple[_Use, Value | None]] = {}
         has_changed = True
         while has_changed:
             has_changed = False
             for use in reversed(uses):
                 result = max(use.site.results, key=self.needed_at.__getitem__) if use.site else None
-                level = (self.needed_at[result] if result else 0) + use.closes
-                if use.closes:
-                    self.closing[use.value] = max(self.closing[use.value], level)
+                level = (self.needed_at[result] if result else 0) + use.needs_whole
+                if use.needs_whole:
+                    self.live_out[use.value] = max(self.live_out[use.value], level)
                 if level > self.needed_at[use.value]:
                     self.needed_at[use.value], raised_by[use.value], has_changed = level, (use, result), True
-                    if level > len(closed):
+                    if level > len(live_outs):
                         raise self._circular(_cycle_from(use.value, raised_by))
 
     def _circular(self, cycle: list[_Use]) -> PassDoesNotApply:
-        user, value, _ = next(use for use in cycle if use.closes)
+        user, value, _ = next(use for use in cycle if use.needs_whole)
         carries = [use.site for use in cycle if use.site and isinstance(use.site.op, Loop) and use.site.link]
         loop, made_at = min(carries, key=lambda site: len(site.within)).op, self.sites.producers[value].op.source
         if self.is_term(value) or not user:

@@ -1,4 +1,4 @@
-"""Checks loops over pieces and microbatches: that they save memory, and that the results stay those of one device."""
+"""Checks loop tiling and microbatches: that they save memory, and that the results stay those of one device."""
 
 import jax
 import jax.numpy as jnp
@@ -11,8 +11,8 @@ from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.errors import BadInput
 from meshcut.ir import Constrain, Scan, constrain
-from meshcut.passes import LoopOverPieces, Microbatch, PassDoesNotApply, RematerializeScans
-from meshcut.passes.loop_over_pieces import Temporary
+from meshcut.passes import Microbatch, PassDoesNotApply, RematerializeScans, TileTemporaries
+from meshcut.passes.tiling.temporaries import Temporary
 from tests.passes.support import as_written, assert_unchanged, draw
 
 
@@ -45,7 +45,7 @@ def largest(graph):
 
 def around_largest(variant, dim, trips):
     position = next(n for n, op in enumerate(variant.graph.ops) if op.results[0].type.size == largest(variant.graph))
-    return variant.then(LoopOverPieces((Temporary(0, position, dim, trips),)))
+    return variant.then(TileTemporaries((Temporary(0, position, dim, trips),)))
 
 
 @pytest.mark.parametrize(("dim", "trips"), [(0, 2), (0, 3), (1, 4), (1, 5), (2, 4), (2, 7)])
@@ -104,7 +104,7 @@ def test_loops_that_cannot_suffice_wait_for_recomputation():
     """While the saved activations leave no room, the loops would be given far too many trips."""
     plain = as_written(jax.value_and_grad(language_model), *language_inputs(4, 64))
     order = [each.name for each in best_candidate(with_microbatches(plain, 1), 35_000).rewrites]
-    assert order.index("RematerializeScans") < order.index("LoopOverPieces")
+    assert order.index("RematerializeScans") < order.index("TileTemporaries")
 
 
 def test_a_mask_that_jax_hoists_out_of_the_layers_is_made_in_pieces():
@@ -209,7 +209,7 @@ def test_the_search_falls_back_on_microbatches():
 def test_microbatches_that_cannot_be_exact_are_refused_with_the_reason():
     scanned = jax.grad(lambda params, x: (jax.lax.scan(normalized, x, params)[0] ** 3).mean())
     plain = as_written(scanned, draw(2, 4, 4), draw(12, 4))
-    with pytest.raises(BadInput, match=r"cannot run as 2 microbatches: .* test_pieces.py:\d+ is needed whole"):
+    with pytest.raises(BadInput, match=r"cannot run as 2 microbatches: .* test_tiling.py:\d+ is needed whole"):
         with_microbatches(plain, 2)
     with pytest.raises(BadInput, match="the batch has 12 examples"):
         with_microbatches(plain, 13)
@@ -218,7 +218,7 @@ def test_microbatches_that_cannot_be_exact_are_refused_with_the_reason():
 @pytest.mark.parametrize(
     "rewrite",
     [
-        *(LoopOverPieces((Temporary(*each),)) for each in [(1, 0, 0, 2), (0, -1, 0, 2), (0, 0, 2, 2), (0, 0, 0, 0)]),
+        *(TileTemporaries((Temporary(*each),)) for each in [(1, 0, 0, 2), (0, -1, 0, 2), (0, 0, 2, 2), (0, 0, 0, 0)]),
         *(Microbatch(2, batch) for batch in [(), ((9, 0),), ((0, -1),)]),
     ],
 )

@@ -4,11 +4,10 @@ from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass
 
 from meshcut.ir import Op, Region, Value
-from meshcut.passes.rollup.alignment import first_rows
-from meshcut.passes.rollup.columns import IndexedRegion, Matching
-from meshcut.passes.rollup.roll_up import RolledLoop
-from meshcut.passes.rollup.runs import LEAST_REPEATS, Run, find_runs
-from meshcut.passes.rollup.trips import Route, Trips, operand_series
+from meshcut.passes.rerolling.alignment import first_rows
+from meshcut.passes.rerolling.columns import LEAST_REPEATS, IndexedRegion, Matching, Run, find_runs
+from meshcut.passes.rerolling.reroll import RerolledLoop
+from meshcut.passes.rerolling.trips import Route, Trips, operand_series
 
 Column = list[int]
 """The positions of corresponding operations, with one for each row."""
@@ -30,10 +29,10 @@ class _Stage:
 
 def find_tables(
     region: Region, annotations: Mapping[Value, Hashable], least_repeats: int = LEAST_REPEATS
-) -> Iterator[tuple[RolledLoop, ...]]:
-    """Yields alternative ways to roll up one family of layers in a region, the most promising first.
+) -> Iterator[tuple[RerolledLoop, ...]]:
+    """Yields alternative ways to reroll one family of layers in a region, the most promising first.
 
-    Each family is offered whole, and then without the loops that follow its last one with carries: the optimizer's.
+    There are two for each group of identical layers: reroll everything, or leave the optimizer unrolled.
     Two of the region's parameters or results are stacked together only if their `annotations` are equal.
     """
     indexed = IndexedRegion(region, annotations)
@@ -152,11 +151,11 @@ def _operations(region: IndexedRegion, columns: list[Column], reverse: bool = Fa
     return [[region.ops[position] for position in (column[::-1] if reverse else column)] for column in columns]
 
 
-def _loops(stages: list[_Stage]) -> tuple[RolledLoop, ...]:
+def _loops(stages: list[_Stage]) -> tuple[RerolledLoop, ...]:
     """Numbers the rows so that the first scan with carries runs forwards, as a scan written by hand would."""
     is_flipped = next((stage.reverse for stage in stages if stage.has_carries), False)
     return tuple(
-        RolledLoop(
+        RerolledLoop(
             tuple(sorted(tuple(column[::-1] if is_flipped else column) for column in stage.columns)),
             reverse=stage.has_carries and stage.reverse != is_flipped,
         )

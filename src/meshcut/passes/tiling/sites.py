@@ -1,7 +1,7 @@
-"""Flattens a region's data flow into sites, each of which is computed either piece by piece or all at once.
+"""Flattens a region's data flow into sites, each of which is computed either tile by tile or all at once.
 
-Most sites are operations. A loop, a branch or a barrier can be *opened*, so that some of what passes through it is cut
-and the rest is not. It then has a *link*, which only hands a value on, for each array that enters or leaves it:
+Most sites are operations. A loop, a branch or a barrier can be *opened*, so that some of what passes through it is
+tiled and the rest is not. It then has a *link*, which only hands a value on, for each array that enters or leaves it:
 
                   operands                          results
     ENTRY         the operand                       its parameter in each region
@@ -16,8 +16,7 @@ from dataclasses import dataclass
 
 from meshcut.ir import Barrier, Cond, Identity, Loop, Op, Region, Value, While
 from meshcut.ir.fingerprint import signature
-from meshcut.passes.pieces.cuts import Cut
-from meshcut.passes.pieces.operation import Piecewise, cut_operation
+from meshcut.passes.tiling.tiles import Tiled, Tiling, tile_operation
 from meshcut.rules import Rule, rule_for
 
 
@@ -79,7 +78,7 @@ class Sites:
             for port, value in enumerate(site.values):
                 self.ports[value].append((site, port))
         self._rules: dict[Hashable, Rule | None] = {}
-        self._piecewise: dict[Hashable, Piecewise | None] = {}
+        self._tiled: dict[Hashable, Tiled | None] = {}
 
     def rule(self, site: Site) -> Rule | None:
         """Returns a site's rule, if it applies a primitive that has one."""
@@ -89,17 +88,17 @@ class Sites:
             self._rules[key] = rule_for(site.op)
         return self._rules[key]
 
-    def piecewise(self, site: Site, port: int, cut: Cut) -> Piecewise | None:
-        """Returns how to compute a site if the array at `port` has this cut, or None if that is impossible."""
+    def tile(self, site: Site, port: int, tiling: Tiling) -> Tiled | None:
+        """Returns how to compute a site if the array at `port` has this tiling, or None if that is impossible."""
         if site.is_link:
-            # A stack has one more leading dimension than its rows, and that one cannot be cut.
-            cuts = [cut.shifted(value.rank - site.values[port].rank) for value in site.values]
-            return Piecewise(cuts) if all(each.dim >= 0 for each in cuts) else None
+            # A stack has one more leading dimension than its rows, and that one cannot be tiled.
+            tilings = [tiling.shifted(value.rank - site.values[port].rank) for value in site.values]
+            return Tiled(tilings) if all(each.dim >= 0 for each in tilings) else None
         if (rule := self.rule(site)) is None:
             return None
-        if (key := (signature(site.op), port, cut)) not in self._piecewise:
-            self._piecewise[key] = cut_operation(site.op, rule, port, cut)
-        return self._piecewise[key]
+        if (key := (signature(site.op), port, tiling)) not in self._tiled:
+            self._tiled[key] = tile_operation(site.op, rule, port, tiling)
+        return self._tiled[key]
 
     def _add_region(self, region: Region, within: tuple[Op, ...]) -> None:
         for op in region.ops:

@@ -1,9 +1,9 @@
 """Rewrites a region as the loops that a `Split` describes.
 
-Operations that no cut reaches stay where they are. Each loop is a scan over the trips. It takes whole arrays
-as consts, stacks the pieces that it closes, and carries the sums. A value that closes inside an opened scan leaves the
-loop as a stack, with a row for each iteration of that scan, and enters later code in the same way. One that closes
-inside a branch becomes another result of the `cond`, for which the other branches return zeros that nothing reads.
+Operations that no tiling reaches stay where they are. Each loop is a scan over the trips. It takes whole arrays as
+consts, carries the reductions, and stacks the tiles of its other live-outs. A live-out that is made inside an opened
+scan leaves as a stack, with a row for each iteration of that scan, and enters later code in the same way. One that is
+made inside a branch becomes another result of the `cond`, for which the other branches return zeros that nothing reads.
 """
 
 from collections import defaultdict
@@ -20,11 +20,10 @@ from meshcut.ir import ArrayType, Cond, Op, Region, Scan, Source, Value, While
 from meshcut.ir.build import ScanBuilder, constant, in_dependency_order
 from meshcut.ir.graph import Renaming, is_narrow_float
 from meshcut.ir.keys import from_stored, stored_type
-from meshcut.passes.pieces.cuts import Cut
-from meshcut.passes.pieces.operation import TRIP, piece_type
-from meshcut.passes.pieces.sites import Site
-from meshcut.passes.pieces.split import Split
-from meshcut.passes.pieces.tracing import call, instantiate
+from meshcut.passes.tiling.sites import Site
+from meshcut.passes.tiling.split import Split
+from meshcut.passes.tiling.tiles import TRIP, Tiling, tile_type
+from meshcut.passes.tracing import call, instantiate
 from meshcut.rules import identity
 from meshcut.rules.context import COMBINE
 from meshcut.rules.ops.elementwise import ROUND_TERMS
@@ -36,38 +35,40 @@ def write_loops(split: Split) -> None:
     region, wholes = split.sites.region, Renaming()
     added: dict[Op, list[Op]] = defaultdict(list)
     for level in split.levels:
-        closed = split.closed_by(level)
-        last = split.sites.producers[closed[-1]]
+        live_outs = split.live_outs_of(level)
+        last = split.sites.producers[live_outs[-1]]
         added[last.outermost] += _write_loop(split, level, last.op.source, wholes)
-    replaced = {site.outermost for site in split.piecewise}
-    # Even a scan or barrier with nothing cut must be taken apart if a loop lies between the uses of its results.
+    replaced = {site.outermost for site in split.tiled}
+    # Even a scan or barrier with nothing tiled must be taken apart if a loop lies between the uses of its results.
     opened = {site.outermost for site in split.sites.all if site.is_link}
     replaced |= {op for op in opened if len({split.needed_at[result] for result in op.results}) > 1}
     for op in filter(replaced.__contains__, region.ops):
-        added[op] += write_uncut_results(split, op, wholes)
+        added[op] += write_untiled_results(split, op, wholes)
     region.ops = [each for op in region.ops for each in (added[op] if op in replaced else [op])]
     region.substitute(wholes)
     region.ops = in_dependency_order(region.ops)
 
 
 def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> list[Op]:
-    """Returns one loop with the operations around it, and adds the values that it closes to `wholes`."""
-    closed, loop = split.closed_by(level), ScanBuilder(split.trips, source)
-    body = Writer(split, split.sites_for(closed, level), closed, lambda value: loop.const(wholes.get(value, value)))
+    """Returns one loop with the operations around it, and adds its live-outs to `wholes`."""
+    live_outs, loop = split.live_outs_of(level), ScanBuilder(split.trips, source)
+    body = Writer(
+        split, split.sites_for(live_outs, level), live_outs, lambda value: loop.const(wholes.get(value, value))
+    )
     loop.input(constant(np.arange(split.trips, dtype=TRIP.dtype)), body.trip)
     loop.ops, before, after = body.ops, list[Op](), list[Op]()
     body.add_all(split.sites.region.ops)
-    for value in closed:
-        site, piece = split.sites.producers[value], body.pieces[value]
-        if cut := split.made[value]:
-            join = partial(cut.shifted(piece.rank - value.rank).join, size=value.shape[cut.dim])
-            wholes[value] = call(join, [loop.output(piece)], site.op.source, after)
+    for value in live_outs:
+        site, tile = split.sites.producers[value], body.tiles[value]
+        if tiling := split.made[value]:
+            join = partial(tiling.shifted(tile.rank - value.rank).join, size=value.shape[tiling.dim])
+            wholes[value] = call(join, [loop.output(tile)], site.op.source, after)
         else:
-            reduce_op = split.piecewise[site].reduce_op or ReduceOp.SUM
-            total = accumulator_type(piece.type, reduce_op)
+            reduce_op = split.tiled[site].reduce_op or ReduceOp.SUM
+            total = accumulator_type(tile.type, reduce_op)
             fill = partial(lax.full, total.shape, identity(reduce_op, total.dtype), total.dtype)
             initial, param = call(fill, [], site.op.source, before), Value(total)
-            update = call(partial(_accumulate, reduce_op), [param, piece], site.op.source, body.ops)
+            update = call(partial(_accumulate, reduce_op), [param, tile], site.op.source, body.ops)
             wholes[value] = rounded(loop.carry(initial, param, update), value.dtype, site.op.source, after)
     return [*before, loop.build(), *after]
 
@@ -96,8 +97,8 @@ def rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
     return narrow
 
 
-def write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
-    """Returns code for the results of an opened operation that are not cut, such as gradients of weights.
+def write_untiled_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
+    """Returns code for the results of an opened operation that are not tiled, such as gradients of weights.
 
     Results that different loops wait for are computed apart, since one may need a loop that needs the other.
     """
@@ -116,15 +117,15 @@ def write_uncut_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
 
 
 class Writer:
-    """Writes a copy of one region's code that runs only some of its sites, on one trip's pieces."""
+    """Writes a copy of one region's code that runs only some of its sites, on one trip's tiles."""
 
-    def __init__(self, split: Split, sites: set[Site], closed: Collection[Value], fetch: Callable[[Value], Value]):
-        self.split, self.sites, self.closed = split, sites, closed
+    def __init__(self, split: Split, sites: set[Site], live_outs: Collection[Value], fetch: Callable[[Value], Value]):
+        self.split, self.sites, self.live_outs = split, sites, live_outs
         self.fetch = fetch
         """Brings in a whole array that this code does not compute."""
         self.trip = Value(TRIP)
         self.ops: list[Op] = []
-        self.pieces: Renaming = {}
+        self.tiles: Renaming = {}
         self.wholes: Renaming = {}
         self._taken: dict[Hashable, Value] = {}
 
@@ -135,11 +136,9 @@ class Writer:
             site = self.split.sites.producers[op.results[0]]
             if site.link:
                 self._add_opened(op)
-            elif (piecewise := self.split.piecewise.get(site)) and piecewise.code:
-                results = instantiate(
-                    piecewise.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin
-                )
-                self.pieces.update(zip(op.results, results, strict=True))
+            elif (tiled := self.split.tiled.get(site)) and tiled.code:
+                results = instantiate(tiled.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin)
+                self.tiles.update(zip(op.results, results, strict=True))
             else:
                 self.ops.append(op.clone(dict(zip(op.operands, self._operands(site), strict=True))))
                 self.wholes.update(zip(op.results, self.ops[-1].results, strict=True))
@@ -150,22 +149,22 @@ class Writer:
             self.wholes[value] = self.fetch(value)
         return self.wholes.get(value, value)
 
-    def _read(self, value: Value, cut: Cut | None, source: Source) -> Value:
-        if cut is None:
+    def _read(self, value: Value, tiling: Tiling | None, source: Source) -> Value:
+        if tiling is None:
             return self.whole(value)
-        if value in self.pieces and self.split.made[value] == cut:
-            return self.pieces[value]
-        if (value, cut) not in self._taken:
-            self._taken[value, cut] = call(cut.take, [self.whole(value), self.trip], source, self.ops)
-        return self._taken[value, cut]
+        if value in self.tiles and self.split.made[value] == tiling:
+            return self.tiles[value]
+        if (value, tiling) not in self._taken:
+            self._taken[value, tiling] = call(tiling.take, [self.whole(value), self.trip], source, self.ops)
+        return self._taken[value, tiling]
 
     def operand(self, site: Site, port: int) -> Value:
-        """Returns what a site reads at one port: a piece, a term or a whole array."""
-        value, piecewise, source = site.operands[port], self.split.piecewise.get(site), site.op.source
-        if piecewise is None or port not in piecewise.linear:
-            return self._read(value, piecewise.cuts[port] if piecewise else None, source)
-        if value in self.pieces and self.split.is_term(value):
-            return self.pieces[value]
+        """Returns what a site reads at one port: a tile, a term or a whole array."""
+        value, tiled, source = site.operands[port], self.split.tiled.get(site), site.op.source
+        if tiled is None or port not in tiled.linear:
+            return self._read(value, tiled.tilings[port] if tiled else None, source)
+        if value in self.tiles and self.split.is_term(value):
+            return self.tiles[value]
         return call(_in_first_trip, [self.whole(value), self.trip], source, self.ops)
 
     def _operands(self, site: Site) -> list[Value]:
@@ -173,8 +172,8 @@ class Writer:
 
     def define(self, old: Value) -> Value:
         """Returns a new value for the result of a link."""
-        new = Value(piece_type(old, self.split.made.get(old)))
-        (self.pieces if old in self.split.made else self.wholes)[old] = new
+        new = Value(tile_type(old, self.split.made.get(old)))
+        (self.tiles if old in self.split.made else self.wholes)[old] = new
         return new
 
     def links(self, results: Sequence[Value]) -> list[Site]:
@@ -197,7 +196,7 @@ class Writer:
                 )
 
     def _nested(self, fetch: Callable[[Value], Value]) -> "Writer":
-        return Writer(self.split, self.sites, self.closed, fetch)
+        return Writer(self.split, self.sites, self.live_outs, fetch)
 
     def _add_scan(self, scan: Scan) -> None:
         loop = ScanBuilder(scan.length, scan.source, scan.reverse)
@@ -213,13 +212,13 @@ class Writer:
             loop.carry(initial, param, body.operand(link, 1), self.define(link.results[1]))
         for link in self.links(scan.split_results(scan.results)[1]):
             loop.output(body.operand(link, 0), self.define(link.results[0]))
-        for value in filter(body.pieces.__contains__, self.closed):
-            self.pieces[value] = loop.output(body.pieces[value])
+        for value in filter(body.tiles.__contains__, self.live_outs):
+            self.tiles[value] = loop.output(body.tiles[value])
         loop.const(self.trip, body.trip)
         self.ops.append(loop.build())
 
     def _add_while(self, loop: While) -> None:
-        """Nothing closes inside an opened `while`, so its regions need nothing from outside but their parameters."""
+        """An opened `while` makes no live-out, so its regions need nothing from outside but their parameters."""
         test, body = self._nested(self.whole), self._nested(self.whole)
         consts, carries, _ = map(self.links, loop.split_operands(loop.body.params))
         links = [*consts, *carries]
@@ -250,15 +249,15 @@ class Writer:
             params = [writer.trip, *(writer.define(link.results[number]) for link in entries)]
             writer.add_all(old.ops)
             regions.append(Region(params, writer.ops, [writer.operand(link, number) for link in exits]))
-        closed = {value: each.pieces[value] for each in writers for value in self.closed if value in each.pieces}
+        live_outs = {value: each.tiles[value] for each in writers for value in self.live_outs if value in each.tiles}
         for writer, region in zip(writers, regions, strict=True):
             region.params += [writer.wholes.get(value) or Value(param.type) for value, param in fetched.items()]
             region.results += [
-                writer.pieces.get(value) or call(partial(_zeros, piece.type), [], cond.source, region.ops)
-                for value, piece in closed.items()
+                writer.tiles.get(value) or call(partial(_zeros, tile.type), [], cond.source, region.ops)
+                for value, tile in live_outs.items()
             ]
-        self.pieces.update((value, Value(piece.type)) for value, piece in closed.items())
-        results = [*(self.define(link.results[0]) for link in exits), *(self.pieces[value] for value in closed)]
+        self.tiles.update((value, Value(tile.type)) for value, tile in live_outs.items())
+        results = [*(self.define(link.results[0]) for link in exits), *(self.tiles[value] for value in live_outs)]
         operands = [self.whole(cond.operands[0]), *operands, *map(self.whole, fetched)]
         self.ops.append(Cond(operands, results, source=cond.source, regions=tuple(regions)))
 

@@ -1,8 +1,8 @@
 """Splits a step's batch into microbatches, without changing what the step computes.
 
-Accumulating gradients by hand is right only for a loss that is a mean over examples. This pass cuts the batch in the
+Accumulating gradients by hand is right only for a loss that is a mean over examples. This pass tiles the batch in the
 differentiated graph, where every sum over the batch can be seen. A token count, a router's load or a batch's statistics
-is completed by an earlier loop before anything uses it (see pieces/split.py), so any loss comes out as on one device.
+is completed by an earlier loop before anything uses it (see tiling/split.py), so any loss comes out as on one device.
 
 Nothing in that is peculiar to a batch, so the same pass can loop over any other long dimension.
 """
@@ -12,11 +12,11 @@ from collections.abc import Iterator
 from meshcut.ir import Region, Value
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.decide_once import decide_once
-from meshcut.passes.pieces import Sites, Split, write_loops
 from meshcut.passes.simplify import Simplify
+from meshcut.passes.tiling import Sites, Split, write_loops
 
 Batch = tuple[tuple[int, int], ...]
-"""For each array that is cut, its position in `arrays_of(graph)`, and the dimension that is cut."""
+"""For each array that is tiled, its position in `arrays_of(graph)`, and the dimension that is tiled."""
 
 
 class Microbatch(Pass, frozen=True):
@@ -27,7 +27,7 @@ class Microbatch(Pass, frozen=True):
     count: int
     batch: Batch
     is_batch: bool = True
-    """Whether the cut is through the step's examples, and not some other long dimension. Only reports use this."""
+    """Whether the tiled dimension is the step's examples, and not some other long one. Only reports use this."""
 
     def apply(self, graph: Region) -> None:
         write_loops(self._split(graph))
@@ -42,7 +42,7 @@ class Microbatch(Pass, frozen=True):
             array = arrays_of(graph)[position]
             name = f'"{array.name}"' if array in graph.params else f"at {split.sites.producers[array].op.source}"
             text = f"loop over dimension {dim} of the {array.type} {name} in {self.count} trips"
-        if earlier := [value for level in split.levels[:-1] for value in split.closed_by(level)]:
+        if earlier := [value for level in split.levels[:-1] for value in split.live_outs_of(level)]:
             places = list(dict.fromkeys(str(split.sites.producers[value].op.source) for value in earlier))
             listed = ", ".join(places[:3]) + (" and elsewhere" if places[3:] else "")
             text += f", in {len(split.levels)} passes, because the step needs sums over {whole} at {listed}"
@@ -60,7 +60,7 @@ def arrays_of(graph: Region) -> list[Value]:
 
 
 def split_batch(graph: Region, count: int, batch: Batch) -> Split:
-    """Cuts the batch into `count` microbatches, and spreads that through the graph."""
+    """Tiles the batch into `count` microbatches, and spreads that through the graph."""
     arrays = arrays_of(graph)
     if not batch or not all(0 <= index < len(arrays) and 0 <= dim < arrays[index].rank for index, dim in batch):
         raise PassDoesNotApply("the batch has no dimension of examples")
@@ -68,7 +68,7 @@ def split_batch(graph: Region, count: int, batch: Batch) -> Split:
     if not 1 <= count <= examples:
         raise PassDoesNotApply(f"the batch has {examples} examples")
     split = Split(Sites(graph, opens=True), count, [(arrays[index], dim) for index, dim in batch])
-    if not split.closing:
+    if not split.live_out:
         raise PassDoesNotApply(
             f"none of its operations can work on part of the batch, as when it reshapes the {examples} examples "
             f"into groups whose size {count} does not divide"
@@ -93,7 +93,7 @@ def microbatch_choices(graph: Region, batch: Batch) -> Iterator[Microbatch]:
     for dim in (dim for dim in range(largest.rank) if not taken or dim != taken.dim):
         seed = ((arrays.index(largest), dim),)
         split = _split_if_possible(graph, seed)
-        if split and split.made.get(largest) and largest not in split.closing:
+        if split and split.made.get(largest) and largest not in split.live_out:
             found.append((len(split.levels), -largest.shape[dim], _as_input(graph, split) or seed))
     yield from (Microbatch(2, seed, is_batch=False) for *_, seed in sorted(found)[:1])
 
@@ -107,10 +107,10 @@ def _split_if_possible(graph: Region, batch: Batch) -> Split | None:
 
 def _as_input(graph: Region, split: Split) -> Batch:
     """Returns the largest parameter that a split reads in single rows, since the user knows that one by name."""
-    cut = [
-        (param.type.bytes, (index, piece.dim))
+    tiling = [
+        (param.type.bytes, (index, tile.dim))
         for index, param in enumerate(graph.params)
         for site, port in split.sites.ports[param]
-        if site in split.piecewise and (piece := split.piecewise[site].cuts[port]) and piece.run == 1
+        if site in split.tiled and (tile := split.tiled[site].tilings[port]) and tile.run == 1
     ]
-    return (max(cut)[1],) if cut else ()
+    return (max(tiling)[1],) if tiling else ()

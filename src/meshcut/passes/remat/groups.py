@@ -1,7 +1,7 @@
 """Rematerializes in two levels, for a stack of layers so deep that even their inputs are too many to save.
 
 Both scans of a pair are strip-mined into a scan over groups around a scan over a group's layers. The outer pair is
-then rematerialized like any other (remat_scans.py), so only each group's input is saved. With 64 layers in groups of 8,
+then rematerialized like any other (scans.py), so only each group's input is saved. With 64 layers in groups of 8,
 the peak holds 8 inputs of groups and the activations of 8 layers: the square root, as in Chen et al. (2016).
 
 If the group does not divide the layers, those left over are peeled off into a pair of their own. They are the last of
@@ -21,9 +21,9 @@ from meshcut.passes.base import Pass, PassDoesNotApply, chosen_from
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
-from meshcut.passes.pieces.tracing import call
-from meshcut.passes.remat_scans import ScanPair, pairs_in, rematerialize
+from meshcut.passes.remat.scans import ScanPair, pairs_in, rematerialize
 from meshcut.passes.simplify import Simplify
+from meshcut.passes.tracing import call
 
 
 class RematerializeGroups(Pass, frozen=True):

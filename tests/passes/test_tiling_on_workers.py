@@ -1,4 +1,4 @@
-"""Drives loops over pieces and microbatches through the commands, on real workers."""
+"""Drives loop tiling and microbatches through the commands, on real workers."""
 
 import json
 import subprocess

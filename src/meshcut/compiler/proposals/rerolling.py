@@ -1,8 +1,8 @@
 """Decides whether to roll repeated layers up into scans. This happens once, before the search, since it speeds that up.
 
-A *family* is a set of layers with the same code. passes/rollup/__init__.py explains its table of rows and columns.
+A *family* is a set of layers with the same code. passes/rerolling/__init__.py explains its table of rows and columns.
 
-Rolling up is not free. The state keeps its separate leaves, so each step copies them into stacks and out again. Where
+Rerolling is not free. The state keeps its separate leaves, so each step copies them into stacks and out again. Where
 that would cost noticeable time or memory, the optimizer is left unrolled, or else the whole function.
 """
 
@@ -13,8 +13,8 @@ from typing import NamedTuple
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Region, Value
 from meshcut.ir.control_flow import trips_of
-from meshcut.passes import MergeRowSlices, RollUp
-from meshcut.passes.rollup import find_tables
+from meshcut.passes import MergeRowSlices, Reroll
+from meshcut.passes.rerolling import find_tables
 from meshcut.sharding import SubAxes
 
 LEAST_OPERATIONS = 8000
@@ -22,7 +22,7 @@ LEAST_OPERATIONS = 8000
 LEAST_AUXILIARY_OPERATIONS = 2000
 """The same limit for `init` and `evaluate`, which run so seldom that only the time to compile them matters."""
 LEAST_REMOVED = 200
-"""How many operations rolling up one family of layers must remove."""
+"""How many operations rerolling one family of layers must remove."""
 LEAST_COLUMNS_PER_COPY = 2
 """The loops' bodies must have this many operations for each stack that is copied, or the graph would hardly shrink."""
 MOST_TIME = 0.005
@@ -43,8 +43,8 @@ class _Copies(NamedTuple):
     """The same, but counted once for each trip of the loops around them."""
 
 
-def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False) -> Variant:
-    """Returns the variant with each family of repeated layers rolled up, as far as that pays."""
+def rerolled(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False) -> Variant:
+    """Returns the variant with each family of repeated layers rerolled, as far as that pays."""
     least_operations = LEAST_AUXILIARY_OPERATIONS if is_auxiliary else LEAST_OPERATIONS
     if sum(1 for _ in variant.graph.walk()) < least_operations:
         return variant
@@ -59,15 +59,15 @@ def rolled_up(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = Fals
 
 
 def may_fit_unrolled(root: Variant, peak_bytes: int, cap_bytes: int) -> bool:
-    """Returns whether a plan from a rolled-up `root` misses the cap by no more than its stacked copies take."""
-    if not any(isinstance(each, RollUp) for each in root.rewrites):
+    """Returns whether a plan from a rerolled `root` misses the cap by no more than its stacked copies take."""
+    if not any(isinstance(each, Reroll) for each in root.rewrites):
         return False
     added_bytes = _copies_in(root.graph).held_bytes - _copies_in(root.function.graph).held_bytes
     return 0 < peak_bytes - cap_bytes <= _device_share(root) * added_bytes
 
 
-def rolled_up_at_any_cost(variant: Variant) -> Iterator[Variant]:
-    """Yields ways to roll up layers for a pipeline, which needs a scan: all long runs, and then each short one."""
+def rerolled_at_any_cost(variant: Variant) -> Iterator[Variant]:
+    """Yields ways to reroll layers for a pipeline, which needs a scan: all long runs, and then each short one."""
     if MergeRowSlices.applies_to(variant.graph, least_rows=2):
         variant = variant.then(MergeRowSlices(least_rows=2))
     while (rolled := next(_alternatives(variant, least_removed=1), None)) is not None:
@@ -75,18 +75,18 @@ def rolled_up_at_any_cost(variant: Variant) -> Iterator[Variant]:
     yield variant
     for number, region in enumerate(variant.graph.walk_regions()):
         for loops in find_tables(region, _annotations(variant), least_repeats=2):
-            yield variant.then(RollUp(number, loops))
+            yield variant.then(Reroll(number, loops))
 
 
 def _alternatives(variant: Variant, least_removed: int) -> Iterator[Variant]:
-    """Yields ways to roll up one more family of layers."""
+    """Yields ways to reroll one more family of layers."""
     graph, copies = variant.graph, _copies_in(variant.graph)
     for number, region in enumerate(graph.walk_regions()):
         for loops in find_tables(region, _annotations(variant)) if len(region.ops) > least_removed else ():
             columns = [column for loop in loops for column in loop.columns]
             if sum(len(column) - 1 for column in columns) < least_removed:
                 continue
-            rolled = variant.then(RollUp(number, loops))
+            rolled = variant.then(Reroll(number, loops))
             if len(columns) >= LEAST_COLUMNS_PER_COPY * (_copies_in(rolled.graph).operations - copies.operations):
                 yield rolled
 
