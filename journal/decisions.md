@@ -39,6 +39,8 @@ The options, of which only the last was built:
 `Op.origin` marks copies. `decide_once` carries the first copy out of its loops and into the other's, and `run_pass` checks both rules
 after every pass. Recomputation in branches and in groups was written at the same time, and needed one call each.
 
+The analysis costs 1.2 s for the unrolled decoder, which has 33,000 operations and takes 2.9 s to trace.
+
 Three refinements keep the price down:
 
 - A decision that only the backward pass needs is made once anyway, so it may be made from recomputed values. Recomputing a scan
@@ -91,3 +93,5 @@ were not measured: Meshcut's own recomputation saves each of them.
 It repeats its last step with up to four more plans (`compiler/forced.py`). Planning at the true size and replaying those choices at the
 tiny one would test exactly what will run, but a pass's choices are positions in one graph, and `check` is not told the true size.
 Kinds are combined as the search combines them, which makes four builds of seven. They are built side by side, and without `init`.
+On four cores with an empty cache, checking the tiny decoder on 2x2 took 11.2 and 10.4 s without them, and 23.0 and 24.5 s with them.
+All the examples pass with them.

@@ -61,7 +61,7 @@ def test_a_right_job_passes(flags):
     figures = json.loads(done.stdout.splitlines()[-1])
     assert figures["passed"] and figures["mesh"] == MESH
     assert {leaf["stage"] for leaf in figures["leaves"]} == {"init", "step 1", "step 2", "evaluate"}
-    assert "microbatches" in figures["covered"] and "rerolling" in figures["not_covered"]
+    assert "microbatches" in figures["covered"] and "recomputation in groups" in figures["not_covered"]
     assert all(run["passed"] and run["rewrites"] and run["leaves"] for run in figures["forced"])
     assert {leaf["leaf"] for leaf in figures["leaves"] if leaf["rtol"] is None} >= {"key", "count"}
 

@@ -24,7 +24,6 @@ from meshcut.passes import (
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
-from meshcut.passes.remat.segments import choose_segments
 from meshcut.passes.tiling.temporaries import Temporary
 from tests.fuzz.models.blocks import BLOCKS
 from tests.passes.support import as_written, assert_unchanged, draw
@@ -66,7 +65,8 @@ def recomputing_scans(variant):
 
 
 def recomputing_segments(variant):
-    return variant.then(RematerializeSegments(0, choose_segments(variant.graph).segments))
+    stop = next(position for position, op in enumerate(variant.graph.ops) if op.source.is_backward)
+    return variant.then(RematerializeSegments(0, ((0, stop // 3), (stop // 3, 2 * stop // 3))))
 
 
 def recomputing_groups(variant):
@@ -77,8 +77,8 @@ def recomputing_branches(variant):
     return variant.then(RematerializeBranches(tuple(range(len(find_branch_pairs(variant.graph))))))
 
 
-def keeping_the_last(variant):
-    return variant.then(KeepActivations((len(find_recomputations(variant.graph)) - 1,)))
+def keeping_the_first(variant):
+    return variant.then(KeepActivations((0,)))
 
 
 def in_microbatches(variant):
@@ -97,7 +97,7 @@ REWRITES = {
     "branches": (branching, [recomputing_scans, recomputing_branches]),
     "microbatches in branches": (branching, [in_microbatches]),
     "segments": (unrolled, [recomputing_segments]),
-    "kept": (checkpointed, [keeping_the_last]),
+    "kept": (checkpointed, [keeping_the_first]),
     "microbatches": (scanned, [in_microbatches]),
     "scans in microbatches": (scanned, [recomputing_scans, in_microbatches]),
     "scans in stages": (scanned, [recomputing_scans, in_stages]),
