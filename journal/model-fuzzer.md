@@ -55,3 +55,27 @@ allowed it, the refusal was false. These and compiles that outlast a watchdog ar
 **Large programs in the program fuzzer.** The limit of 200 operations is gone. What XLA could not finish was a random strategy at every
 node. A larger program now has those at 60 nodes and the planner's elsewhere. With 200 random nodes, a program of 6,653 took 40 s
 and one of 492 on nine devices took 45, so the size of the program was never the cause.
+
+**The watchdog counts core-seconds.** By the wall clock, a busy machine had turned a slow seed into a runaway.
+
+## What it costs
+
+A typical case takes 1 to 4 core-seconds, and the reference 2 to 3 for each model. Refusals build several plans, declined flags
+give no case, and disturbed bits double XLA's time. On an overloaded machine, a *clean* case therefore came to 4 to 5.5 core-seconds,
+against an aim of 2 to 3. A seed gives five or six. CI runs seeds 1 to 4, and for each rewrite one model for which the search must choose it.
+Seed 0 is left to the campaign, since its capped cases took over 150 core-seconds.
+
+## What it found at first
+
+| Finding | Whose |
+|---|---|
+| NaN gradients of maxima, under each of five rewrites, before decisions were made once | the compiler |
+| The disturbance changed the result of a kernel that only takes a maximum (seeds 0 and 403) | the test mode |
+| Refusals of caps that microbatches, or the plan for a larger cap, fitted (seeds 23 and 27) | the earlier search |
+| `--stages` declined for four layers that are sliced from a stack, though six work | rerolling |
+| The program fuzzer never drew the recomputation of a branch | its generator |
+
+With the repair of decisions switched off, each of three drawn models with a maximum failed in its first case, and CI
+checks the same for microbatches and for recomputed scans.
+
+The 3,168 scatter harnesses had never run on workers. `python -m tests.harnesses --only scatter --engine native` takes about 55 core-minutes.
