@@ -27,7 +27,7 @@ A seed has six cases, or eight if its mesh allows stages. They share the referen
 as clean: a refusal does not. Two caps can lead to one plan, so the totals also count distinct plans.
 
 97% of the seeds run in the fuzzer's own process, 96% of those with LLVM's optimizations off. The rest are jobs on real workers.
-Those are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
+Most capped cases forbid microbatches, which the search otherwise prefers to recomputation. Jobs are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
 
 ## Decisions
 
@@ -78,4 +78,5 @@ Seed 0 is left to the campaign, since its capped cases took over 150 core-second
 With the repair of decisions switched off, each of three drawn models with a maximum failed in its first case, and CI
 checks the same for microbatches and for recomputed scans.
 
-The 3,168 scatter harnesses had never run on workers. `python -m tests.harnesses --only scatter --engine native` takes about 55 core-minutes.
+The 3,168 scatter harnesses had never run on workers. All passed there, in 27,942 splits: `python -m tests.harnesses --only scatter --engine native`.
+That takes about a core-second each.

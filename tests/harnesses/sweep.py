@@ -52,5 +52,5 @@ def main() -> int:
         if done % 500 == 0:
             print(f"{time.monotonic() - started:5.0f} s: {done} of {len(left)}", flush=True)
     splits = [log.records[name] for name in names if isinstance(log.records[name], int)]
-    print(f"Of {len(names)} harnesses, {len(splits)} passed in {sum(splits)} splits, and the rest failed.")
+    print(f"{len(splits)} harnesses passed in {sum(splits)} splits, and {len(names) - len(splits)} failed.")
     return int(len(splits) < len(names))

@@ -122,10 +122,14 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     def cap(low: float, high: float) -> float:
         return round(rng.uniform(low, high), 2)
 
+    def whole_batch() -> dict[str, int]:
+        """Forbids microbatches in most cases, since the search would seldom recompute anything otherwise."""
+        return {"microbatches": 1} if rng.random() < 0.6 else {}
+
     options: list[tuple[float | None, dict[str, Any]]] = [
         (None, {"as_written": True} if rng.random() < 0.3 else {}),
-        (cap(0.7, 1) if model.checkpoint == "none" else cap(1.5, 4), {}),
-        (cap(0.4, 0.75), {"as_written": True} if rng.random() < 0.1 else {}),
+        (cap(0.7, 1) if model.checkpoint == "none" else cap(0.7, 2), whole_batch()),
+        (cap(0.4, 0.75), {"as_written": True} if rng.random() < 0.1 else whole_batch()),
     ]
     first, second = ({"microbatches": count} for count in rng.sample([2, 3, model.examples], 2))
     options += [(None, first), (cap(0.75, 1), first), (None, second)]

@@ -20,7 +20,7 @@ DISTURBANCE = 1
 
 
 def capped(*shares):
-    return [Case(), *(Case(share, disturbance=DISTURBANCE) for share in shares)]
+    return [Case(None, {"as_written": True}), *(Case(share, {"microbatches": 1}, DISTURBANCE) for share in shares)]
 
 
 OCCASIONS = {
@@ -32,7 +32,7 @@ OCCASIONS = {
     "RematerializeBranches": (replace(SCANNED, blocks=(("skip_at_random", 0),), depth=1), capped(0.8, 0.6)),
     "RematerializeGroups": (replace(SCANNED, checkpoint="layer", depth=25), capped(0.7, 0.5)),
     "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
-    "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("maxout", 0),)), capped(0.8, 0.6)),
+    "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("mlp", 0), ("norm", 2))), capped(0.6, 0.5)),
     "Reroll": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
 }
 """For each rewrite, a model and some cases in one of which the search should choose it."""
