@@ -82,6 +82,14 @@ the versions were named. Any failure to build or compile now gives way to a diff
 the same. `--workers-per-machine` and `--links` describe machines, and a run must be able to move to others with the same
 bits, so they only get a note.
 
+## Results
+
+- The checker's three new faults struck 6 times in the campaign after the fixes, with no violation. On 4bf405f one
+  `wrong-directory` gave 7 violations.
+- The job fuzzer ran 78 jobs on JAX 0.12.2, with 0.11.2 as the other release and the cache on. The first 24 had the one finding
+  above. The next 54 were clean: 100 refusals, 15 of them under the other JAX, 9 pieces of advice followed, and 21 resumes
+  compared with an empty cache. That is a small campaign.
+
 ## What is left
 
 - A copy that is swapped in may be given events and uncommitted shards until the next generation exposes it.
