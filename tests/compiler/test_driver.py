@@ -199,7 +199,6 @@ def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     wasteful = best_candidate(as_written, 10**9)
     monkeypatch.setattr(Frontier, "best", lambda self, budget_bytes: wasteful)
     monkeypatch.setattr(Frontier, "best_of_each", lambda self, budget_bytes: [wasteful])
-    monkeypatch.setattr("meshcut.compiler.auxiliary.best_candidate", lambda root, budget_bytes: root.candidate(None))
     assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
 
 

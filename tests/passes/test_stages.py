@@ -149,7 +149,7 @@ def test_any_strategy_gives_the_same_results_even_if_it_splits_the_stages_otherw
     variant = variant_of(function, *arguments)
     graph = run_passes(variant.graph, [PipelineStages(4, 1, 2, BATCH), AddReshardPoints()])
     problem = Problem(graph, variant.boundary, variant.mesh)
-    program, _ = lower(problem.sharded(problem.random_strategies(random.Random(seed)), SLOW_DEVICES), overlaps=False)
+    program = lower(problem.sharded(problem.random_strategies(random.Random(seed)), SLOW_DEVICES), overlaps=False)
     assert_all_close(VirtualMesh(program)(*arguments), list(map(np.asarray, function(*arguments))), 1e-4, "")
 
 

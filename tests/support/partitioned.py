@@ -142,7 +142,7 @@ def planned_program(
 
 
 def _program(problem: Problem, strategies: Sequence[Strategy], target: Target, overlaps: bool) -> Program:
-    return lower(problem.sharded(strategies, target), overlaps)[0]
+    return lower(problem.sharded(strategies, target), overlaps)
 
 
 def run_poisoned(

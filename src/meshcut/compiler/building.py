@@ -77,7 +77,7 @@ class Builder:
             sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
             machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
-            predicted_step_s=main.predicted_s - main.overlapped_s,
+            predicted_step_s=main.timeline.seconds,
             optimality_gap=main.optimality_gap,
             rewrites=rewrites,
             cap_bytes=self.cap_bytes,

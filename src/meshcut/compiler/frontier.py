@@ -35,6 +35,8 @@ MOST_MOVED_OPERATIONS = 200_000
 """The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
 MOST_MOVES = 60
 """The same limit for small functions, in moves."""
+FINALISTS = 6
+"""The most candidates that are lowered to programs, so that their timelines can rank them."""
 LEAST_PROGRESS = 0.02
 """Sizes that differ by less than this fraction count as the same, since the estimate of memory is no more exact."""
 UNEVENNESS = 2
@@ -85,7 +87,19 @@ class Frontier:
         self._has_searched = False
 
     def best(self, budget_bytes: float | None) -> Candidate:
-        """Searches, and returns the fastest candidate within the budget, or else one of the smallest."""
+        """Searches, and returns the candidate within the budget whose timeline is shortest, or one of the smallest.
+
+        Of those that tie, it takes the one that sends least.
+        """
+        self.explore(budget_bytes)
+        finalists = self._finalists(self._solved, budget_bytes)
+        if len(finalists) == 1:
+            return finalists[0]
+        enough_s = (1 + TIE) * min(each.lower().timeline.seconds for each in finalists)
+        return next(each for each in finalists if each.lower().timeline.seconds <= enough_s)
+
+    def explore(self, budget_bytes: float | None) -> None:
+        """Adds the points that could be the best for a budget."""
         # A later budget only corrects an earlier one, so it gets less effort.
         variants = self.root.effort.variants // 2 + 1 if self._has_searched else self.root.effort.variants
         self._has_searched = True
@@ -97,19 +111,26 @@ class Frontier:
             return max(answer.peak_bytes, math.inf if budget_bytes is None else budget_bytes), answer.seconds
 
         min(self._solved, key=rank).solutions.within(budget_bytes)
-        return self.best_found(budget_bytes)
 
     def best_found(self, budget_bytes: float | None, among: list[Variant] | None = None) -> Candidate:
-        """Answers without searching. Of the points that tie for the fastest, it takes the one that sends least."""
-        points = [Point(each, solution) for each in among or self._solved for solution in each.solutions.found]
+        """Answers as `best` does, but from the points so far and by the solver's costs alone."""
+        finalists = self._finalists(among or self._solved, budget_bytes)
+        enough_s = (1 + TIE) * min(each.predicted_s for each in finalists)
+        return next(each for each in finalists if each.predicted_s <= enough_s)
+
+    def _finalists(self, variants: list[Variant], budget_bytes: float | None) -> list[Candidate]:
+        """Returns the few fastest points within the budget, and those that send least first."""
+        points = [Point(each, solution) for each in variants for solution in each.solutions.found]
         smallest_bytes = min(point.solution.peak_bytes for point in points)
         if budget_bytes is not None and budget_bytes < smallest_bytes:
             budget_bytes = (1 + LEAST_PROGRESS) * smallest_bytes
-        points = [point for point in points if budget_bytes is None or point.solution.peak_bytes <= budget_bytes]
-        enough_s = (1 + TIE) * min(point.solution.seconds for point in points)
-        ties = [point for point in points if point.solution.seconds <= enough_s]
-        variant, solution = min(ties, key=_preference) if len(ties) > 1 else ties[0]
-        return variant.candidate_of(solution, budget_bytes)
+        fitting = (point for point in points if budget_bytes is None or point.solution.peak_bytes <= budget_bytes)
+        distinct = {f"{point.solution.seconds:.4e}": point for point in sorted(fitting, key=_seconds, reverse=True)}
+        fastest = sorted(distinct.values(), key=_seconds)[:FINALISTS]
+        # The order of the instructions changes only the time that is spent on reshards.
+        enough_s = (1 + TIE) * _seconds(fastest[0]) + fastest[0].solution.reshard_seconds / FINALISTS
+        near = sorted((point for point in fastest if _seconds(point) <= enough_s), key=_received_bytes)
+        return [variant.candidate_of(solution, budget_bytes) for variant, solution in near]
 
     def include(self, variant: Variant) -> None:
         """Adds a variant's fastest solution, although the search has passed it over."""
@@ -123,11 +144,17 @@ class Frontier:
 
 def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     """Returns the best way to run a function by the planner's estimates alone, with nothing built."""
-    return Frontier(root).best(budget_bytes)
+    frontier = Frontier(root)
+    frontier.explore(budget_bytes)
+    return frontier.best_found(budget_bytes)
 
 
-def _preference(point: Point) -> tuple[float, float]:
-    return point.variant.solutions.solver.received_bytes(point.solution.choice), point.solution.seconds
+def _seconds(point: Point) -> float:
+    return point.solution.seconds
+
+
+def _received_bytes(point: Point) -> float:
+    return point.variant.solutions.solver.received_bytes(point.solution.choice)
 
 
 def _all_that_apply(proposals: Iterable[Variant]) -> list[Variant]:

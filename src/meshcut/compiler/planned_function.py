@@ -1,7 +1,7 @@
 """A function with all the compiler's choices made: first as a candidate, and then lowered to a per-device program."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from functools import cached_property, partial
 
 from meshcut.backends.emit import emit
@@ -18,6 +18,7 @@ from meshcut.sharding import Sharding
 from meshcut.spmd import Array, Program
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.program import program_hash
+from meshcut.spmd.timeline import Timeline, simulate
 from meshcut.target import Target
 
 
@@ -33,7 +34,7 @@ class Candidate:
     overlaps: bool = False
     """Whether transfers between machines are to be overlapped with arithmetic."""
     predicted_s: float = 0.0
-    """The planner's prediction for one call, which allows for overlap only if the target says how much."""
+    """The solver's sum of costs for one call. It steers the search, until the program exists and has a timeline."""
     estimated_bytes: float = 0.0
     """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
     optimality_gap: float = 1.0
@@ -45,10 +46,14 @@ class Candidate:
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
-        program, overlapped_s = lower(self.problem.sharded(self.strategies, self.target), self.overlaps)
-        if self.target.exposed_fraction < 1:
-            overlapped_s = 0.0  # The planner has allowed for it already.
-        return PlannedFunction(**vars(self), program=program, overlapped_s=overlapped_s)
+        return self._lowered
+
+    @cached_property
+    def _lowered(self) -> "PlannedFunction":
+        choices = {field.name: getattr(self, field.name) for field in fields(Candidate)}
+        return PlannedFunction(
+            **choices, program=lower(self.problem.sharded(self.strategies, self.target), self.overlaps)
+        )
 
     def describe_rewrites(self) -> list[str]:
         """Says what each rewrite does, for the user."""
@@ -60,8 +65,11 @@ class PlannedFunction(Candidate):
     """A candidate together with its verified per-device program."""
 
     program: Program
-    overlapped_s: float
-    """The seconds that overlap should save in each call."""
+
+    @cached_property
+    def timeline(self) -> Timeline:
+        """One simulated call. Its length is the predicted time that is reported."""
+        return simulate(self.program, self.target)
 
     @cached_property
     def hash(self) -> str:

@@ -14,7 +14,7 @@ from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.target import Target
 
 FUSED_FRACTION = 0.25
-"""The cost of touching an array that never reaches memory, as a fraction of the cost of one that does."""
+"""The cost on a CPU of touching an array that never reaches memory, as a fraction of the cost of one that does."""
 
 
 class GraphDialect:

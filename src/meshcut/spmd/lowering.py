@@ -8,12 +8,12 @@ from meshcut.spmd.program import Program
 from meshcut.spmd.verifier import verify
 
 
-def lower(sharded: ShardedGraph, overlaps: bool) -> tuple[Program, float]:
-    """Returns the program, and the seconds that overlapping transfers with arithmetic should save in it."""
-    program, saved_s = partition(sharded), 0.0
+def lower(sharded: ShardedGraph, overlaps: bool) -> Program:
+    """Returns the program, with transfers between machines beside its arithmetic if `overlaps` is set."""
+    program = partition(sharded)
     if overlaps:
         verify(program)
-        saved_s = overlap(program, sharded.target)
+        overlap(program, sharded.target)
     bucket_reshards(program)
     verify(program, whole_paths=not overlaps)
-    return program, saved_s
+    return program

@@ -8,6 +8,7 @@ from meshcut.spmd.program import (
     Array,
     AsyncDone,
     Body,
+    Compute,
     Instruction,
     OptimizationBarrier,
     ScanLoop,
@@ -30,6 +31,22 @@ class _ProgramDialect:
 
     def storage(self, op: Instruction) -> Storage:
         return Storage.OPERAND if isinstance(op, OptimizationBarrier | AsyncDone) else Storage.OWN
+
+
+class _FusingDialect(_ProgramDialect):
+    """Reads a program whose order is final, so that what XLA will fuse is known."""
+
+    def storage(self, op: Instruction) -> Storage:
+        if isinstance(op, Compute) and not op.rule.is_heavy and not op.transfers:
+            return Storage.FUSIBLE
+        return super().storage(op)
+
+
+def stored_arrays(body: Body) -> set[Array]:
+    """Returns the arrays that reach memory. The others only pass from one operation to the next inside a kernel."""
+    liveness = Liveness(body, _FusingDialect())
+    params = (param for each in body.walk() for inner in bodies_of(each) for param in inner.params)
+    return {*liveness.buffers, *liveness.aliases, *params}
 
 
 def peak_bytes(body: Body) -> int:

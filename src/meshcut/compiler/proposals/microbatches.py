@@ -13,7 +13,7 @@ from meshcut.passes.tiling.microbatches import arrays_of, microbatch_choices, sp
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding.mesh import divisors
 
-MOST_GROWTH = 8
+MOST_GROWTH = 4
 """Microbatches may multiply the step's operations by at most this. Each sum over the whole batch, as in a batch norm,
 takes a pass that repeats all before it, so the code can grow with the square of the depth and outweigh the arrays."""
 

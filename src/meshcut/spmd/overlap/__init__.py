@@ -12,27 +12,26 @@ from meshcut.spmd.overlap.async_reshards import make_reshards_async, skip_barrie
 from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.overlap.loop_pipelining import pipeline_scan, suits_pipelining
 from meshcut.spmd.overlap.streams import start_streams_early, stream_stacks
-from meshcut.spmd.program import Body, Branch, Control, PipelinedScan, Program, ScanLoop
+from meshcut.spmd.program import Body, Control, PipelinedScan, Program, ScanLoop
+from meshcut.spmd.timeline import Costs
 from meshcut.target import Target
 
 MEMORY_FRACTION = 0.2
+"""The most memory that overlap may add. It is enough for the weights of a layer or two."""
 
 
-def overlap(program: Program, target: Target) -> float:
-    """Rewrites a program whose reshards are not yet in buckets, and returns the seconds that this should save."""
-    return _overlap(program.main, Estimates(program.mesh, target, MEMORY_FRACTION * peak_bytes(program.main)))
+def overlap(program: Program, target: Target) -> None:
+    """Rewrites a program whose reshards are not yet in buckets."""
+    _overlap(program.main, Estimates(Costs(program, target), MEMORY_FRACTION * peak_bytes(program.main)))
 
 
-def _overlap(body: Body, estimates: Estimates) -> float:
+def _overlap(body: Body, estimates: Estimates) -> None:
     skip_barriers(body, estimates)
-    saved_s = 0.0
     for scan in [each for each in body.instructions if isinstance(each, ScanLoop)]:
-        saved_s += (pipeline_scan if suits_pipelining(scan, estimates) else stream_stacks)(body, scan, estimates)
+        (pipeline_scan if suits_pipelining(scan, estimates) else stream_stacks)(body, scan, estimates)
     for control in (each for each in body.instructions if isinstance(each, Control)):
         # The prefetch and drain of a pipelined scan are asynchronous already.
-        inner = control.bodies[1:2] if isinstance(control, PipelinedScan) else control.bodies
-        saved = [_overlap(each, estimates) for each in inner]
-        saved_s += control.trips * (max(saved) if isinstance(control, Branch) else sum(saved))
-    saved_s += make_reshards_async(body, estimates)
+        for inner in control.bodies[1:2] if isinstance(control, PipelinedScan) else control.bodies:
+            _overlap(inner, estimates)
+    make_reshards_async(body, estimates)
     start_streams_early(body)
-    return saved_s

@@ -21,7 +21,6 @@ from meshcut.spmd.program import (
     Body,
     Instruction,
     OptimizationBarrier,
-    PipelinedScan,
     Reshard,
     is_light,
 )
@@ -30,13 +29,10 @@ LOOKAHEAD = 16
 """How many of the coming slow reshards are considered before each heavy instruction."""
 
 
-def make_reshards_async(body: Body, estimates: Estimates) -> float:
-    """Reorders one body in place, and returns the seconds that this should save."""
-    if not any(map(estimates.is_slow, body.instructions)):
-        return 0.0
-    reorderer = _Reorderer(body, estimates)
-    body.instructions = reorderer.run()
-    return reorderer.saved_s
+def make_reshards_async(body: Body, estimates: Estimates) -> None:
+    """Reorders one body in place."""
+    if any(map(estimates.is_slow, body.instructions)):
+        body.instructions = _Reorderer(body, estimates).run()
 
 
 def async_pair(reshards: Sequence[Reshard]) -> tuple[AsyncStart, AsyncDone]:
@@ -76,13 +72,12 @@ class _Reorderer:
         """The time of all the arithmetic before each position."""
         self.needed_at = self._first_needs()
         self.unsent = dict.fromkeys(filter(estimates.is_slow, body.instructions))
-        self.travel_s = {each: estimates.travel_s([each]) for each in self.unsent}
+        self.travel_s = {each: estimates.travel_s(each) for each in self.unsent if isinstance(each, Reshard)}
         self.held_bytes = {each: block_bytes([*each.operands, *each.results]) for each in self.unsent}
         self.ordered: list[Instruction] = []
         self.issued: set[Instruction] = set()
         self.in_flight: dict[Instruction, AsyncDone] = {}
         self.deferred: list[Instruction] = []
-        self.link_free_s = self.saved_s = 0.0
 
     def run(self) -> list[Instruction]:
         for position, instruction in enumerate(self.instructions):
@@ -156,7 +151,7 @@ class _Reorderer:
             worth_it = min(spare_s, self.travel_s[reshard]) >= self.estimates.least_work_s
             before = self._dependencies(reshard, only_light=True) if worth_it else None
             if before is not None and self._make_room(reshard, is_overdue):
-                self._start(reshard, before, position)
+                self._start(reshard, before)
             elif is_overdue and not self._missing(reshard):
                 self._issue(reshard)
 
@@ -169,17 +164,9 @@ class _Reorderer:
             self._issue(next(iter(self.in_flight)))
         return True
 
-    def _start(self, reshard: Reshard, before: list[Instruction], position: int) -> None:
+    def _start(self, reshard: Reshard, before: list[Instruction]) -> None:
         for instruction in before:
             self._issue(instruction)
         start, self.in_flight[reshard] = async_pair([reshard])
         self.ordered.append(start)
         del self.unsent[reshard]
-
-        # A loop in between may be keeping the link busy by itself, so only plain work counts as a saving.
-        between = self.instructions[position : self.needed_at[reshard]]
-        loops = (self.position[each] for each in between if isinstance(each, PipelinedScan))
-        start_s = max(self.link_free_s, self.clock_s[position])
-        deadline_s = self.clock_s[next(loops, self.needed_at[reshard])]
-        self.link_free_s = max(start_s, min(start_s + self.travel_s[reshard], deadline_s))
-        self.saved_s += self.link_free_s - start_s

@@ -1,13 +1,10 @@
-"""Estimates times and sizes roughly. They decide only whether overlapping a transfer is worthwhile."""
+"""Says whether overlapping a transfer is worthwhile, by the costs that the timeline charges."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass
 
-from meshcut.planner.cost import transfer_seconds
-from meshcut.sharding import Mesh, collective_plan
 from meshcut.spmd.memory import block_bytes
-from meshcut.spmd.program import Compute, Control, Instruction, Reshard
-from meshcut.target import Target
+from meshcut.spmd.program import Instruction, Reshard
+from meshcut.spmd.timeline import Costs, Lane
 
 ROUND_TRIPS_TO_GAIN = 4
 """A transfer that leaves its bucket pays for round trips of its own, so overlap must hide at least this many."""
@@ -15,43 +12,32 @@ ROUND_TRIPS_TO_GAIN = 4
 
 @dataclass(frozen=True)
 class Estimates:
-    """Answers questions about the cost of instructions on one mesh and target."""
+    """Answers questions about the instructions of one program."""
 
-    mesh: Mesh
-    target: Target
+    costs: Costs
     room_bytes: float
     """The most memory that overlap may add."""
 
     @property
     def least_work_s(self) -> float:
         """The shortest stretch of arithmetic that is worth overlapping with a transfer."""
-        return ROUND_TRIPS_TO_GAIN * self.target.between.latency_s
+        return ROUND_TRIPS_TO_GAIN * self.costs.target.between.latency_s
 
     def is_slow(self, instruction: Instruction | None) -> bool:
         """Returns whether an instruction is a synchronous reshard that crosses between machines."""
         # AsyncStart is a subclass of Reshard, and is overlapped already.
-        if type(instruction) is not Reshard or instruction.is_local:
-            return False
-        inside = self.target.inside_sub_axes(self.mesh)
-        return any(
-            sub_axis not in inside
-            for transfer, _ in instruction.transfers
-            for sub_axis in collective_plan.active_sub_axes(transfer)
-        )
+        return type(instruction) is Reshard and self.costs.lane(instruction.transfers) is Lane.BETWEEN
 
     def bulk_s(self, reshard: Reshard) -> float:
         """Returns the time that a reshard's bytes take, leaving out latency."""
-        return max(block_bytes(reshard.operands), block_bytes(reshard.results)) / self.target.between.bytes_per_s
+        return max(block_bytes(reshard.operands), block_bytes(reshard.results)) / self.costs.target.between.bytes_per_s
 
-    def travel_s(self, instructions: Iterable[Instruction]) -> float:
-        """Returns the total time of the reshards among some instructions."""
-        moves = (move for each in instructions if isinstance(each, Reshard) for move in each.transfers)
-        return sum(transfer_seconds(transfer, dtype.itemsize, self.mesh, self.target) for transfer, dtype in moves)
+    def travel_s(self, reshard: Reshard) -> float:
+        return sum(self.costs.travel_s(reshard.transfers))
 
     def work_s(self, instruction: Instruction) -> float:
-        """Returns the time of an instruction's arithmetic, including all that is nested inside it."""
-        if isinstance(instruction, Control):
-            return instruction.trips * sum(
-                self.work_s(each) for body in instruction.bodies for each in body.instructions
-            )
-        return instruction.work_s if isinstance(instruction, Compute) else 0.0
+        """Returns the time of an instruction's heavy arithmetic, including all that is nested inside it.
+
+        Light work is left out, because it moves along with the reshards.
+        """
+        return self.costs.compute_s(instruction, only_heavy=True)

@@ -20,7 +20,6 @@ from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.overlap.stacks import sink_inputs, sink_outputs
 from meshcut.spmd.program import (
     Array,
-    AsyncStart,
     Body,
     Constant,
     Instruction,
@@ -39,17 +38,13 @@ def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
     return is_long and any(map(estimates.is_slow, scan.bodies[0].instructions))
 
 
-def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> float:
-    """Replaces a scan in `body` by a pipelined one if memory allows, and returns the seconds that this should save."""
+def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> None:
+    """Replaces a scan in `body` by a pipelined one, if memory allows."""
     slow_ones = partial(_through_last_slow, estimates=estimates)
     sink_inputs(body, scan, slow_ones)
     sink_outputs(body, scan, slow_ones)
-    if (pipelined := _pipelined(scan, estimates)) is None:
-        return 0.0
-    body.instructions[body.instructions.index(scan)] = pipelined
-    prefetch, _, drain = pipelined.bodies
-    started = [each for each in (*prefetch.instructions, *drain.instructions) if isinstance(each, AsyncStart)]
-    return (scan.trips - 1) * min(estimates.work_s(scan) / scan.trips, estimates.travel_s(started))
+    if pipelined := _pipelined(scan, estimates):
+        body.instructions[body.instructions.index(scan)] = pipelined
 
 
 def _pipelined(scan: ScanLoop, estimates: Estimates) -> PipelinedScan | None:

@@ -17,12 +17,11 @@ MOST_SLABS = 16
 """The first slab in, or the last out, overlaps nothing. With this many that is negligible, and more only add rounds."""
 
 
-def stream_stacks(body: Body, scan: ScanLoop, estimates: Estimates) -> float:
-    """Turns the large reshards around a scan into streams, and returns the seconds that this should save."""
+def stream_stacks(body: Body, scan: ScanLoop, estimates: Estimates) -> None:
+    """Turns the large reshards around a scan into streams."""
     quick_ones = partial(_before_bulky, estimates=estimates)
     sink_inputs(body, scan, quick_ones)
     sink_outputs(body, scan, quick_ones)
-    work_s, saved_s = estimates.work_s(scan), 0.0
     for is_outgoing, chains in ((False, input_chains), (True, output_chains)):
         steps = [chain[0] for chain in chains(body, scan).values() if chain and _is_bulky(chain[0], estimates)]
         bulk_s = sum(map(estimates.bulk_s, steps))
@@ -30,11 +29,7 @@ def stream_stacks(body: Body, scan: ScanLoop, estimates: Estimates) -> float:
         while count > 1 and bulk_s / count < estimates.least_work_s:
             count -= 1
         if steps and count > 1 and estimates.work_s(scan) >= estimates.least_work_s:
-            hidden_s = min(work_s, estimates.travel_s(steps))
             _stream(body, scan, steps, _slabs(scan, count), is_outgoing)
-            saved_s += hidden_s * (1 - 1 / count)
-            work_s -= hidden_s
-    return saved_s
 
 
 def start_streams_early(body: Body) -> None:
