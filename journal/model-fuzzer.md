@@ -71,7 +71,7 @@ Seed 0 is left to the campaign, since its capped cases took over 150 core-second
 |---|---|
 | NaN gradients of maxima, under each of five rewrites, before decisions were made once | the compiler |
 | The disturbance changed the result of a kernel that only takes a maximum (seeds 0 and 403) | the test mode |
-| Refusals of caps that microbatches, or the plan for a larger cap, fitted (seeds 23 and 27) | the earlier search |
+| A refusal of a cap that the plan for a larger cap fitted (seed 27) | the earlier search |
 | `--stages` declined for four layers that are sliced from a stack, though six work | rerolling |
 | The program fuzzer never drew the recomputation of a branch | its generator |
 

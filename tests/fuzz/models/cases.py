@@ -169,6 +169,7 @@ def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
     """A refusal is false if another case found a plan under its cap that its own flags would have allowed."""
     for other in others:
         is_allowed = refusal.case.flags.items() <= other.case.flags.items()
+        is_allowed &= bool(refusal.case.disturbance) == bool(other.case.disturbance)  # Disturbing takes memory.
         if "stages" in other.case.flags and refusal.case.flags:  # `microbatches` then means the pipeline's.
             is_allowed &= "stages" in refusal.case.flags
         if is_allowed and other.peak_bytes and other.peak_bytes <= refusal.cap_bytes:
