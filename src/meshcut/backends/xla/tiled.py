@@ -56,6 +56,8 @@ class TiledCollectives(ShardMapCollectives):
         self._add = _sum_widened if checksums and target.platform == "cuda" else _sum_as_a_ring
         # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.
         self._scatters_stacks = target.platform == "tpu"
+        # It also fuses some with their neighbours, and then finds that it cannot do so for a group of odd size.
+        self._refuses_odd_groups = target.platform == "tpu"
         # Flattening a block undoes a TPU's tiles, which costs memory and compile time, and slices are few hops apart.
         self._joins_buckets = target.platform != "tpu"
 
@@ -140,7 +142,8 @@ class TiledCollectives(ShardMapCollectives):
 
     def _scatter(self, primitives: Primitives, tiles: jax.Array, stage: Stage) -> jax.Array:
         """Gloo's own reduce-scatter is never used, since it overwrites data that it is sending (JAX issue 40830)."""
-        if self._adds_locally:
+        is_refused = self._refuses_odd_groups and num_shards(stage.group) % 2
+        if self._adds_locally or is_refused:
             return self._add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
         if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
