@@ -57,6 +57,10 @@ hang for the same reason, so they are switched off. Until a function's first rep
 A worker that is idle for 5 s outside a collective then names itself, even if the others compute for ever.
 **Our first version aborted healthy runs,** which the checker's campaign found in 2 runs of 6. We had not announced the permute that only
 makes XLA store a block, since it sends nothing. But as a module's first collective it connects to all peers, and one of them was still compiling.
+With that mended, the same campaign was clean: 12 kinds of fault in 6 runs, and the latest abort came after 7.2 s.
+
+The tiny decoder on four workers of the jax engine took 98, 99 and 94 ms a step before the reports and the new checksums, and 109, 90 and 112 ms
+with them, in alternating runs on an overloaded machine. The medians' ratio is 1.11, but other changes came between, and the noise is as large.
 
 ## What cannot be cured
 
@@ -88,6 +92,9 @@ would wait for that even where both fit, and can be released before the memory i
 
 One process for each chip needs every process to sit at its chip's place in the torus, and our coordinator gives any rank to any
 machine. We had no TPU on which to try a scheme, so `train` refuses, and points to `meshcut.jit`.
+
+libtpu also rejected the U-Net on a mesh with an axis of 3, because it fuses a reduce-scatter in a way that it has not implemented for odd groups.
+We found that by certifying every example. Such a group now exchanges its terms and adds them locally.
 
 ## The doctor
 
