@@ -1,4 +1,4 @@
-"""Every example is certified for a GPU and for a TPU. `pytest --every-mesh` also checks each plan against one device."""
+"""Every example is certified for a GPU and a TPU. `pytest --every-mesh` also checks each plan against one device."""
 
 import importlib
 import math
