@@ -62,7 +62,8 @@ and one of 492 on nine devices took 45, so the size of the program was never the
 
 A typical case takes 1 to 4 core-seconds, and the reference 2 to 3 for each model. Refusals build several plans, declined flags
 give no case, and disturbed bits double XLA's time. On an overloaded machine, a *clean* case therefore came to 4 to 5.5 core-seconds,
-against an aim of 2 to 3. A seed gives five or six. CI runs seeds 1 to 4, and for each rewrite one model for which the search must choose it.
+against an aim of 2 to 3. With the best-first search, 64 models gave 350 clean cases in 2,640 core-seconds, which is 7.5 each.
+That includes ten unfinished models, and leaves out the workers' own processes. CI runs seeds 1 to 4, and for each rewrite one model for which the search must choose it.
 Seed 0 is left to the campaign, since its capped cases took over 150 core-seconds.
 
 ## What it found at first
