@@ -38,7 +38,7 @@ def plan_of(stored, used, rows):
     ],
 )
 def test_the_report_opens_with_the_name_of_the_strategy(stored, used, rows, sentence):
-    assert str(plan_of(stored, used, rows)).splitlines()[1] == sentence
+    assert str(plan_of(stored, used, rows)).splitlines()[2] == sentence
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.spmd.timeline import Lane
 
 MESH = {"data": 8, "model": 4}
 
@@ -61,6 +62,26 @@ def test_why_names_the_annotations_that_a_sharding_spread_from(plan):
         plan.why("nothing")
 
 
+def test_the_summary_opens_with_the_predicted_time_and_its_parts_add_up(plan):
+    assert re.match(r"A step should take [\d.]+ s on CPU cores, at \d+% ", str(plan).splitlines()[1])
+    assert sum(plan.time_spent) == pytest.approx(plan.predicted_step_s)
+    flops, devices = 2 * 2 * 4096 * 1024 * 65536, 32
+    assert plan.time_spent.useful_s == pytest.approx(flops / devices / plan.compiled.bundle.target.flops_per_s)
+    assert plan.time_spent.repeated_s == pytest.approx(0) and plan.time_spent.waiting_s > 0
+
+
+def test_a_checkpoint_does_not_count_as_useful_arithmetic():
+    def spent(wrap):
+        layer = wrap(lambda x, w: (jnp.tanh(x @ w), None))
+        gradient = jax.grad(lambda w, x: jax.lax.scan(layer, x, w)[0].sum())
+        shapes = [jax.ShapeDtypeStruct(shape, np.float32) for shape in ((4, 256, 256), (1024, 256))]
+        return meshcut.jit(gradient, {"data": 2}, as_written=True).plan(*shapes).time_spent
+
+    plain, checkpointed = spent(lambda layer: layer), spent(jax.checkpoint)
+    assert checkpointed.useful_s == pytest.approx(plain.useful_s)
+    assert checkpointed.repeated_s == pytest.approx(plain.useful_s / 3)
+
+
 def in_browser(page, folder, script):
     """Loads the page in Chromium, runs `script` on it, and returns what that gives."""
     probe = f"<script>document.body.textContent = 'RESULT ' + (() => {{ {script} }})() + ' END';</script></body>"
@@ -89,6 +110,16 @@ def test_choosing_a_line_in_the_page_draws_its_tiling(plan, tmp_path):
     assert devices == ",".join(map(str, range(32)))
     assert COSTLY_LINE in warnings
     assert plan._repr_html_().startswith("<iframe srcdoc=")
+
+
+@needs_browser
+def test_the_page_draws_each_lane_for_as_long_as_it_is_busy(plan, tmp_path):
+    script = """
+        const bars = [...document.querySelectorAll('#timeline rect.forward')];
+        return bars.reduce((area, bar) => area + bar.width.baseVal.value * bar.height.baseVal.value, 0) / 600 / 20;
+    """
+    busy_s = sum(map(plan.compiled.main.timeline.busy_s, Lane))
+    assert float(in_browser(plan.html(), tmp_path, script)) == pytest.approx(busy_s / plan.predicted_step_s, 0.02)
 
 
 @needs_browser

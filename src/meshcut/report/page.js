@@ -25,11 +25,29 @@ const code = (text) => make("code", {}, text);
 const faint = (text) => make("span", { class: "faint" }, text);
 
 function drawBars(id, rows) {
-  const largest = Math.max(1, ...rows.map(([, size]) => size));
-  for (const [name, size] of rows) {
+  const largest = Math.max(...rows.map(([, size]) => size)) || 1;
+  for (const [name, size, label = bytes(size)] of rows) {
     const bar = make("div", { class: "bar", style: `width:${(100 * size) / largest}%` });
-    byId(id).append(make("tr", {}, cell(name), numberCell(bytes(size)), make("td", { width: "40%" }, bar)));
+    byId(id).append(make("tr", {}, cell(name), numberCell(label), make("td", { width: "40%" }, bar)));
   }
+}
+
+function drawTimeline() {
+  const [picture, laneHeight, barHeight] = [byId("timeline"), 36, 20];
+  plan.lanes.forEach((lane, row) => {
+    const [bottom, width] = [(row + 1) * laneHeight - 2, 600 / lane.slices.length];
+    picture.append(make("text", { x: 0, y: bottom - barHeight - 3 }, lane.name));
+    picture.append(make("rect", { class: "idle", x: 0, y: bottom - barHeight, width: 600, height: barHeight }));
+    lane.slices.forEach(([busy, line, isBackward], index) => {
+      if (!busy) return;
+      const [phase, height] = [isBackward ? "backward" : "forward", busy * barHeight];
+      picture.append(make("rect", { class: phase, x: index * width, y: bottom - height, width, height }, make("title", {}, `${line} (${phase})`)));
+    });
+  });
+  const y = plan.lanes.length * laneHeight + 11;
+  picture.append(make("text", { x: 0, y }, "0"), make("text", { x: 600, y, "text-anchor": "end" }, plan.step));
+  picture.append(make("text", { class: "forward", x: 250, y }, "forward"), make("text", { class: "backward", x: 300, y }, "backward"));
+  picture.setAttribute("viewBox", `0 0 600 ${y + 4}`);
 }
 
 function drawMemory() {
@@ -156,6 +174,8 @@ function drawCollectives() {
 byId("title").append(plan.title, " ", make("small", {}, `plan ${plan.hash}`));
 byId("headline").textContent = plan.headline;
 byId("warnings").append(...plan.warnings.map((warning) => make("li", {}, warning)));
+drawTimeline();
+drawBars("time", plan.timeSpent);
 drawMemory();
 drawBars("kinds", plan.memoryByKind);
 drawBars("axes", plan.sentByAxis);

@@ -11,13 +11,15 @@ import numpy as np
 
 from meshcut.ir import Value
 from meshcut.planner.explain.explanation import Explanation
-from meshcut.report import plan_summary, text
+from meshcut.report import plan_summary, plan_time, text
 from meshcut.sharding import Sharding, describe_sub_axes
+from meshcut.spmd.timeline import Lane, Timeline
 
 if TYPE_CHECKING:
     from meshcut.report.plan import Plan
 
 CHART_POINTS = 600
+TIMELINE_SLICES = 300
 PEAK_ARRAYS = 10
 ARRAYS_PER_LINE = 12
 EXPLAINED_COLLECTIVES = 80
@@ -47,12 +49,15 @@ def _data(plan: "Plan") -> dict[str, Any]:
     memory = explanation.solution.memory
     return {
         "title": f"{plan.title} on {mesh}",
-        "headline": " ".join([*plan.parallelism, text.headline(plan)]),
+        "headline": " ".join([text.speed(plan), *plan.parallelism, text.headline(plan)]),
         "hash": plan.plan_hash,
         "mesh": mesh.axes,
         "warnings": plan.warnings,
         "cap": plan.compiled.cap_bytes,
         "memory": [float(chunk.max()) for chunk in np.array_split(memory, min(CHART_POINTS, len(memory)))],
+        "step": text.describe_seconds(plan.predicted_step_s),
+        "timeSpent": [(name, seconds, text.describe_seconds(seconds)) for name, seconds in plan.time_spent.rows],
+        "lanes": _lanes(plan.compiled.main.timeline),
         "memoryByKind": plan_summary.memory_by_kind(plan.compiled),
         "peakArrays": [
             _array(explanation, each.value, each.sharding, each.value.name or str(each.source))
@@ -63,6 +68,21 @@ def _data(plan: "Plan") -> dict[str, Any]:
         "collectives": [_collective(each, reason) for each, reason in zip(plan.transfers, reasons, strict=True)],
         "files": _files(explanation),
     }
+
+
+def _lanes(timeline: Timeline) -> list[dict[str, Any]]:
+    """Returns each lane that is used. A slice is its busy fraction, its busiest line, and whether that is backward."""
+    return [
+        {
+            "name": f"{lane}: {text.describe_seconds(timeline.busy_s(lane))}",
+            "slices": [
+                (round(busy, 2), str(source or ""), bool(source and source.is_backward))
+                for busy, source in plan_time.lane_profile(timeline, lane, TIMELINE_SLICES)
+            ],
+        }
+        for lane in Lane
+        if timeline.busy_s(lane)
+    ]
 
 
 def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, Any]:

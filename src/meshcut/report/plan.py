@@ -9,7 +9,7 @@ from meshcut.compiler.captured import captured_warnings
 from meshcut.errors import BadInput
 from meshcut.planner.explain import advice
 from meshcut.planner.explain.parallelism import describe_parallelism
-from meshcut.report import page, plan_summary, text
+from meshcut.report import page, plan_summary, plan_time, text
 from meshcut.sharding import describe_sub_axes
 from meshcut.units import describe_bytes, parse_bytes
 
@@ -26,6 +26,7 @@ class Plan:
         self.compiled, self.title = compiled, title
         self.mesh = compiled.bundle.mesh.sizes
         self.plan_hash = compiled.bundle.plan_hash
+        self.predicted_step_s = compiled.bundle.predicted_step_s
         self.peak_bytes = compiled.bundle.peak_bytes
         self.process_bytes = compiled.bundle.process_bytes
         self.sent_bytes = compiled.bundle.sent_bytes
@@ -37,6 +38,11 @@ class Plan:
     def parallelism(self) -> list[str]:
         """Sentences that name the plan in the field's terms, such as FSDP and tensor parallelism."""
         return describe_parallelism(self.compiled.explanation)
+
+    @cached_property
+    def time_spent(self) -> plan_time.TimeSpent:
+        """The predicted step, divided into useful and repeated arithmetic, memory traffic, and waiting."""
+        return plan_time.time_spent(self.compiled.main)
 
     @cached_property
     def warnings(self) -> list[str]:

@@ -1,8 +1,8 @@
 """Writes a plan as plain text, for terminals, logs and test failures."""
 
 import math
-from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any
 
 from meshcut.report import plan_summary
 from meshcut.units import describe_bytes
@@ -12,6 +12,16 @@ if TYPE_CHECKING:
 
 ROWS = 5
 BAR_WIDTH = 24
+
+
+def speed(plan: "Plan") -> str:
+    """Returns one sentence with the predicted time and the utilization."""
+    target = plan.compiled.bundle.target
+    devices = f"{target.accelerator.name} devices" if target.accelerator else "CPU cores"
+    return (
+        f"A step should take {describe_seconds(plan.predicted_step_s)} on {devices}, "
+        f"at {plan.time_spent.utilization:.0%} of the rate that they sustain in matmuls."
+    )
 
 
 def headline(plan: "Plan") -> str:
@@ -29,11 +39,13 @@ def summary(plan: "Plan") -> str:
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [
+            speed(plan),
             *plan.parallelism,
             headline(plan),
             *_between_machines(plan),
             optimality(plan),
         ],
+        "Where the time goes": _bars(plan.time_spent.rows, describe_seconds),
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
@@ -93,9 +105,8 @@ def describe_seconds(seconds: float) -> str:
     return f"{seconds:,.2f} s" if seconds >= 0.1 else f"{seconds * 1e3:.2g} ms"
 
 
-def _bars(rows: Sequence[tuple[str, int]]) -> list[str]:
+def _bars(rows: Sequence[tuple[str, Any]], describe: Callable[[Any], str] = describe_bytes) -> list[str]:
     largest = max((size for _, size in rows), default=0) or 1
     return [
-        f"  {describe_bytes(size):>9}  {'#' * round(BAR_WIDTH * size / largest):<{BAR_WIDTH}}  {name}"
-        for name, size in rows
+        f"  {describe(size):>9}  {'#' * round(BAR_WIDTH * size / largest):<{BAR_WIDTH}}  {name}" for name, size in rows
     ]

@@ -1,0 +1,91 @@
+"""Says where a plan's predicted time goes, from the timeline that the compiler simulated (spmd/timeline.py)."""
+
+from collections import defaultdict
+from collections.abc import Hashable
+from itertools import takewhile
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.compiler.planned_function import PlannedFunction
+from meshcut.ir import Barrier, Cond, Op, Region, Source
+from meshcut.ir.control_flow import trips_of
+from meshcut.ir.fingerprint import signature
+from meshcut.passes import MergeRowSlices, Reroll
+from meshcut.passes.remat.keep_activations import find_recomputations
+from meshcut.rules import rule_for
+from meshcut.spmd import Instruction, Reshard
+from meshcut.spmd.timeline import Lane, Timeline
+from meshcut.target import Target, Work
+
+
+class TimeSpent(NamedTuple):
+    """One device's step, in parts that add up to it."""
+
+    useful_s: float
+    """The arithmetic that the step needs, done once and shared evenly."""
+    repeated_s: float
+    """The arithmetic that checkpoints and rewrites add."""
+    memory_s: float
+    waiting_s: float
+
+    @property
+    def utilization(self) -> float:
+        """The fraction of the step that useful arithmetic takes. It is the MFU, but against the sustained rate."""
+        return self.useful_s / sum(self) if any(self) else 0.0
+
+    @property
+    def rows(self) -> list[tuple[str, float]]:
+        """The parts that take any time, in the words that reports use and longest first."""
+        names = (
+            "the model's arithmetic",
+            "arithmetic that is recomputed, or done in idle stages",
+            "reading and writing memory, and work that is not split evenly",
+            "communication that arithmetic does not hide",
+        )
+        parts = [(name, seconds) for name, seconds in zip(names, self, strict=True) if seconds > 1e-6 * sum(self)]
+        return sorted(parts, key=lambda part: -part[1])
+
+
+def time_spent(function: PlannedFunction) -> TimeSpent:
+    """Divides the predicted time of one call."""
+    timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
+    # Rerolling changes no arithmetic, and leaves far fewer operations to count.
+    rerolls = len(list(takewhile(lambda each: isinstance(each, Reroll | MergeRowSlices), function.rewrites)))
+    written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
+    checkpointed = find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []
+    checkpointed_s = sum(target.seconds(each.work) * each.copies * each.trips for each in checkpointed)
+    busy_s = timeline.busy_s(Lane.ARITHMETIC)
+    planned_s = min(_arithmetic_s(function.problem.graph, target, {}) / devices, busy_s)
+    useful_s = min(max(_arithmetic_s(written, target, {}) - checkpointed_s, 0) / devices, planned_s)
+    return TimeSpent(useful_s, planned_s - useful_s, busy_s - planned_s, max(timeline.seconds - busy_s, 0))
+
+
+def _arithmetic_s(region: Region, target: Target, known: dict[Hashable, float]) -> float:
+    """Returns the time that one device would take for all of it. As on the timeline, the costliest branch counts."""
+
+    def seconds(op: Op) -> float:
+        if op.primitive is None:
+            inner = [_arithmetic_s(each, target, known) for each in op.regions]
+            return max(inner) if isinstance(op, Cond) else trips_of(op) * sum(inner)
+        if (key := signature(op)) not in known:
+            known[key] = target.seconds(rule.work if (rule := rule_for(op)) else Work())
+        return known[key]
+
+    return sum(map(seconds, region.ops))
+
+
+def lane_profile(timeline: Timeline, lane: Lane, slices: int) -> list[tuple[float, Source | None]]:
+    """Returns, for each of some equal slices of the step, the fraction that a lane is busy, and its busiest line."""
+    edges = np.linspace(0, timeline.seconds, slices + 1)
+    busy = [defaultdict[Source, float](float) for _ in range(slices)]
+    for each in (each for each in timeline.intervals if each.lane is lane):
+        first, stop = np.searchsorted(edges, each.start_s, side="right") - 1, np.searchsorted(edges, each.stop_s)
+        for index in range(int(first), min(int(stop), slices)):
+            overlap_s = min(each.stop_s, edges[index + 1]) - max(each.start_s, edges[index])
+            busy[index][_source_of(each.instruction)] += overlap_s / edges[1]
+    return [(min(float(sum(lines.values())), 1), max(lines, key=lines.__getitem__, default=None)) for lines in busy]
+
+
+def _source_of(instruction: Instruction) -> Source:
+    return instruction.sources[0] if isinstance(instruction, Reshard) else instruction.source
