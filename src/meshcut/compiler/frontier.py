@@ -14,7 +14,7 @@ until none promises to beat the best point that fits, or the counts of moves and
 
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -177,6 +177,10 @@ def _add_solved(variant: Variant, solved: list[Variant], budget_bytes: float | N
     solved.append(variant)
 
 
+def _situation(entry: _Entry, move: Proposer) -> Hashable:
+    return move, tuple(each.batch if isinstance(each, Microbatch) else each.name for each in entry.variant.rewrites)
+
+
 def _is_kin(one: Variant, other: Variant) -> bool:
     """Returns whether good shardings for one variant should suit the other. A loop around the step changes them."""
     loops = [[each.batch for each in variant.rewrites if isinstance(each, Microbatch)] for variant in (one, other)]
@@ -193,8 +197,8 @@ class _Exploration:
         self.effort_spent = 0.0
         """The part of the limits on moves that is used up."""
         self.charged: set[Variant] = set()
-        self.added_s: dict[Proposer, float] = {}
-        """The least time that each move has been seen to add."""
+        self.added_s: dict[Hashable, float] = {}
+        """The least time that a move has added. It will add about as much with another number of microbatches."""
         self.entries = [
             _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite)
             for each in (root, *propose_stages(root))
@@ -233,7 +237,7 @@ class _Exploration:
         has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
         if (is_too_large or pays) and has_slack and self.effort_spent < 1:
             for move in (each for each in entry.savers if each not in entry.made):
-                promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(move, 0)
+                promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
                 yield _Task(promise_s, entry, partial(self._move, entry, move), move)
 
     def _towards_the_smallest(self) -> _Task | None:
@@ -271,8 +275,8 @@ class _Exploration:
             has_saved = variant.least_bytes < (1 - LEAST_PROGRESS) * entry.variant.least_bytes
             first = MEMORY_SAVERS.index(move) + (not has_saved and move is not MEMORY_SAVERS[0])
             self.entries.append(_Entry(variant, entry, MEMORY_SAVERS[first:]))
-            added_s = max(variant.least_s - entry.variant.least_s, 0)
-            self.added_s[move] = min(self.added_s.get(move, math.inf), added_s)
+            added_s, situation = max(variant.least_s - entry.variant.least_s, 0), _situation(entry, move)
+            self.added_s[situation] = min(self.added_s.get(situation, math.inf), added_s)
 
     def _keep(self, entry: _Entry) -> None:
         variants = _all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))

@@ -25,7 +25,7 @@ class Options:
     as_written: bool = False
     """Whether to forbid every rewrite, such as recomputation. A step that does not fit without them is then refused."""
     microbatches: int | None = None
-    """The number of microbatches to force. None leaves it to the search, which uses them only as a last resort."""
+    """The number of microbatches to force. None leaves it to the search."""
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. None or 1 means no pipeline."""
 

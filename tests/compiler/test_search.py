@@ -1,0 +1,110 @@
+"""Checks the one search over rewrites and shardings: what it may refuse, what it prefers, and that it is repeatable."""
+
+import dataclasses
+import os
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+import pytest
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut.compiler import Options, compile_job
+from meshcut.compiler.frontier import Frontier, best_candidate
+from meshcut.compiler.proposals.microbatches import with_microbatches
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.frontend.trace import trace_job
+from meshcut.passes import PipelineStages
+from meshcut.planner.memory_budget import TIE
+from meshcut.sharding import Mesh
+from meshcut.target import Target
+from tests.passes.support import as_written, draw
+
+
+def residual_job(mesh, layers=32, rows=4096, width=2048, layer=lambda x, w: x + jnp.tanh(x @ w)):
+    adam = optax.adam(1e-3)
+
+    def init(key):
+        weights = jax.random.normal(key, (layers, width, width))
+        return weights, adam.init(weights)
+
+    def step(state, x):
+        gradient = jax.grad(lambda w: (jax.lax.scan(lambda x, w: (layer(x, w), None), x, w)[0] ** 2).mean())(state[0])
+        update, moments = adam.update(gradient, state[1])
+        return (state[0] + update, moments), {}
+
+    shapes = jax.ShapeDtypeStruct((rows, width), np.float32)
+    return meshcut.Job(mesh, init, lambda _: 0, step, {}, {"": P("data")}, batch_shapes=shapes)
+
+
+def variant_of(job, target=Target()):
+    return Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), target)
+
+
+def test_a_step_is_not_refused_although_two_microbatches_save_little_and_only_four_fit():
+    job = residual_job({"data": 8})
+    forced = compile_job(job, Options(memory=640 * 10**6, microbatches=4))
+    free = compile_job(job, Options(memory=640 * 10**6))
+    assert free.bundle.predicted_step_s <= 1.02 * forced.bundle.predicted_step_s
+
+
+def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():
+    root = variant_of(residual_job({"data": 4}, layers=8, rows=1 << 15, width=256), Target.for_machines(2))
+    seconds = []
+    for share in (0.15, 0.3, 0.6, 2):
+        budget_bytes = share * root.least_bytes
+        free = best_candidate(variant_of(residual_job({"data": 4}, 8, 1 << 15, 256), root.target), budget_bytes)
+        forced = [best_candidate(with_microbatches(root, count), budget_bytes) for count in (1, 2, 8)]
+        seconds += [each.predicted_s for each in forced if each.estimated_bytes <= budget_bytes]
+        assert free.estimated_bytes <= budget_bytes and free.predicted_s <= 1.02 * min(seconds)
+        seconds.append(free.predicted_s)
+
+
+def test_of_plans_that_tie_the_one_that_sends_least_is_taken():
+    """Arithmetic takes so long here that every plan ties, and the fastest one sends more to touch less memory."""
+    target = Target(flops_per_s=1e8, memory_bytes_per_s=1e9)
+    root = variant_of(residual_job({"data": 4}, layers=4, width=512), target).frozen()
+    frontier = Frontier(root)
+    frontier.explore(None)
+    solutions = root.solutions
+    solutions.within(0.8 * solutions.fastest.peak_bytes)
+    ties = [each for each in solutions.found if each.seconds <= (1 + TIE) * solutions.fastest.seconds]
+    received = [solutions.solver.received_bytes(each.choice) for each in ties]
+    assert min(received) < max(received)
+    assert solutions.solver.received_bytes(solutions.solver.choice_of(frontier.best(None).strategies)) == min(received)
+
+
+def test_microbatches_are_refused_if_their_passes_would_multiply_the_code():
+    def loss(weights, x):
+        for w in weights:
+            x = jnp.tanh((x @ w - (x @ w).mean(0)) * jax.lax.rsqrt((x @ w).var(0)))
+        return (x**2).mean()
+
+    with pytest.raises(BadInput, match=r"would take \d+ passes, and \d+ times its code"):
+        with_microbatches(as_written(jax.grad(loss), [draw(4, 4)] * 16, draw(8, 4)), 2)
+
+
+@pytest.mark.parametrize("bytes_per_s", [1e6, 1e11])
+def test_stages_that_the_search_may_try_are_taken_only_where_they_are_faster(bytes_per_s):
+    link = meshcut.Link(bytes_per_s, 0)
+    root = variant_of(residual_job({"data": 2}, layers=8, rows=1024, width=1024), Target(1, link, link, 1e9, 1e12))
+    best = best_candidate(dataclasses.replace(root, stage_counts=(2,)), None)
+    assert any(isinstance(each, PipelineStages) for each in best.rewrites) == (bytes_per_s == 1e6)
+
+
+def test_one_core_finds_the_same_plan_as_many():
+    def planned():
+        job = residual_job({"data": 8, "model": 4}, layers=8, layer=jax.checkpoint(lambda x, w: jnp.tanh(x @ w) @ w.T))
+        root = variant_of(job, Target.for_machines(4))
+        best = Frontier(root).best(1.3 * root.least_bytes)
+        return best.rewrites, best.strategies, best.optimality_gap
+
+    cores, on_many = os.sched_getaffinity(0), planned()
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        assert planned() == on_many
+    finally:
+        os.sched_setaffinity(0, cores)
