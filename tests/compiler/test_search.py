@@ -90,7 +90,8 @@ def test_microbatches_are_refused_if_their_passes_would_multiply_the_code():
 @pytest.mark.parametrize("bytes_per_s", [1e6, 1e11])
 def test_stages_that_the_search_may_try_are_taken_only_where_they_are_faster(bytes_per_s):
     link = meshcut.Link(bytes_per_s, 0)
-    root = variant_of(residual_job({"data": 2}, layers=8, rows=1024, width=1024), Target(1, link, link, 1e9, 1e12))
+    job = residual_job({"data": 2}, 16, 256, 1024, lambda x, w: jnp.tanh(jnp.einsum("bi,oi->bo", x, w)))
+    root = variant_of(job, Target(1, link, link, 1e9, 1e12))
     best = best_candidate(dataclasses.replace(root, stage_counts=(2,)), None)
     assert any(isinstance(each, PipelineStages) for each in best.rewrites) == (bytes_per_s == 1e6)
 

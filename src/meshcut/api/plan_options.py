@@ -27,7 +27,7 @@ class PlanOptions(TypedDict, total=False):
     as_written: bool
     """Whether to forbid recomputation and every other rewrite. A step that does not fit without them is refused."""
     microbatches: int | None
-    """Runs the batch as this many microbatches, with the same result. By default they are a last resort for memory."""
+    """Runs the batch as this many microbatches, with the same result. By default the search decides."""
     stages: int | None
     """Runs the layers as a pipeline of this many stages, with the same result. `microbatches` may go with it."""
     engine: str | None
