@@ -62,3 +62,13 @@ kernel's own copy. And with no cap, the planner copied a stack of weights to sav
 test now gives its memory budget as the cap.
 
 On the final compiler, on a Xeon at a load of about 80, "full" took 13.5 s, 4,096 devices 0.96 times that, and the unrolled model 62 s.
+
+## Naming code, and saying where the time goes
+
+A rewrite used to be named by the file with most of its operations, which was a norm's or an einsum helper's. Each operation now keeps its
+stack of model frames, and a rewrite names the innermost function that makes nine tenths of its operations and nine tenths of its heavy ones.
+The first count alone would name a long norm, and the second an MLP. Hugging Face's Llama now reads `FlaxLlamaDecoderLayer`.
+
+The report's utilization counts the step's own arithmetic once, without what checkpoints repeat, so recomputing cannot raise it. It is
+against the target's sustained matmul rate, because a target has no other. The parts come from the timeline that ranks plans, and add up to it.
+Dividing them takes 0.12 s for the 18B decoder.

@@ -10,7 +10,9 @@ import msgspec
 import numpy as np
 import pytest
 from jax import lax
+from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
@@ -178,6 +180,14 @@ def test_stages_take_a_few_layers_that_are_sliced_from_one_stack():
         (draw(3, 4, 4), draw(8, 4)),
     )
     assert_unchanged(with_stages(as_written(function, *arguments), 2, 2), function, arguments)
+
+
+@pytest.mark.parametrize("flags", [{"microbatches": 7}, {"stages": 2, "microbatches": 7}])
+def test_the_batch_of_a_forward_pass_is_its_last_argument_though_the_result_is_like_it(flags):
+    forward = functools.partial(scanned, lambda x, w, _: layer(x, w))
+    mesh = jax.sharding.Mesh(np.array(jax.devices()[:2]), ("data",))
+    got = meshcut.jit(forward, mesh, (P(), P("data")), **flags)(*ARGUMENTS)
+    np.testing.assert_allclose(got, jax.jit(forward)(*ARGUMENTS), atol=1e-5)
 
 
 def test_a_refusal_names_the_value_on_the_cycle_and_its_loop():

@@ -40,7 +40,7 @@ def key_for(functions: Mapping[str, TracedFunction], *inputs: object) -> str | N
     if not all(getattr(maker, "__module__", "").startswith("meshcut.rules.") for maker in makers):
         return None
     described = {
-        name: (each.fingerprint, each.inputs, each.outputs, each.carried, each.batch_leaves)
+        name: (each.fingerprint, each.inputs, each.outputs, each.carried, each.batch)
         for name, each in functions.items()
     }
     hashed = fingerprint(described, compiler_settings(), _installed_versions(), disturb.seed(), *inputs)

@@ -47,8 +47,13 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
             outputs[result] = outputs[result]._replace(spec=spec, origin=origin)
             pairs[argument] = result
     paired_results = set(pairs.values())
-    batch = _batch_positions(arguments, inputs, pairs)
-    input_order = [*pairs, *(each for each in range(len(inputs)) if each not in pairs and each not in batch), *batch]
+    # A forward pass may return an array like its last argument, as a stack of layers does. That is still the batch.
+    is_training = any(op.source.is_backward for op in function.graph.walk())
+    is_array = bool(arguments) and jax.tree_util.all_leaves(arguments[-1:])
+    passes_through = {len(inputs) - 1} - set(donated) if is_array and not is_training else set()
+    batch = _batch_positions(arguments, inputs, pairs.keys() - passes_through)
+    others = [each for each in range(len(inputs)) if each not in pairs]
+    input_order = [*pairs, *sorted(others, key=batch.__contains__)]
     output_order = [*pairs.values(), *(each for each in range(len(outputs)) if each not in paired_results)]
     old = function.graph
     graph = Region([old.params[each] for each in input_order], old.ops, [old.results[each] for each in output_order])
@@ -59,7 +64,7 @@ def with_state_first(function: TracedFunction, arguments: Sequence[Any], donated
         inputs=[inputs[each] for each in input_order],
         outputs=[outputs[each] for each in output_order],
         carried=len(pairs),
-        batch_leaves=len(batch),
+        batch=tuple(map(input_order.index, batch)),
     )
     return Reordered(reordered, input_order, output_order)
 

@@ -28,8 +28,8 @@ class TracedFunction:
     """How many leading outputs are fed back as the leading inputs, as a step's state is. They keep their shardings."""
     warnings: tuple[str, ...] = ()
     """A sentence for each request of the user's that Meshcut ignores, such as offloading to host memory."""
-    batch_leaves: int = 0
-    """How many trailing inputs are the batch. For a plain function, they are the leaves of its last argument."""
+    batch: tuple[int, ...] = ()
+    """The positions of the inputs that are the batch. For a plain function, they are its last argument's leaves."""
     settings: Settings = ()
     """The settings of JAX that the function is compiled under."""
 

@@ -113,8 +113,8 @@ def _to_graph(
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
-    batch_leaves = len(jax.tree.leaves(batch))
-    return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, batch_leaves, settings)
+    trailing = tuple(range(len(inputs) - len(jax.tree.leaves(batch)), len(inputs)))
+    return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, trailing, settings)
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:

@@ -40,7 +40,7 @@ class TimeSpent(NamedTuple):
         names = (
             "the model's arithmetic",
             "arithmetic that is recomputed, or done in idle stages",
-            "reading and writing memory, and work that is not split evenly",
+            "reading and writing memory, starting kernels, and uneven splits",
             "communication that arithmetic does not hide",
         )
         parts = [(name, seconds) for name, seconds in zip(names, self, strict=True) if seconds > 1e-6 * sum(self)]

@@ -102,7 +102,9 @@ def comparison(one: "Plan", other: "Plan") -> str:
 
 def describe_seconds(seconds: float) -> str:
     """Writes a duration in seconds or milliseconds."""
-    return f"{seconds:,.2f} s" if seconds >= 0.1 else f"{seconds * 1e3:.2g} ms"
+    if seconds >= 100:
+        return f"{seconds:,.0f} s"
+    return f"{seconds:.2f} s" if seconds >= 0.099 else f"{seconds * 1e3:.2g} ms"
 
 
 def _bars(rows: Sequence[tuple[str, Any]], describe: Callable[[Any], str] = describe_bytes) -> list[str]:

@@ -76,7 +76,7 @@ def batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:
     size than in the largest one is not about examples, and every microbatch gets all of it.
     """
     sizes = {}
-    for position in range(len(function.inputs) - function.batch_leaves, len(function.inputs)):
+    for position in function.batch:
         leaf = function.inputs[position]
         if leaf.type.rank:
             dim = next((dim for dim, axes in enumerate(leaf.spec.dims) if axes), 0)

@@ -59,9 +59,10 @@ class PipelineStages(Pass, frozen=True):
         scans = [layers.scan for layers in self.find(graph)[1]]
         places = " and ".join(dict.fromkeys(str(scan.source) for scan in scans))
         idle_fraction = max(self.schedule(scan.length).idle_fraction for scan in scans)
+        microbatches = f"{self.microbatches} microbatches" if self.microbatches > 1 else "the whole batch"
         laps = f" in a circular schedule of {self.laps} laps" if self.laps > 1 else ""
         return (
-            f"pipeline the layers at {places} over {self.stages} stages, with {self.microbatches} microbatches{laps}, "
+            f"pipeline the layers at {places} over {self.stages} stages, with {microbatches}{laps}, "
             f"which leaves the stages idle for {idle_fraction:.0%} of that time"
         )
 
