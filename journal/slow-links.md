@@ -3,6 +3,8 @@
 **The problem.** With one machine capped at 50 Mbit/s, all workers aborted because "the agent has been silent". The guess was that
 heartbeats queue behind data. On the real machines that guess was wrong.
 
+The first answer was to pace the senders. It has been removed: [Windows instead of pacing](#windows-instead-of-pacing) describes the present design.
+
 ## What was measured
 
 Four machines of 2 cores, packets of 60 kB, decoder "small" on 16 workers, a commit each step, and one machine at 50 Mbit/s. The run
@@ -75,15 +77,76 @@ An independent check then ran 33 copies of the scenario on loaded 8-core machine
 `overflowing-link`, each for a data link's silence. With them none did, but
 [2 of the next 33](promise-checks.md#the-repeat-after-the-third-rounds-last-fixes) did.
 
+## Windows instead of pacing
+
+**Two things were wrong.** Pacing had never been timed on the main job, where it made steps two to six times slower on links of 45 and
+100 MB/s. It capped each connection at less than it got while competing, and the mesh waits for its slowest connection. And silence
+was counted in the watcher's ticks, so that a pause would be blamed on nobody. Leases rested on the same count, so a cut plus two brief
+pauses took 12 s to report.
+
+**Time.** The kernel dates each connection's last packet, and goes on doing so while the process is paused. One monitor for both engines
+(`rpc/links.py`) now reads that, and leases rest on it. The 10 s then no longer depend on the link's own limit, which rose from 5 s to 7.5 s, about as
+long as leases allow. A deadlock is now found first, at 6.5 s, so it names a link that is silent. The checker's new `cut-with-brief-pauses` took 11.1 s before,
+and takes 8.7 s. The price is that a cut of only the data links takes 7.3 s, not 5.2. The monitor also sees three cuts that were found late or never:
+one while both ends have unread data, one by a reset, and one of a single connection of Gloo's.
+
+**Load.** A limit on the bytes in flight keeps queues short and, unlike a rate, never leaves a link idle. A connection may have in flight what it
+delivers in a quarter of a second. Only an overload lowers that, and it is lifted in the next period. Linux fills a whole segment however
+small the send buffer is, so the native transport ends its packets early. That alone (3b9f74c) passed a link of 10 Mbit/s with a queue of 100 ms.
+We expected it to pass `overflowing-link` too, and it did far worse than pacing. Each row below ran that fault three at a time on machines of 8 cores,
+beside 24 busy loops. A link aborts at about 7.5 s, and a lease at 5.
+
+| Change | Runs | Longest silence of a link, s | Most of a lease used, s | Runs that aborted |
+|---|---|---|---|---|
+| Windows only | 36 | 7.4 | 5 | 17 |
+| And retransmission after 50 or 200 ms, or smaller windows, or pacing a silent link's neighbours: 11 variants | 33 | 3.4 to 6.8 | 2.7 to 5 | 2 in the first 40 s |
+| CUBIC for the services' connections, and windows of at least 32 kB | 6 | 6.3 | 3.9 | 0 |
+| The same with windows of 64 kB, and of 128 kB | 6, 6 | 5.4, 5.6 | 5, 4.1 | 1, 0 |
+| Windows of 32 kB, and no backoff on a link that is silent | 6 | 4.3 | 3.1 | 0 |
+| And three control connections (8029275) | 27 | 6.6 | 4.0 | 0 |
+| And copies of shards give way to a queue of 30 ms (66b10ce) | 36 | 3.6 | 2.8 | 0 |
+| **And two mendings for 10 Mbit/s (204d4a6)** | FINALROW |
+
+- Our first theory was that the short retransmission timeout drove the loss up. The second row refuted it. Looking at the live connections
+  showed the agents' copies of shards, which still used BBR and so ignored the loss. Pacing had hidden that.
+- Smaller packets help in a queue that counts bytes, and harm in one that counts packets: with windows of 4.5 kB, 3 of 12 runs aborted.
+- Nearly every abort was an expired lease. A lost acknowledgement inflates TCP's estimate of the round trip, and one connection then tries only once a second.
+  The protocol tolerates duplicates, so an agent now has three connections and uses all while one is retransmitting (`rpc/redundant.py`).
+- The last long silences were of *idle* links, with 20 probes lost in a row. Four copies with fixed windows of three segments kept the queue of twelve exactly full. They
+  never lost a packet themselves, and refilled each free place at once. This is drop-tail's lock-out, and fixed windows invite it.
+- At 10 Mbit/s the kernel closed a connection that had resent one segment for 14 s while the other direction was alive. And resending without backoff
+  flooded a queue that had only just formed. Those are the two mendings.
+
+Two designs were not built. A second, idle connection could vouch for a congested one, which would end false alarms from data links. But a cut of one connection on
+a lossy path would then be reported late, and the 10 s matter more. Connections that carry data in only one direction would let the receiver always probe.
+They double the handshakes, and a sender whose acknowledgements are lost gains nothing.
+
+### What it costs
+
+`benchmarks/machines.py` times decoder "deep" on 8 virtual machines of 8 cores, with a batch of 64, in alternating runs. Their traffic goes through tunnels that use
+their own cores. "Unpaced" is 4bf405f with its caps never applied. Each figure is the median of the runs' median steps in seconds, with the worst run in brackets.
+
+| Links | Runs | Unpaced | Now | Ratio | 4bf405f as it was |
+|---|---|---|---|---|---|
+| 45 MB/s | 5 | 5.94 (6.14) | 5.83 (5.91) | 0.98 | PACED45 |
+| 45 MB/s, after a machine was lost | 5 | 5.88 (5.96) | 5.73 (5.87) | 0.97 | 13.0, in one run |
+| 100 MB/s | 5 | 2.66 (2.69) | 2.66 (2.75) | 1.00 | 9.5, in one run |
+| 100 MB/s, after a machine was lost | 5 | 2.68 (2.75) | 2.70 (2.75) | 1.01 | 7.7, in one run |
+| The machines' own | 3 | 1.46 (1.47) | 1.45 (1.46) | 1.00 | |
+
+The first four rows were measured at 8029275, and the last at 204d4a6. FINAL45 [The results](../benchmarks/results/machines.json) have every step.
+
+**The smallest windows do cost something.** Where the round trip is under 0.1 ms, a machine's connections share 1 MB from the start, because nothing can
+recall what is in flight when a link turns slow. Twelve workers on 8 cores, in namespaces with links of 100 MB/s, took 1.10 times as long as unpaced in three
+alternating runs. In one run with the usual 128 kB that loss was gone. We kept the small windows for the margin that the table above shows. A real
+network with such short round trips has not been measured.
+
 ## What is not known
 
-- Bug 16's own abort, in which all leases ended together, was not reproduced. The three aborts above without repeated probes were a data
-  link's silence of 5 s. That it was a silent data link followed by a late status is inferred.
-- The control connection gained little, and one run of twelve still used 4.2 s of a lease. So false aborts should be rarer, but are not ruled out.
-- The long alert was not run on real machines. If near timeouts recur there at 360 Mbit/s, it may slow steps as pacing on loss did.
-- The jax engine does not repeat its probes. It watches far fewer connections, and was not measured.
-- The first table's last two rows were not run on real machines. Send buffers are limited only where the shortest round trip is under 0.33 ms, and
-  what that costs on such a network has not been measured. On longer links, a queue of many seconds can still abort a step.
-- The cap never goes below 128 kB/s a connection, so a machine with fifty busy connections can still overload 50 Mbit/s.
-- Nothing was measured at 64 machines. Reading the counters of 60 connections takes 0.5 ms, twice a second.
-- The limit on backoff needs Linux 6.15. Older kernels get only the linear timeouts of thin streams.
+- **At 10 Mbit/s, only a queue of 100 ms is safe.** With it, all 5 runs passed, 2 of them on the jax engine. The native engine passed 3 of 5 runs behind an endless queue, and 1 of 2 behind one of
+  twelve packets. The jax engine passed neither, since Gloo's packets of 60 kB cannot be made smaller. In the endless queue the abort comes in the first seconds.
+  Every connection then resends its first packet about eight times before any answer comes, and leases tolerate a round trip of only 3 s. A least timeout of
+  200 ms would halve that, but 10 ms made steps on 64 machines a quarter faster ([cluster.md](cluster.md)).
+- A false abort on an overflowing link is improbable, not impossible. Each further second of silence was about five times rarer.
+- Nothing was measured at 64 machines, where a capped link would shrink the windows further.
+- Before Linux 6.15 the backoff cannot be limited, so silence is not counted on a connection that waits for room in its peer's window. No such kernel was tried.
