@@ -105,7 +105,10 @@ beside 24 busy loops. A link aborts at about 7.5 s, and a lease at 5.
 | Windows of 32 kB, and no backoff on a link that is silent | 6 | 4.3 | 3.1 | 0 |
 | And three control connections (8029275) | 27 | 6.6 | 4.0 | 0 |
 | And copies of shards give way to a queue of 30 ms (66b10ce) | 36 | 3.6 | 2.8 | 0 |
-| **And two mendings for 10 Mbit/s (204d4a6)** | FINALROW |
+| **And two mendings for 10 Mbit/s (204d4a6)** | **105** | **4.6** | **2.6** | **0** |
+
+The last row is the whole scenario of bug 16, with its seed, and with a line of logging for the two middle columns. All 105 runs were judged, and none broke a promise.
+Three more were stopped unfinished, when the machines were given up.
 
 - Our first theory was that the short retransmission timeout drove the loss up. The second row refuted it. Looking at the live connections
   showed the agents' copies of shards, which still used BBR and so ignored the loss. Pacing had hidden that.
@@ -128,13 +131,13 @@ their own cores. "Unpaced" is 4bf405f with its caps never applied. Each figure i
 
 | Links | Runs | Unpaced | Now | Ratio | 4bf405f as it was |
 |---|---|---|---|---|---|
-| 45 MB/s | 5 | 5.94 (6.14) | 5.83 (5.91) | 0.98 | PACED45 |
+| 45 MB/s | 5 | 5.94 (6.14) | 5.83 (5.91) | 0.98 | 14.3 (14.3), in two runs |
 | 45 MB/s, after a machine was lost | 5 | 5.88 (5.96) | 5.73 (5.87) | 0.97 | 13.0, in one run |
 | 100 MB/s | 5 | 2.66 (2.69) | 2.66 (2.75) | 1.00 | 9.5, in one run |
 | 100 MB/s, after a machine was lost | 5 | 2.68 (2.75) | 2.70 (2.75) | 1.01 | 7.7, in one run |
 | The machines' own | 3 | 1.46 (1.47) | 1.45 (1.46) | 1.00 | |
 
-The first four rows were measured at 8029275, and the last at 204d4a6. FINAL45 [The results](../benchmarks/results/machines.json) have every step.
+The first four rows were measured at 8029275, and the last at 204d4a6. At 204d4a6, two more runs at 45 MB/s gave 0.98 again. [The results](../benchmarks/results/machines.json) have every step.
 
 **The smallest windows do cost something.** Where the round trip is under 0.1 ms, a machine's connections share 1 MB from the start, because nothing can
 recall what is in flight when a link turns slow. Twelve workers on 8 cores, in namespaces with links of 100 MB/s, took 1.10 times as long as unpaced in three
