@@ -15,7 +15,7 @@ until none promises to beat the best point that fits, or the counts of moves and
 import logging
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
@@ -25,9 +25,8 @@ from meshcut.compiler.proposals.keep_activations import keepable_s, propose_keep
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.passes import Microbatch
-from meshcut.planner.memory_budget import TIE, MemoryBudgetSearch
-from meshcut.planner.solver import Solution, Solver
-from meshcut.spmd.timeline import Lane
+from meshcut.planner.memory_budget import TIE
+from meshcut.planner.solver import Solution
 from meshcut.units import describe_bytes
 
 logger = logging.getLogger(__name__)
@@ -38,8 +37,6 @@ MOST_MOVES = 60
 """The same limit for small functions, in moves."""
 FINALISTS = 6
 """The most candidates that are lowered to programs, so that their timelines can rank them."""
-REWEIGHTING = 3
-"""The factor by which the lane that sets a timeline's pace counts for more, when the solver is asked again."""
 LEAST_PROGRESS = 0.02
 """Sizes that differ by less than this fraction count as the same, since the estimate of memory is no more exact."""
 UNEVENNESS = 2
@@ -96,34 +93,10 @@ class Frontier:
         """
         self.explore(budget_bytes)
         finalists = self._finalists(self._solved, budget_bytes)
-        if finalists[0].overlaps and not self.root.target.accelerator:
-            finalists += self._rebalanced(min(finalists, key=_step_s), budget_bytes)
-        enough_s = (1 + TIE) * min(map(_step_s, finalists))
-        return next(each for each in finalists if _step_s(each) <= enough_s)
-
-    def _rebalanced(self, best: Candidate, budget_bytes: float | None) -> list[Candidate]:
-        """Solves the best candidate's variant again, with more weight on whichever lane sets the pace of its timeline.
-
-        With overlap, a step takes about as long as the slower of the links between machines and all the rest. The
-        solver's sum treats a second of either alike.
-        """
-        timeline, target = best.lower().timeline, best.target
-        between_s = timeline.busy_s(Lane.BETWEEN)
-        rest_s = timeline.busy_s(Lane.ARITHMETIC) + timeline.busy_s(Lane.INSIDE)
-        if between_s + rest_s < (1 + LEAST_PROGRESS) * timeline.seconds:
-            return []  # Hardly anything overlaps.
-        variant = next(each for each in self._solved if each.problem is best.problem)
-        solver, found = variant.solutions.solver, []
-        rate = target.between.bytes_per_s * (1 / REWEIGHTING if between_s > rest_s else REWEIGHTING)
-        reweighted = Solver(
-            variant.problem, replace(target, between=replace(target.between, bytes_per_s=rate)), variant.memo
-        )
-        search = MemoryBudgetSearch(reweighted, variant.effort, [solver.choice_of(best.strategies)])
-        search.roughly_within(budget_bytes)
-        fitting = (each for each in search.found if budget_bytes is None or each.peak_bytes <= budget_bytes)
-        for each in sorted(fitting, key=lambda each: each.seconds)[: FINALISTS // 2]:
-            found.append(variant.candidate_of(solver.evaluate(each.choice), budget_bytes))
-        return found
+        if len(finalists) == 1:
+            return finalists[0]
+        enough_s = (1 + TIE) * min(each.lower().timeline.seconds for each in finalists)
+        return next(each for each in finalists if each.lower().timeline.seconds <= enough_s)
 
     def explore(self, budget_bytes: float | None) -> None:
         """Adds the points that could be the best for a budget."""
@@ -174,10 +147,6 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     frontier = Frontier(root)
     frontier.explore(budget_bytes)
     return frontier.best_found(budget_bytes)
-
-
-def _step_s(candidate: Candidate) -> float:
-    return candidate.lower().timeline.seconds
 
 
 def _seconds(point: Point) -> float:
