@@ -1,5 +1,7 @@
 # How layouts are chosen
 
+The fresh starts described here have since given way to a relaxation: see [one-search.md](one-search.md).
+
 ## The problem
 
 Propagation alone decides conflicts by arrival order. On our own cost model, the better of two propagation seeds was

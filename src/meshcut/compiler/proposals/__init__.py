@@ -1,6 +1,6 @@
 """Proposes rewrites for the search to try. A pass knows how to rewrite a graph, and its proposer knows when that pays.
 
-A proposer is one move of the search (frontier.py). It takes a variant and the memory budget, and yields each of the few
+A proposer is one move of the search (exploration.py). It takes a variant and a memory budget, and yields the few
 alternatives that are worth a look. Those that save memory never run the solver: the search ranks and combines them.
 """
 

@@ -1,0 +1,87 @@
+# One search, a lower bound, and a timeline
+
+Times are predicted unless it says otherwise. "Slow links" are machines of 8 workers on 100 MB/s. *Regret* is a plan's step
+over that of the best legal plan known, as `benchmarks/regret.py` measures it.
+
+## The problem
+
+At 4bf405f the search was six nested loops, and an independent review showed that its good plans were partly luck.
+
+- On slow links, "deep" took 3.27 s with 48 layers, 5.58 s with 47, and 5.66 s without its annotations.
+- A step that fitted in 602 MB with `--microbatches 4` was refused under 640 MB, because two microbatches saved under a tenth.
+- A network with 48 batch norms grew to 218,000 operations as microbatches, and planned for 17 minutes.
+- The solver minimised a sum, and overlap was subtracted afterwards by formulas of its own.
+
+## Starts and the bound: count sub-axes
+
+Local search cannot leave a basin, since changing how a loop uses the machines takes several sub-axes at once. Six times the
+random starts once gave a plan 19% worse. Integer programs, as in Alpa, must list each node's strategies, and nine sub-axes
+have millions. But sub-axes of one size on one kind of link are interchangeable, so a node can be labelled with counts. That
+leaves hundreds of labels, and a pass of TRW-S over the decoder and back takes 25 ms. It gives starts and a bound at once.
+
+- **The bound was false at first, by 1e-12 s.** On 200 small problems it exceeded HiGHS's optimum in 9 of 10 batches. Messages
+  are floats, and hold latencies of 1e-5 s beside optima of 1e-9 s. Each message now gives up its own rounding error.
+- **Six sub-axes are tracked.** The others are taken to be free, so the bound is tight where the slow links are all tracked or
+  arithmetic dominates, and useless for "deep" on uniform links, where latency does:
+
+| gap | full, CPU | full, V100 rates | small, CPU | small, slow | vit, slow | deep, slow | deep, uniform links |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| | 0.7% | 1.8% | 0.2% | 4.6% | 0.2% | 8.4% | 35% |
+
+- **The relaxation's starts lost a tidy order of sub-axes** in one test. The cost was the same to 8e-8 s, but the reshard then took
+  two hops and sent 22% more. A last move now sorts each axis's sub-axes where that is free.
+
+## Prices of memory
+
+The old ladder priced the latest peak, and overshot by 8 to 500 times. Kelley's method picks prices by a linear program over
+the solutions so far. We solve it with 20 lines of simplex, because SciPy's pivots and BLAS's sums may differ between machines.
+
+- **A wrong guess: that the program's prices would do as they are.** They sit on a few program points, and the solver moved its
+  peak elsewhere. With a budget of 53 MB it returned 158 MB even at 5e-8 s a byte, and ended at 3.78 s. Pricing a wider band of
+  points changed nothing. Keeping a quarter of the price on every point that was ever over the budget gave 3.56 s.
+- **The relaxation at every price is too slow.** A prototype did that, and planned "deep" in 49 s against 15. Now each variant gets
+  a rough search, which starts from a relative's solution, and only the winner gets the relaxation at its final prices.
+- **A smaller first budget for overlap's sake was worse.** "Deep" has a cliff just below 57 MB, and 0.79 of its cap fell off it.
+
+## One search
+
+Moves come in a fixed order, so a forced flag is a subtree. Making a variant of the decoder takes 0.1 to 0.2 s and solving it
+1 to 4 s, so the search makes many and solves few, best first by an optimistic estimate (4566061).
+
+| "full" on 64x8, by the solver's sum | before | after | rewrites now |
+|---|--:|--:|---|
+| 32 GB | 12,815 s, 76.5 GB sent | 12,206 s, 89.3 GB | kept activations |
+| 16 GB | 13,086 s, 86.8 GB | 12,480 s, 149 GB | 2 microbatches, kept activations |
+| 8 GB | 13,161 s, 148 GB | 12,562 s, 222 GB | 4 microbatches, kept activations |
+
+- **What to keep is decided at the price of memory.** The solver is asked for a solution at the price that the activations would
+  pay. On the main job it gives up 13 GB of gathered weights for 13 s, and the activations then save 620 s.
+- **Microbatches are not tried just to make room for more activations.** On the main job two would be 9% faster by the model, and
+  would send 140 GB, where we hold ourselves to an expert's 108.7. So that job has a regret of 1.09, on purpose.
+- **With no cap, kept activations may take 1 GB, or double the step.** Keeping them all would be fastest, but a user's checkpoints
+  may be all that keeps a step inside the machine.
+- **A wrong guess: that a move costs about the same wherever it is made.** To save work we remembered the least time that each had
+  added. A tiling before any recomputation added 2,700 s, and so no tiling was tried again: 1,697 s in place of 1,238. It is now
+  remembered only among variants that differ in their number of microbatches.
+- **Refusals were slow at first**, 45 s and more for toy programs, since a budget of zero asked for two million trips. The search now
+  turns greedy after half its moves, or at once if the arguments alone exceed the budget.
+- **Code that grows with the square of the depth is refused**, forced or not, above 4 times the operations. 15 batch norms give 7.4
+  times, and `examples/unet.py` 2.0. Our first limit was 8, and XLA had not compiled the result after 150 s.
+
+## The timeline
+
+`spmd/timeline.py` (2d48e16) simulates the per-device program on three lanes. It replaced the three formulas by which overlap
+reported its savings. It ranks up to six finalists, and it matters: for "small" on slow links, it prefers a plan whose sum is
+2.20 s to one of 2.07 s, because the first overlaps down to 1.69 s. It has not yet been compared with runs on slow links.
+
+- **Solving again with three times the weight on the busier lane** (e6cbdab) gained 0.6% on one job of seven and nothing on the
+  others, for up to 40% more planning. We removed it.
+- **Ranking finalists' memory by liveness on the program** would not help. For "deep" it gave 54.2 to 55.3 MB for plans that need
+  67 to 75 MB once built, and ranked the largest among the smallest. The difference is in message buffers.
+
+## What is left
+
+- The solver does not know what can overlap on CPUs. Without annotations, "deep" splits its stacks of weights by layer, which
+  costs the same sum (3.53 s) but cannot be streamed: 3.39 s against 2.76.
+- A build that misses the cap by 2% can fall off a cliff, since the estimate does not see message buffers.
+- The solver's sum, `planner/exposure.py`, and the formulas for stages and rerolling still predict time by themselves. They only propose.

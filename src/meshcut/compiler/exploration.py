@@ -1,0 +1,260 @@
+"""The best-first search over a function's variants, for one memory budget.
+
+A variant is a point in a small space, and a *move* changes one coordinate. Moves are made in a fixed order:
+
+    rerolled --> stages --> microbatches --> recomputation --> loop tiling --> kept activations
+
+So a flag that forces an early coordinate only picks a subtree of the search.
+
+Making a variant is cheap, and solving it is not. Each therefore has a *promise*: an optimistic estimate of the time
+that it will reach, which is corrected by what its solved relatives did reach. The most promising task is done next,
+until none promises to beat the best solution that fits, or the counts of moves and of solved variants are used up.
+"""
+
+import logging
+import math
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer, propose_stages
+from meshcut.compiler.proposals.keep_activations import keepable_s, propose_keeping_activations
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.passes import Microbatch
+from meshcut.planner.memory_budget import TIE
+from meshcut.planner.solver import Solution
+from meshcut.units import describe_bytes
+
+logger = logging.getLogger(__name__)
+
+MOST_MOVED_OPERATIONS = 200_000
+"""The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
+MOST_MOVES = 60
+"""The same limit for small functions, in moves."""
+LEAST_PROGRESS = 0.02
+"""Sizes that differ by less than this fraction count as the same, since the estimate of memory is no more exact."""
+UNEVENNESS = 2
+"""An array is expected to take up to this multiple of what an even split over the whole mesh would leave of it."""
+
+
+@dataclass(eq=False)
+class _Entry:
+    """A variant that the search has reached under the present budget."""
+
+    variant: Variant
+    parent: "_Entry | None"
+    savers: tuple[Proposer, ...]
+    """The moves that save memory and may follow."""
+    made: set[Proposer] = field(default_factory=set)
+    """Those of them that have been made."""
+    may_keep: bool = True
+    """Whether the move that keeps activations may follow, which is the last."""
+    kept: list["_Entry"] | None = None
+    """The results of that move, once it has been made."""
+    depth: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.depth = self.parent.depth + 1 if self.parent else 0
+
+
+class _Task(NamedTuple):
+    promise_s: float
+    entry: _Entry
+    run: Callable[[], object]
+    move: Proposer | None = None
+    """The move that saves memory, if the task is one."""
+
+
+class Exploration:
+    """The best-first search for one budget. It adds the variants that it solves to `solved`."""
+
+    def __init__(self, root: Variant, solved: list[Variant], budget_bytes: float | None, variants: int):
+        self.solved, self.budget_bytes = solved, budget_bytes
+        self.limit_bytes = math.inf if budget_bytes is None else budget_bytes
+        self.variants_left = variants
+        self.effort_spent = 0.0
+        """The part of the limits on moves that is used up."""
+        self.charged: set[Variant] = set()
+        self.added_s: dict[Hashable, float] = {}
+        """The least time that a move has added. It will add about as much with another number of microbatches."""
+        self.entries = [
+            _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite)
+            for each in (root, *propose_stages(root))
+        ]
+
+    def run(self) -> None:
+        while task := self._most_promising() or self._towards_the_smallest():
+            task.run()
+
+    def _most_promising(self) -> _Task | None:
+        answers = (each.solutions.best_found(self.budget_bytes) for each in self.solved)
+        best_s = min((each.seconds for each in answers if each.peak_bytes <= self.limit_bytes), default=math.inf)
+        tasks = [task for entry in self.entries for task in self._tasks(entry) if task.promise_s * (1 + TIE) < best_s]
+        if best_s < math.inf or (self.effort_spent < 1 / 2 and self.entries[0].variant.fixed_bytes < self.limit_bytes):
+            return min(tasks, key=lambda task: task.promise_s, default=None)
+        # Cheap moves have not sufficed, or cannot. So each kind of move is now taken as far as it saves memory.
+        order = (None, *MEMORY_SAVERS)
+        tasks = [task for task in tasks if task.move is None or self._is_leanest(task.entry, task.move)]
+        return min(tasks, key=lambda task: (order.index(task.move), task.entry.variant.least_bytes), default=None)
+
+    def _is_leanest(self, entry: _Entry, move: Proposer) -> bool:
+        """Returns whether an entry is about the smallest of those that a move may follow."""
+        rivals = (each for each in self.entries if move in each.savers)
+        least_bytes = min(each.variant.least_bytes for each in rivals)
+        return move is MEMORY_SAVERS[0] or entry.variant.least_bytes <= (1 + LEAST_PROGRESS) * least_bytes
+
+    def _tasks(self, entry: _Entry) -> Iterator[_Task]:
+        variant, answer = entry.variant, self._answer(entry)
+        fits = answer is not None and answer.peak_bytes <= self.limit_bytes
+        if entry.may_keep and entry.kept is None and (fits or self.budget_bytes is None):
+            yield _Task(0, entry, partial(self._keep, entry))
+        is_too_large = not fits and self._expected_bytes(entry) > self.limit_bytes
+        if answer is None and not is_too_large and (self.variants_left > 0 or variant in self.charged):
+            yield _Task(self._promise_s(entry), entry, partial(self._solve, variant))
+        pays = fits and self._paid_s(entry) > 2 * TIE * self._free_s(entry)
+        has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
+        if (is_too_large or pays) and has_slack and self.effort_spent < 1:
+            for move in (each for each in entry.savers if each not in entry.made):
+                promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
+                yield _Task(promise_s, entry, partial(self._move, entry, move), move)
+
+    def _towards_the_smallest(self) -> _Task | None:
+        """If nothing fits, solves the variant that should need least, since a refusal must mean that it does not."""
+        if any(each.solutions.best_found(self.budget_bytes).peak_bytes <= self.limit_bytes for each in self.solved):
+            return None
+        enough_bytes = (1 + LEAST_PROGRESS) * min(entry.variant.least_bytes for entry in self.entries)
+        smallest = [entry for entry in self.entries if entry.variant.least_bytes <= enough_bytes]
+        if any(map(self._answer, smallest)):
+            return None
+        entry = min(smallest, key=lambda each: each.variant.least_s * (1 + TIE) ** each.depth)
+        return _Task(0, entry, partial(self._solve, entry.variant))
+
+    def _solve(self, variant: Variant) -> None:
+        """Solves with free memory, or if that has been done, within the budget. The first may rule the second out."""
+        self.variants_left -= variant not in self.charged
+        self.charged.add(variant)
+        if variant not in self.solved:
+            add_solved(variant, self.solved, self.budget_bytes)
+            solution = variant.solutions.fastest
+        else:
+            solution = variant.solutions.roughly_within(self.budget_bytes)
+        logger.debug("With %s: %.5g s in %s", variant.rewrites, solution.seconds, describe_bytes(solution.peak_bytes))
+
+    def _move(self, entry: _Entry, move: Proposer) -> None:
+        entry.made.add(move)
+        variants = _all_that_apply(move(entry.variant, self.limit_bytes / self._shortfall()))
+        operations = sum(len(each.problem.nodes) for each in (entry.variant, *variants))
+        self.effort_spent += max(operations / MOST_MOVED_OPERATIONS, 1 / MOST_MOVES)
+        for variant in variants:
+            # Rewrites that commute reach the same point by two ways.
+            if any(each.variant.is_alike(variant) for each in self.entries):
+                continue
+            # A move may follow itself only if it has saved something. Microbatches have their own test.
+            has_saved = variant.least_bytes < (1 - LEAST_PROGRESS) * entry.variant.least_bytes
+            first = MEMORY_SAVERS.index(move) + (not has_saved and move is not MEMORY_SAVERS[0])
+            self.entries.append(_Entry(variant, entry, MEMORY_SAVERS[first:]))
+            added_s, situation = max(variant.least_s - entry.variant.least_s, 0), _situation(entry, move)
+            self.added_s[situation] = min(self.added_s.get(situation, math.inf), added_s)
+
+    def _keep(self, entry: _Entry) -> None:
+        variants = _all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
+        entry.kept = [_Entry(each, entry, (), may_keep=False) for each in variants if each is not entry.variant]
+        self.entries += entry.kept
+
+    def _answer(self, entry: _Entry) -> Solution | None:
+        """Returns the variant's best solution for the budget, if the solver has finished with it."""
+        if entry.variant in self.solved and entry.variant.solutions.is_settled(self.budget_bytes):
+            return entry.variant.solutions.best_found(self.budget_bytes)
+        return None
+
+    def _expected_bytes(self, entry: _Entry) -> float:
+        answer = self._answer(entry)
+        return answer.peak_bytes if answer else entry.variant.least_bytes * self._shortfall()
+
+    def _shortfall(self) -> float:
+        """Returns how many times `least_bytes` the variants need. It is 1 until one has been found not to fit."""
+        smallest = [(each.solutions.best_found(0).peak_bytes, each) for each in self.solved]
+        if not any(size > self.limit_bytes and each.solutions.is_settled(self.budget_bytes) for size, each in smallest):
+            return 1
+        return max(min(size / max(each.least_bytes, 1) for size, each in smallest), 1)
+
+    def _promise_s(self, entry: _Entry, is_relieved: bool = False) -> float:
+        """Estimates the time that a variant will reach, or with `is_relieved`, one that needs less memory than it.
+
+        Each move must earn a tie's worth of time, since it makes the program larger and harder to recognise.
+        """
+        seconds = self._free_s(entry) + (0 if is_relieved else self._paid_s(entry))
+        if entry.may_keep and entry.kept is None:
+            seconds -= keepable_s(entry.variant, self.budget_bytes) - self._unkept_s(entry.parent)
+        elif entry.may_keep and is_relieved:
+            seconds -= keepable_s(entry.variant, self.budget_bytes) - self._unkept_s(entry)
+        return seconds * (1 + TIE) ** (entry.depth + is_relieved)
+
+    def _free_s(self, entry: _Entry) -> float:
+        """Estimates the time with unlimited memory, from the nearest relative for which it is known."""
+        variant, relative = entry.variant, entry
+        while relative.parent and relative.variant not in self.solved:
+            relative = relative.parent
+        known = [relative.variant] if relative.variant in self.solved else self.solved
+        estimates = []
+        for each in (each for each in known if each.pipeline == variant.pipeline):
+            # Arithmetic that is saved may take its share of the traffic with it. Added arithmetic may bring none.
+            seconds, saved_s = each.solutions.fastest.seconds, each.least_s - variant.least_s
+            estimates.append(seconds - (saved_s * seconds / each.least_s if saved_s > 0 else saved_s))
+        return min(estimates, default=variant.least_s)
+
+    def _paid_s(self, entry: _Entry) -> float:
+        """Estimates the time that the budget costs a variant, beyond its time with unlimited memory."""
+        variant, parent = entry.variant, entry.parent
+        if answer := self._answer(entry):
+            return answer.seconds - variant.solutions.fastest.seconds
+        paid_s = 0.0
+        if parent and (answer := self._answer(parent)) and answer.peak_bytes <= self.limit_bytes:
+            # The last bytes cost most, so what a rewrite frees counts twice.
+            excess_bytes = max(parent.variant.solutions.fastest.peak_bytes - self.limit_bytes, 1)
+            freed = UNEVENNESS * (parent.variant.least_bytes - variant.least_bytes) / excess_bytes
+            paid_s = self._paid_s(parent) * (1 - min(max(freed, 0), 1)) ** 2
+        if variant not in self.solved:
+            return paid_s
+        solutions = variant.solutions
+        return max(paid_s, solutions.least_seconds(self.budget_bytes) - solutions.fastest.seconds)
+
+    def _unkept_s(self, entry: _Entry | None) -> float:
+        """Returns how much of what keeping activations promised a variant has not come true."""
+        if entry is None or entry.kept is None or not (own := self._answer(entry)):
+            return 0
+        answers = filter(None, map(self._answer, entry.kept))
+        reached_s = min((each.seconds for each in answers if each.peak_bytes <= self.limit_bytes), default=own.seconds)
+        return max(keepable_s(entry.variant, self.budget_bytes) - max(own.seconds - reached_s, 0), 0)
+
+
+def add_solved(variant: Variant, solved: list[Variant], budget_bytes: float | None) -> None:
+    """Adds a variant to those that are solved, starting from the nearest of them if any is near."""
+    if variant.rewrites:
+        logger.info("Trying %s", ", ".join(dict.fromkeys(each.activity for each in variant.rewrites)))
+    if not variant.is_solved and (kin := [each for each in solved if _is_kin(each, variant)]):
+        variant.start_from(variant.parent if variant.parent in kin else kin[-1], budget_bytes)
+    solved.append(variant)
+
+
+def _situation(entry: _Entry, move: Proposer) -> Hashable:
+    return move, tuple(each.batch if isinstance(each, Microbatch) else each.name for each in entry.variant.rewrites)
+
+
+def _is_kin(one: Variant, other: Variant) -> bool:
+    """Returns whether good shardings for one variant should suit the other. A loop around the step changes them."""
+    loops = [[each.batch for each in variant.rewrites if isinstance(each, Microbatch)] for variant in (one, other)]
+    return one.pipeline == other.pipeline and loops[0] == loops[1]
+
+
+def _all_that_apply(proposals: Iterable[Variant]) -> list[Variant]:
+    """Returns a proposer's variants, up to the first whose pass turns out not to apply."""
+    variants = []
+    try:
+        for variant in proposals:
+            variants.append(variant)
+    except BadInput as error:
+        logger.debug("A rewrite is passed over: %s", error)
+    return variants
