@@ -22,6 +22,11 @@ class Bug(NamedTuple):
     faults: list[str]
     promises: set[str]
     """One of these must be found broken."""
+    commits_blindly: bool = False
+    """Whether the leader also stops looking for the shards before a commit, which would hide this bug."""
+
+
+BLIND_COMMITS = {"if missing := self._shards.find_missing(save, request.checksums):": "if missing := None:"}
 
 
 BUGS = {
@@ -31,6 +36,7 @@ BUGS = {
         "single",
         ["power-loss-everywhere"] * 2,
         {"synced-first", "no-lost-commit"},
+        commits_blindly=True,
     ),
     "an unfenced old generation": Bug(
         "checkpoint/log/log.py",
@@ -42,6 +48,7 @@ BUGS = {
         "shared-spare",
         ["pause-leader-in-commit"] * 2,
         {"fencing"},
+        commits_blindly=True,
     ),
     "a shard from another step": Bug(
         "runtime/worker/snapshot.py",
@@ -75,10 +82,15 @@ def plant(bug: Bug, source: Path) -> None:
     (source / "sitecustomize.py").write_text(
         "import sys\nsys.meta_path[:] = [each for each in sys.meta_path if 'meshcut' not in type(each).__module__]\n"
     )
-    path = source / "meshcut" / bug.file
+    edit(source / "meshcut" / bug.file, bug.replacements)
+    if bug.commits_blindly:
+        edit(source / "meshcut" / "runtime/services/coordinator.py", BLIND_COMMITS)
+
+
+def edit(path: Path, replacements: dict[str, str]) -> None:
     text = path.read_text()
-    for old, new in bug.replacements.items():
-        assert text.count(old) == 1, f"{bug.file} has changed, so this bug must be planted anew"
+    for old, new in replacements.items():
+        assert text.count(old) == 1, f"{path.name} has changed, so this bug must be planted anew"
         text = text.replace(old, new)
     path.write_text(text)
 
