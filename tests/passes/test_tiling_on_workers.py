@@ -25,7 +25,7 @@ def summary(command, *flags):
 def test_a_job_that_is_refused_as_written_matches_one_device_and_resumes_with_the_same_bits(tmp_path):
     assert meshcut("plan", "--as-written").returncode == 3
     planned = summary("plan", "--microbatches", 2)
-    assert "2 microbatches" in planned["rewrites"][0] and "pieces" in " ".join(planned["rewrites"])
+    assert "2 microbatches" in planned["rewrites"][0] and "tile " in " ".join(planned["rewrites"])
     assert summary("check", "--no-force-rewrites", "--microbatches", 2)["plan_hash"] == planned["plan_hash"]
     straight = summary("train", "--microbatches", 2, "--steps", 4, "--run-dir", tmp_path / "straight")
     summary("train", "--microbatches", 2, "--steps", 2, "--run-dir", tmp_path / "resumed")
