@@ -93,6 +93,9 @@ rest: a branch on the batch's mean waits for an earlier pass.
   would save memory when several have weights. It could also add a whole pass, if one branch's result depends on another reduction, so we did not.
 - A `while` cannot stack a value from each iteration. One that would have to is sealed, and runs on whole arrays. The first version stopped
   the tiling there, and so refused a step that began with such a loop. It now goes on from the loop's results.
+- An independent review found a wrong answer here. Two passes each kept their own carries of one `while`, and the repair that lets one copy of
+  a loop give way to another paired their results by position. Our own attack had missed it. Such a loop is now sealed, and the repair
+  refuses copies whose carries differ.
 - In a pipeline, stages may disagree on an index, so they run all branches and select. A `while` is still refused there: an idle stage
   holds arbitrary values, on which it might never end.
 

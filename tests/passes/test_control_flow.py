@@ -190,6 +190,22 @@ def test_the_batch_of_a_forward_pass_is_its_last_argument_though_the_result_is_l
     np.testing.assert_allclose(got, jax.jit(forward)(*ARGUMENTS), atol=1e-5)
 
 
+@pytest.mark.parametrize("in_a_branch", [False, True])
+def test_two_passes_that_need_different_carries_of_one_while_loop_each_get_their_own(in_a_branch):
+    def function(w, x):
+        def body(carry):
+            h = jnp.tanh(carry[1] @ w[0]) + 0.1
+            return carry[0] + 1, h, carry[2] + jnp.where(h > 0, h, 0), carry[3] + jnp.where(h > 0, 0, h)
+
+        def loop():
+            return lax.while_loop(lambda carry: carry[0] < w.argmax() % 2 + 2, body, (0, x, x * 0, x * 0))[2:]
+
+        above, below = lax.cond(w.max() > 0, loop, lambda: (x, x)) if in_a_branch else loop()
+        return (below * above.mean(0)).sum(0)
+
+    assert_unchanged(with_microbatches(as_written(function, *ARGUMENTS), 2), function, ARGUMENTS)
+
+
 def test_a_refusal_names_the_value_on_the_cycle_and_its_loop():
     def loss(w, x):
         y = lax.scan(lambda x, w: (layer(x - x.mean(0), w), None), x, w)[0]

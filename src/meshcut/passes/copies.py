@@ -109,6 +109,7 @@ class _ValueNumbering:
         evolution = self._number(inside, is_reversed, *tests, results[: loop.num_carry], tuple(map(self._of, initial)))
         if not isinstance(loop, Scan):
             inside = (*context, ("while", evolution))
+            self.origins[loop] = (evolution, context)
         *_, results = visit_with("carry", evolution)
         finals, outputs = loop.split_results(loop.results)
         self._define(finals, "final", evolution)

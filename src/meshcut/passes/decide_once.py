@@ -149,7 +149,7 @@ def _are_alike(one: tuple[Op, Region], other: tuple[Op, Region]) -> bool:
     if isinstance(first, Scan) and isinstance(second, Scan):
         return first.length == second.length
     is_same_part = first.regions.index(region) == second.regions.index(other_region)
-    has_same_results = isinstance(first, Cond) or len(first.results) == len(second.results)
+    has_same_results = isinstance(first, Cond) or first.origin == second.origin  # A copy may lack some carries.
     return type(first) is type(second) and is_same_part and has_same_results
 
 

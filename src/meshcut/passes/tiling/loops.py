@@ -102,12 +102,8 @@ def write_untiled_results(split: Split, op: Op, wholes: Renaming) -> list[Op]:
 
     Results that different loops wait for are computed apart, since one may need a loop that needs the other.
     """
-    by_level: dict[int, list[Value]] = defaultdict(list)
-    for result in op.results:
-        if result not in split.made and (len(split.sites.ports[result]) > 1 or result in split.sites.region.results):
-            by_level[split.needed_at[result]].append(result)
     ops = []
-    for level, results in by_level.items():
+    for level, results in split.untiled_results(op).items():
         writer = Writer(split, split.sites_for(results, level), (), lambda value: wholes.get(value, value))
         writer.trip = constant(np.int32(0))
         writer.add_all([op])
@@ -234,6 +230,7 @@ class Writer:
         results = [self.define(link.results[1]) for link in carries]
         copy = replace(loop, operands=operands, results=results, regions=regions)
         copy.num_consts, copy.num_carry = 1 + len(consts), len(carries)
+        copy.origin = (loop.origin, *(loop.results.index(link.results[1]) for link in carries))
         self.ops.append(copy)
 
     def _add_cond(self, cond: Cond) -> None:

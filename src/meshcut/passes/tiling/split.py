@@ -12,16 +12,19 @@ Each loop recomputes any other tile that it needs, so each live-out is left to t
 
 A branch's index and a loop's test are needed whole. A `while` cannot hand on a value from each of its iterations, since
 their number is unknown, so one that would make a live-out is *sealed*: it runs once, on whole arrays.
+So is one that two loops would each need a different part of, if rounding could make those copies disagree.
 """
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 from meshcut.ir import Cond, Loop, Op, Value, While
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.tiling.sites import Link, Site, Sites
 from meshcut.passes.tiling.tiles import Tiled, Tiling, resized
+from meshcut.rules.rounding import examined_by, is_float
 from meshcut.sharding import ReduceOp
 
 
@@ -57,13 +60,12 @@ class Split:
         """The level of the first loop that needs each value, directly or not."""
         tilings = [(value, tiling if isinstance(tiling, Tiling) else Tiling(tiling, trips)) for value, tiling in seeds]
         self._spread(tilings, members)
-        while loops := self._whiles_with_live_outs():
+        while loops := self._whiles_with_live_outs() or self._whiles_taken_apart():
             # The tiling goes on from a sealed loop's results, as if it had passed through.
             tilings += [(final, tiling) for loop in loops for final in loop.results if (tiling := self.made.get(final))]
             self.sites = Sites(sites.region, opens=True, sealed={*self.sites.sealed, *loops})
             self.tiled, self.made = {}, {}
             self._spread(tilings, members)
-        self._find_levels()
 
     @property
     def levels(self) -> list[int]:
@@ -73,6 +75,14 @@ class Split:
     def live_outs_of(self, level: int) -> list[Value]:
         """Returns one loop's live-outs, in program order."""
         return [value for value in reversed(self.live_out) if self.live_out[value] == level]
+
+    def untiled_results(self, op: Op) -> dict[int, list[Value]]:
+        """Returns an opened operation's results that are used but not tiled, by the level that first needs each."""
+        by_level: dict[int, list[Value]] = defaultdict(list)
+        for result in op.results:
+            if result not in self.made and (len(self.sites.ports[result]) > 1 or result in self.sites.region.results):
+                by_level[self.needed_at[result]].append(result)
+        return by_level
 
     def is_term(self, value: Value) -> bool:
         """Returns whether each trip makes one term of a sum that is this value."""
@@ -192,9 +202,29 @@ class Split:
             found += [op for op in around if isinstance(op, While)][-1:]
         return list(dict.fromkeys(found))
 
+    def _whiles_taken_apart(self) -> list[Op]:
+        """Finds the levels, and returns each `while` of which two unlike copies would compute the same float.
+
+        If a decision depends on that float, one copy must give way to the other, which needs the same carries in both.
+        """
+        self._find_levels()
+        whiles = list(dict.fromkeys(site.op for site in self.sites.all if site.link and isinstance(site.op, While)))
+        if not whiles or not any(examined_by(op) for op in self.sites.region.walk() if op.primitive):
+            return []
+        wanted = [(level, self.live_outs_of(level)) for level in self.levels]
+        for op in dict.fromkeys(site.outermost for site in self.sites.all if site.link):
+            wanted += self.untiled_results(op).items()
+        copies = [self.sites_for(values, level) for level, values in wanted]
+
+        def clash(loop: Op, one: set[Site], other: set[Site]) -> bool:
+            is_unlike = any(site.op is loop and site.link is Link.CARRY for site in one ^ other)
+            return is_unlike and any(loop in site.within and any(map(is_float, site.results)) for site in one & other)
+
+        return [loop for loop in whiles if any(clash(loop, *pair) for pair in combinations(copies, 2))]
+
     def _find_levels(self) -> None:
         """Sweeps backward, counting the live-outs that follow each value. Carries may take several sweeps to settle."""
-        uses = self._uses()
+        uses, self.needed_at = self._uses(), Counter()
         live_outs = {use.value for use in uses if use.needs_whole}
         self.live_out = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in live_outs}
         raised_by: dict[Value, tuple[_Use, Value | None]] = {}
