@@ -175,6 +175,11 @@ class Target:
             raise ValueError("devices_per_machine, flops_per_s and memory_bytes_per_s must be above 0")
         if not 0 < self.exposed_fraction <= 1:
             raise ValueError("exposed_fraction must be above 0, and at most 1")
+        rates = (self.flops_per_s, self.memory_bytes_per_s, self.inside.bytes_per_s, self.between.bytes_per_s)
+        costs = (self.inside.latency_s, self.between.latency_s, *astuple(self.work_costs))
+        if not (all(1 <= rate <= 1e30 for rate in rates) and all(cost <= 1e9 for cost in costs)):
+            # The solver's messages are 32-bit floats, which other figures could overflow.
+            raise ValueError("rates must be from 1 to 1e30, and latencies and the costs of work at most 1e9")
         if self.accelerator and self.inner_axis:
             raise ValueError("accelerators are placed in mesh order, so put the inner axis last in the mesh instead")
 
