@@ -167,6 +167,30 @@ def test_rewrites_drawn_at_random_change_nothing(model):
     assert_unchanged(dataclasses.replace(variant, graph=graph, rewrites=tuple(rewrites)), training(model), ARGUMENTS)
 
 
+def skipping_at_a_carried_rate(w, x):
+    def body(carry, w):
+        (key, draw), rate = jax.random.split(carry[1]), carry[2] * 0.9
+        return (carry[0] + jax.random.bernoulli(draw, rate) * jnp.tanh(carry[0] @ w) / rate, key, rate), None
+
+    x, _, rate = lax.scan(body, (x, jax.random.key(1), 1.0), w, reverse=True)[0]
+    return x * rate
+
+
+def pruning_in_blocks(w, x):
+    def pruned(x, w, _):
+        return layer(x, jnp.where(jnp.sin(w) * 1.1 > 0.1, w, 0))
+
+    return scanned(lambda x, block, _: scanned(pruned, block, x), w.reshape(2, 3, 4, 4), x)
+
+
+@pytest.mark.parametrize("wrap", [lambda model: model, jax.checkpoint])
+@pytest.mark.parametrize("model", [skipping_at_a_carried_rate, pruning_in_blocks])
+def test_decisions_that_all_examples_share_are_made_ahead_of_a_pipeline(model, wrap, monkeypatch):
+    monkeypatch.setenv("MESHCUT_DISTURB", "1")
+    function = training(wrap(model))
+    assert_unchanged(with_stages(as_written(function, *ARGUMENTS), 2, 3), function, ARGUMENTS)
+
+
 def test_stages_take_the_unrolled_layers_and_not_the_loop_inside_each():
     arguments = list(ARGUMENTS[0]), ARGUMENTS[1]
     staged = with_stages(as_written(training(with_inner_loops), *arguments), 2, 2)

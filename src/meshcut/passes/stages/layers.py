@@ -4,16 +4,15 @@ The batch is tiled, the tiling spreads through the graph (tiling/split.py), and 
 is one whose carry it reaches.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 import jax.numpy as jnp
 
-from meshcut.ir import Cond, Identity, Region, Scan, Value
+from meshcut.ir import Cond, Identity, Op, Region, Scan, Value
 from meshcut.ir.build import ScanBuilder, slice_for
 from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.tiling import Link, Site, Sites, Split
 
 
@@ -63,33 +62,53 @@ def stacked_weights(scan: Scan, batch: Split) -> list[Value]:
     return [stack for stack in untiled if not stack.type.is_key and jnp.issubdtype(stack.dtype, jnp.inexact)]
 
 
-def decide_ahead(layers: Layers, batch: Split, decisions: Decisions) -> bool:
-    """Moves the decisions about a layer's weights into a scan of their own, if it stacks what they lead to.
+def decide_ahead(layers: Layers, batch: Split, decisions: Container[Op]) -> bool:
+    """Moves what does not depend on the batch into a scan of its own, if one of `decisions` leads to a result of it.
 
-    Such a stack, as of quantised weights for the backward pass, is made outside the pipeline. The pipeline would
-    otherwise decide again for itself, in an order of layers that `decide_once` cannot match. Returns whether any moved.
+    This is loop fission. Such a result, as a stack of quantised weights or of skipped layers for the backward pass, is
+    made outside the pipeline. The pipeline would otherwise decide again for itself, in an order of layers that
+    `decide_once` cannot match. Returns whether anything moved.
     """
     scan, region = layers
-    given = {param for _, param in (*scan.consts, *scan.inputs) if param not in batch.made}
-    of_weights, ops = set(given), []
-    for op in scan.body.ops:
-        if all(value in of_weights or value.constant is not None for value in op.operands):
-            of_weights.update(value for value in op.results if value not in batch.made)
-            ops.append(op)
-    ops = slice_for(ops, [row for row, _ in scan.outputs if row in of_weights])
-    if not any(decisions.may_vary(decisions.examined.get(op, ())) for op in ops):
-        return False
-    moved = set(ops)
-    scan.body.ops = [op for op in scan.body.ops if op not in moved]
-    read = scan.body.users()
-    wanted = [value for op in ops for value in op.results if value in read]
-    ahead = ScanBuilder(scan.length, scan.source)
-    renaming = {param: ahead.const(operand) for operand, param in scan.consts if param in given}
-    renaming |= {row: ahead.input(stack) for stack, row in scan.inputs if row in given}
-    ahead.ops += [op.clone(renaming) for op in ops]
-    scan.rewire(inputs=[*scan.inputs, *(Input(ahead.output(renaming[value]), value) for value in wanted)])
-    region.ops.insert(region.ops.index(scan), ahead.build())
+    inner = [Layers(op, scan.body) for op in scan.body.ops if isinstance(op, Scan)]
+    has_moved = sum(decide_ahead(each, batch, decisions) for each in inner) > 0
+    shared = _same_for_all_examples(scan, batch)
+    carries = [carry for carry in scan.carries if carry.param in shared]
+    outputs = [output for output in scan.outputs if output.row in shared]
+    ops = slice_for(scan.body.ops, [*(carry.update for carry in carries), *(row for row, _ in outputs)])
+    if not any(op in decisions for op in Region([], ops, []).walk()) or len(carries) == len(scan.carries):
+        return has_moved
+    ahead = ScanBuilder(scan.length, scan.source, scan.reverse, ops, carries=carries, outputs=outputs)
+    given = {param: ahead.const(operand) for operand, param in scan.consts if param in shared}
+    given |= {row: ahead.input(stack) for stack, row in scan.inputs if row in shared}
+    scan.body.ops = [op for op in scan.body.ops if op not in ops]
+    scan.rewire(
+        carries=[carry for carry in scan.carries if carry not in carries],
+        outputs=[output for output in scan.outputs if output not in outputs],
+    )
+    moved, read = [*(carry.param for carry in carries), *Region([], ops, []).producers()], scan.body.users()
+    rows = {value: Value(value.type) for value in moved if value in read}
+    scan.rewire(inputs=[*scan.inputs, *(Input(ahead.output(value), row) for value, row in rows.items())])
+    scan.body.substitute(rows)
+    first = ahead.build()
+    first.body.substitute(given)
+    region.ops.insert(region.ops.index(scan), first)
     return True
+
+
+def _same_for_all_examples(scan: Scan, batch: Split) -> set[Value]:
+    """Returns the body's values that the batch does not reach, even through the carries."""
+    params = {param for param in scan.body.params if param not in batch.made}
+    while True:
+        found = set(params)
+        for op in scan.body.ops:
+            reads_shared = all(value in found or value.constant is not None for value in op.operands)
+            if reads_shared and not any(value in batch.made for value in op.results):
+                found.update(op.results)
+        reached = {each.param for each in scan.carries if each.update not in found and each.update.constant is None}
+        if params.isdisjoint(reached):
+            return found
+        params -= reached
 
 
 class LayerSplit(Split):

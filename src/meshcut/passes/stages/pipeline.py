@@ -38,7 +38,8 @@ class PipelineStages(Pass, frozen=True):
         self._keep_sums_over_the_batch(graph)
         batch, found = self.find(graph)
         decisions = Decisions(graph)
-        if sum(decide_ahead(layers, batch, decisions) for layers in found):
+        varying = {op for op, examined in decisions.examined.items() if decisions.may_vary(examined)}
+        if sum(decide_ahead(layers, batch, varying) for layers in found):
             remove_dead_code(graph)
             batch, found = self.find(graph)
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
