@@ -183,8 +183,15 @@ def pruning_in_blocks(w, x):
     return scanned(lambda x, block, _: scanned(pruned, block, x), w.reshape(2, 3, 4, 4), x)
 
 
+def iterating_on_weights(w, x):
+    def shrunk(w):
+        return lax.while_loop(lambda scale: scale > 0.1, lambda scale: scale / 3, lax.stop_gradient(w).max()) * w
+
+    return scanned(lambda x, w, _: layer(x, shrunk(w)), w, x)
+
+
 @pytest.mark.parametrize("wrap", [lambda model: model, jax.checkpoint])
-@pytest.mark.parametrize("model", [skipping_at_a_carried_rate, pruning_in_blocks])
+@pytest.mark.parametrize("model", [skipping_at_a_carried_rate, pruning_in_blocks, iterating_on_weights])
 def test_decisions_that_all_examples_share_are_made_ahead_of_a_pipeline(model, wrap, monkeypatch):
     monkeypatch.setenv("MESHCUT_DISTURB", "1")
     function = training(wrap(model))

@@ -198,10 +198,12 @@ def batch_norm(w, x):
 
 
 def iterating(w, x):
-    def shrunk(w):
-        return lax.while_loop(lambda scale: scale > 0.1, lambda scale: scale / 2, lax.stop_gradient(w).max()) * w
+    def body(x, w):
+        start = w.argmax(), lax.stop_gradient(x)
+        _, halved = lax.while_loop(lambda state: state[0] > 0, lambda state: (state[0] - 1, state[1] / 2), start)
+        return layer(x + halved, w), None
 
-    return lax.scan(lambda x, w: (layer(x, shrunk(w)), None), x, w)[0]
+    return lax.scan(body, x, w)[0]
 
 
 @pytest.mark.parametrize(
