@@ -10,7 +10,7 @@ from typing import NamedTuple
 from meshcut.compiler.exploration import LEAST_PROGRESS, Exploration, add_solved
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.variant import Variant
-from meshcut.planner.memory_budget import TIE, MemoryBudgetSearch
+from meshcut.planner.memory_budget import TIE
 from meshcut.planner.solver import Solution
 
 FINALISTS = 6
@@ -31,7 +31,6 @@ class Frontier:
         self.root = root
         self._solved: list[Variant] = [root] if root.is_solved else []
         self._has_searched = False
-        self._with_whole_stacks: dict[Variant, MemoryBudgetSearch] = {}
 
     def best(self, budget_bytes: float | None) -> Candidate:
         """Searches, and returns the candidate within the budget whose timeline is shortest, or one of the smallest.
@@ -40,22 +39,10 @@ class Frontier:
         """
         self.explore(budget_bytes)
         finalists = self._finalists(self._solved, budget_bytes)
-        if finalists[0].overlaps and not self.root.target.accelerator and not self.root.pipeline:
-            finalists += self._streamable(min(finalists, key=_step_s), budget_bytes)
-        enough_s = (1 + TIE) * min(map(_step_s, finalists))
-        return next(each for each in finalists if _step_s(each) <= enough_s)
-
-    def _streamable(self, best: Candidate, budget_bytes: float | None) -> list[Candidate]:
-        """Returns a rival whose stacks of weights can travel while their scan runs, if the best one's cannot."""
-        variant = next(each for each in self._solved if each.problem is best.problem)
-        solver = variant.solutions.solver
-        if variant not in self._with_whole_stacks:
-            if not (restricted := solver.with_whole_stacks(solver.choice_of(best.strategies))):
-                return []
-            self._with_whole_stacks[variant] = MemoryBudgetSearch(restricted, variant.effort)
-        found = self._with_whole_stacks[variant].roughly_within(budget_bytes)
-        fits = budget_bytes is None or found.peak_bytes <= budget_bytes
-        return [variant.candidate_of(found, budget_bytes)] if fits else []
+        if len(finalists) == 1:
+            return finalists[0]
+        enough_s = (1 + TIE) * min(each.lower().timeline.seconds for each in finalists)
+        return next(each for each in finalists if each.lower().timeline.seconds <= enough_s)
 
     def explore(self, budget_bytes: float | None) -> None:
         """Adds the points that could be the best for a budget."""
@@ -106,10 +93,6 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     frontier = Frontier(root)
     frontier.explore(budget_bytes)
     return frontier.best_found(budget_bytes)
-
-
-def _step_s(candidate: Candidate) -> float:
-    return candidate.lower().timeline.seconds
 
 
 def _seconds(point: Point) -> float:
