@@ -23,7 +23,7 @@ from meshcut.compiler.proposals.keep_activations import keepable_s, propose_keep
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.passes import Microbatch
-from meshcut.planner.memory_budget import TIE
+from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
 from meshcut.units import describe_bytes
 
@@ -235,7 +235,11 @@ def add_solved(variant: Variant, solved: list[Variant], budget_bytes: float | No
     if variant.rewrites:
         logger.info("Trying %s", ", ".join(dict.fromkeys(each.activity for each in variant.rewrites)))
     if not variant.is_solved and (kin := [each for each in solved if _is_kin(each, variant)]):
-        variant.start_from(variant.parent if variant.parent in kin else kin[-1], budget_bytes)
+        relative = variant.parent if variant.parent and variant.parent in kin else kin[-1]
+        variant.start_from(relative, budget_bytes)
+        expected_s = relative.solutions.fastest.seconds + variant.least_s - relative.least_s
+        if variant.solutions.fastest.seconds > (1 + 2 * CLOSE_TO_BOUND) * expected_s:
+            variant.solutions.within(None)  # The relative's shardings do not suit it after all.
     solved.append(variant)
 
 
