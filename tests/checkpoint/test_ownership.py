@@ -8,7 +8,18 @@ import pytest
 from msgspec.structs import replace
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint import CopyService, Damaged, Identity, Machine, Placement, Save, SaveFailed, Shards, open_log
+from meshcut.checkpoint import (
+    CopyService,
+    Damaged,
+    Identity,
+    Machine,
+    Placement,
+    Save,
+    SaveFailed,
+    Shards,
+    etcd_settings,
+    open_log,
+)
 from meshcut.checkpoint.formats.export import draft_of
 from meshcut.runtime.telemetry.events import EventTail, append_lines, encode_event
 from tests.checkpoint.support import save_step, small_schema, start_run, write_step
@@ -124,3 +135,12 @@ def test_an_export_deletes_abandoned_drafts_and_no_live_one(tmp_path):
         with draft_of(tmp_path / "out"):
             assert live.exists() and not abandoned.exists()
     assert not list(tmp_path.iterdir())
+
+
+def test_a_directory_whose_log_is_in_etcd_may_be_moved_but_its_copy_is_known(tmp_path):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+    etcd_settings.remember_etcd(original, etcd_settings.Etcd(("http://etcd:2379",), "run"))
+    shutil.copytree(original, copy)
+    assert (etcd_settings.copied_from(original), etcd_settings.copied_from(copy)) == (None, str(original))
+    shutil.rmtree(original)
+    assert etcd_settings.copied_from(copy) is None

@@ -1,5 +1,6 @@
 """`meshcut train` with data loaders that reuse buffers, block, crash or change."""
 
+import contextlib
 import os
 import signal
 
@@ -52,15 +53,19 @@ def test_a_new_loader_tries_again_if_it_cannot_build_the_job(tmp_path, monkeypat
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_processes_that_the_job_starts_end_with_their_loader_and_with_the_command(tmp_path, number):
-    def sleepers() -> set[psutil.Process]:
-        return {process for process in run.family() if not is_gone(process) and process.name() == "sleep"}
+    def named(name: str) -> list[psutil.Process]:
+        found = []
+        for process in run.family():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                found += [process] if process.name() == name and not is_gone(process) else []
+        return found
 
     with train_on(tmp_path, "stalls", "--set", "starts_processes=yes") as run:
         eventually(lambda: len(run.events("step")) == 5)
-        of_the_command, of_the_loader = sorted(sleepers(), key=lambda process: len(process.parents()))
+        of_the_command, of_the_loader = sorted(named("sleep"), key=lambda process: len(process.parents()))
         of_the_loader.parent().parent().kill()
         eventually(lambda: is_gone(of_the_loader), patience_s=30)
-        eventually(lambda: len(sleepers()) == 2)
+        eventually(lambda: len(named("sleep")) == 2 and len(named("tail")) == 2)
         assert not is_gone(of_the_command)
         family = run.family()
         run.process.send_signal(number)

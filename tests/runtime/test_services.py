@@ -6,20 +6,23 @@ import functools
 import os
 import subprocess
 
+import msgspec
 import pytest
 
 from meshcut import checkpoint, rpc
+from meshcut.checkpoint import open_log
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
-from meshcut.runtime.config import AgentSetup, CoordinatorSetup, FetchProgram, Hello, PackedProgram, Welcome
+from meshcut.runtime.config import ADMISSION, AgentSetup, CoordinatorSetup, FetchProgram, Hello, PackedProgram, Welcome
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Supervised
 from meshcut.runtime.protocol import CoordinatorConfig
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
 from meshcut.runtime.services.agent import AgentService
-from meshcut.runtime.services.coordinator import CoordinatorService
-from tests.checkpoint.support import small_schema, start_run
+from meshcut.runtime.services.coordinator import CoordinatorService, answer
+from tests.checkpoint.support import run_of, small_schema, start_run
 
 
 async def next_of(channel: rpc.Channel, kind: type):
@@ -133,3 +136,16 @@ def test_a_service_that_keeps_crashing_after_a_while_ends_the_command_but_kills_
     with contextlib.closing(Supervised("coordinator")) as service, expectation:
         for _ in range(30):
             service.check(awake_s=30.0, silence_s=60.0)
+
+
+def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_path):
+    old = run_of(small_schema())
+    ours = start_run(tmp_path, old.schema)
+    assert isinstance(answer(ours, s.BeginGeneration("", True), "a", 2, old.key), s.GenerationBegun)
+    theirs = open_log(tmp_path)
+    theirs.begin_generation(ADMISSION)
+    ours.refresh()
+    theirs.record_run(msgspec.structs.replace(old, seed=1))
+    for takeover in (False, True):  # Without a takeover it sees the change only as its own entry lands.
+        with pytest.raises(MeshcutError, match="has changed this run"):
+            answer(ours, s.BeginGeneration("", takeover), "a", 2, old.key)

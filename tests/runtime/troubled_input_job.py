@@ -38,6 +38,7 @@ def build(mesh, trouble="none", first="0", starts_processes=""):
         raise OSError(errno.ESTALE, "Stale file handle")
     if starts_processes:  # A child in a session of its own, with a child of its own.
         subprocess.Popen(["sh", "-c", "sleep 3600 & wait"], start_new_session=True)
+        subprocess.run("(trap '' TERM; exec tail -f /dev/null) &", shell=True)  # A daemon that ignores SIGTERM.
     reused_buffer = np.empty(6, np.int32)
 
     def load(value):

@@ -104,6 +104,10 @@ class LoaderProcess(ChildProcess):
 
     def _make_batches(self) -> None:
         feed, machine = self._feed, self.machine
+        if not machine.has_data:
+            self._feed = None
+            self.tell(m.BatchesReady(feed.generation, feed.first - 1, "no data"))
+            return
         steps = range(feed.first, feed.last + 1)
         obstacle = next((step for step in steps if step in (machine.stuck_batch, machine.crashing_batch)), None)
         made_until = feed.last if obstacle is None else obstacle - 1

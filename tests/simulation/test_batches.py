@@ -152,3 +152,16 @@ def test_an_agent_whose_new_child_cannot_load_commits_every_step_before_it_gives
     world.run(5)
     assert world.commits == reported_steps(world)[-1:]
     assert [(event["host"], event["exit_code"]) for event in world.events("agent_quit")] == [("host1", 1)]
+
+
+def test_a_stop_just_after_a_failed_save_commits_the_next_step():
+    world = Scripted(commit_every=5)
+    world.machines["host1"].stuck_batch, world.machines["host1"].disk_errors = 6, 1
+    world.run(3)
+    world.machines["host1"].disk_errors = 0
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
+    world.run(1)
+    world.machines["host1"].stuck_batch = None
+    world.run(1)
+    assert len(world.events("save_failed")) == 1
+    assert reported_steps(world)[-1] == world.outcome(0).committed_step == 6

@@ -168,3 +168,29 @@ def test_links_that_are_far_from_their_description_are_reported_once(monkeypatch
     world = training(links=ExpectedLinks(int(sending_s * 1e8), 1e8, 1 + sending_s, "Measure them."))
     world.run(60)
     assert [words in event["reason"] for event in world.events("links")] == ([True] if words else [])
+
+
+def test_ranks_return_to_the_slow_machine_from_a_spare_that_cannot_make_batches():
+    world = Scripted(ranks=4, hosts=3, step_s=1.0)
+    world.machines["host1"].power_off()  # So that it becomes the spare, although its name comes first.
+    world.run(3)
+    world.machines["host1"].power_on()
+    world.machines["host1"].has_data, world.machines["host2"].slowness = False, 4.0
+    world.run(60)
+    assert moved_hosts(world) == ["host2"] and hosts_at_work(world) == {"host0", "host2"}
+    assert world.outcome(0) is None
+
+
+def test_free_slots_on_a_working_machine_are_no_spare_if_too_few_machines_would_keep_copies():
+    world = Scripted(ranks=2, hosts=2, copies=2, step_s=1.0)
+    world.run(5)
+    assert hosts_at_work(world) == {"host0", "host1"}
+    world.machines["host1"].slowness = 4.0
+    world.run(60)
+    assert slow_hosts(world) == ["host1"] and not world.events("resume")
+    world.machines["host1"].power_off()
+    world.run(30)
+    assert "a copy on 2 machines" in world.events("waiting")[-1]["reason"]
+    world.machines["host1"].power_on()
+    world.run(10)
+    assert hosts_at_work(world) == {"host0", "host1"} and world.outcome(0) is None

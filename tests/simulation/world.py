@@ -80,6 +80,8 @@ class Machine:
         """While set, a child that starts on this machine cannot load the program."""
         self.stuck_batch: int | None = None
         """The step whose batch does not return on this machine, for as long as this is set."""
+        self.has_data = True
+        """If this is False, every batch raises an error on this machine."""
         self.crashing_batch: int | None = None
         """The step whose batch kills the process that makes it."""
         self._set_clock()

@@ -77,7 +77,20 @@ def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
     """Stores the settings in the run directory, so that later commands need no --etcd flags."""
     disk = Disk()
     disk.make_directory(Path(run_dir))
-    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(etcd), b"\n"], replace=True)
+    settings = {
+        **msgspec.to_builtins(etcd),
+        "directory": os.fsencode(os.path.abspath(run_dir)).decode(errors="replace"),
+    }
+    publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(settings), b"\n"], replace=True)
+
+
+def copied_from(run_dir: str | Path) -> str | None:
+    """Returns the directory that this one is a copy of, if that still exists and names the same log in etcd."""
+    with contextlib.suppress(OSError, ValueError, KeyError, TypeError, Damaged, LogUnavailable):
+        original = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE))["directory"]
+        if not os.path.samefile(original, run_dir) and _remembered_name(original) == _remembered_name(run_dir):
+            return original
+    return None
 
 
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:

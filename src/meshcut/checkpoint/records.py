@@ -3,6 +3,7 @@
 Some fields are renamed when serialised, because run directories from version 0.1.0 spell them that way.
 """
 
+import hashlib
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -180,6 +181,13 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The flags that forced or forbade rewrites when the plan was made, or None if they were not recorded."""
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
+
+    @property
+    def key(self) -> bytes:
+        """A hash that two records share if shards that were computed under one may be committed under the other."""
+        data_sample = self.invocation.data_sample if self.invocation else {}
+        decisive = self.program_hash, self.seed, self.numerics, self.engine, self.plan_hash, self.schema, data_sample
+        return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()
 
     def differences(self, new: "Run") -> dict[str, str]:
         """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""

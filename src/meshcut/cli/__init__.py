@@ -20,6 +20,7 @@ from meshcut import __version__
 from meshcut.cli.flag_groups import set_parameters
 from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError
 from meshcut.logs import show_logs
+from meshcut.runtime.os import orphans
 from meshcut.runtime.os.processes import open_standard_streams
 
 COMMANDS = {
@@ -80,6 +81,7 @@ def _shorten_own_warnings() -> None:
 def main() -> None:
     """Runs the command line. A MeshcutError becomes its message and its exit code, with no traceback."""
     open_standard_streams()
+    orphans.end_at_exit()
     # The compiler works from shapes alone. It must not claim an accelerator that a worker needs.
     os.environ.setdefault("JAX_PLATFORMS", "cpu")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing NumPy spins a thread on every core.

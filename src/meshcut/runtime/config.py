@@ -157,3 +157,5 @@ class CoordinatorSetup(msgspec.Struct, frozen=True):
     """The addresses of the other coordinators."""
     welcome: Welcome
     timeline_path: str | None = None
+    run_key: bytes | None = None
+    """The `Run.key` of its program. It may lead only while the log's record has the same."""

@@ -54,6 +54,7 @@ def coordinator_setup(
         others=tuple(address for address in cluster.coordinators if address != cluster.listen),
         welcome=Welcome(identity, bundle.engine, bundle.numerics, tuple(sorted(bundle.extensions))),
         timeline_path=timeline_path,
+        run_key=prepared.run.key,
     )
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint import ownership
+from meshcut.checkpoint.etcd_settings import copied_from
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ADMISSION, Program
 from meshcut.runtime.launch.policy import Policy
@@ -61,6 +62,12 @@ def open_run_log(training: Training, cluster: Cluster) -> checkpoint.CommitLog:
 
 def check_free(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> None:
     """Refuses a directory whose shards belong with another log in etcd than the one that the command names."""
+    if cluster.etcd and (original := copied_from(training.run_dir)):
+        raise BadInput(
+            f"{training.run_dir} is a copy of {original}, and shares its commit log in etcd, so training in either "
+            "would retire the other's commits. To fork the run, export it and give that to --init-from. To move it, "
+            "delete the original."
+        )
     if cluster.etcd:
         identity = log.identity or checkpoint.Identity("new", 0, "", cluster.etcd.name)
         try:

@@ -175,6 +175,8 @@ def _check(
         check_devices(prepared.program.bundle, workers)
     for welcome in welcomes.result():
         _check_serves_same_run(training, cluster, welcome.identity)
+    if welcomes.result() and prepared.replaces and prepared.replaces.key != prepared.run.key:
+        raise BadInput("Another of the --coordinators is running this run as it is. Stop it before changing the run.")
     return prepared
 
 

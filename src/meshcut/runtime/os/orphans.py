@@ -8,6 +8,7 @@ The command itself has no such ancestor. If the job's code starts processes ther
 waits for the command to end.
 """
 
+import atexit
 import contextlib
 import ctypes
 import os
@@ -26,11 +27,12 @@ CLEANUP_S = 2.0
 shared memory that the others leave."""
 
 _PR_SET_CHILD_SUBREAPER = 36
+_watchers: set[int] = set()
 
 
-def adopt() -> None:
-    """Makes this process the parent of any descendant whose own parent ends."""
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+def adopt(from_now_on: bool = True) -> None:
+    """Makes this process the parent of any descendant whose own parent ends, or stops that."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, int(from_now_on))
 
 
 def end_children(keep: Collection[int] = ()) -> None:
@@ -51,13 +53,32 @@ def end_children(keep: Collection[int] = ()) -> None:
 def ended_with_this_process() -> Iterator[None]:
     """Arranges that the processes which the block leaves running do not outlive this one, even if it is killed."""
     before = _children(os.getpid())
+    adopt()
     try:
         yield
     finally:
-        with contextlib.ExitStack() as stack:
-            started = _with_descendants(_children(os.getpid()) - before)
-            if handles := _open_handles([pid for pid in started if not _ignores_sigterm(pid)], stack):
-                processes.start_module(__name__, [*_open_handles([os.getpid()], stack), *handles])
+        adopt(False)
+        _end_later(_with_descendants(_children(os.getpid()) - before))
+
+
+def end_at_exit() -> None:
+    """Ends whatever children this process still has when it exits. Call it before any other exit handler is set."""
+
+    def end_remaining() -> None:
+        remaining = _children(os.getpid()) - _watchers
+        patient = set(filter(_ignores_sigterm, remaining))
+        for pid in remaining - patient:
+            _kill_tree(pid)
+        _end_later(patient)
+
+    atexit.register(end_remaining)
+
+
+def _end_later(pids: set[int]) -> None:
+    """Starts this module as a process, which ends these ones once this process has ended."""
+    with contextlib.ExitStack() as stack:
+        if handles := _open_handles(sorted(pids), stack):
+            _watchers.add(processes.start_module(__name__, [*_open_handles([os.getpid()], stack), *handles]).pid)
 
 
 def _children(pid: int) -> set[int]:
@@ -103,14 +124,19 @@ def _kill_tree(pid: int) -> None:
 def main() -> None:
     """Waits for the process of the first pidfd to end, and then kills those of the others and their descendants."""
     command, *others = map(int, sys.argv[1:])
-    ended = select.poll()
-    ended.register(command)
-    ended.poll()
-    for handle in others:
-        with contextlib.suppress(OSError):
-            signal.pidfd_send_signal(handle, signal.SIGSTOP)
-            if (pid := read_status(f"/proc/self/fdinfo/{handle}", "Pid")) > 0:
-                _kill_tree(pid)
+    _await_end(command, None)
+    pids = {handle: read_status(f"/proc/self/fdinfo/{handle}", "Pid") for handle in others}
+    deadline = time.monotonic() + CLEANUP_S
+    for handle in sorted(others, key=lambda handle: _ignores_sigterm(pids[handle])):
+        patience_s = max(deadline - time.monotonic(), 0.0) if _ignores_sigterm(pids[handle]) else 0.0
+        if not _await_end(handle, patience_s):
+            _kill_tree(pids[handle])
+
+
+def _await_end(handle: int, timeout_s: float | None) -> bool:
+    poller = select.poll()
+    poller.register(handle)
+    return bool(poller.poll(None if timeout_s is None else timeout_s * 1000))
 
 
 if __name__ == "__main__":

@@ -47,11 +47,14 @@ READ_LOG_EVERY_S = 10.0
 PROGRAM_PART_BYTES = 1 << 22
 
 
-def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None) -> s.Event:
+def answer(
+    log: CommitLog, request: s.LogRequest, leader: str, keep: int | None, run_key: bytes | None = None
+) -> s.Event:
     """Carries out one request on the commit log, and returns the event that answers it. It raises whatever the log
     raises.
 
-    `leader` is this coordinator's name in the log, and `keep` is the number of commits to keep.
+    `leader` is this coordinator's name in the log, and `keep` is the number of commits to keep. `run_key` is
+    that of the run which it would lead.
     """
     match request:
         case s.BeginGeneration(reason, takeover, log_length, known_generation):
@@ -62,7 +65,10 @@ def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None)
             if known_generation is not None and known_generation < log.generation and is_rivals:
                 return s.Fenced(log.generation)
             is_first = log.leader in ("", ADMISSION) and log.latest is None
+            # The first check spares the new run an abort. The second is the one that no other writer can overtake.
+            _check_run(log, run_key)
             log.begin_generation(leader, reason[:1000])
+            _check_run(log, run_key)
             last_ranks = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
             return s.GenerationBegun(log.generation, _state_of(log), last_ranks, is_first)
         case s.RecordPlacement(placement):
@@ -75,6 +81,14 @@ def answer(log: CommitLog, request: s.LogRequest, leader: str, keep: int | None)
         case s.RecordNan(nan):
             log.record_nan(nan)
             return s.NanRecorded(nan, _state_of(log))
+
+
+def _check_run(log: CommitLog, run_key: bytes | None) -> None:
+    if run_key is not None and (log.run is None or log.run.key != run_key):
+        raise MeshcutError(
+            "Another `meshcut train` has changed this run with --allow-change, so this command may not lead it. "
+            "Start it again with the same job and flags as that one."
+        )
 
 
 def _state_of(log: CommitLog) -> s.LogState:
@@ -257,7 +271,7 @@ class CoordinatorService(EventLoop):
                     save = Save(log.generation, request.step)
                     if missing := self._shards.find_missing(save, request.checksums):
                         return s.ShardMissing(*missing)
-            result = answer(log, request, f"{setup.machine}:{os.getpid()}", setup.keep)
+            result = answer(log, request, f"{setup.machine}:{os.getpid()}", setup.keep, setup.run_key)
             self._shards.owner = log.identity
             return result
         except Fenced:

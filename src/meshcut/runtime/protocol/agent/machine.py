@@ -379,7 +379,7 @@ class Agent:
     def _supply_workers(self, progress: MachineProgress) -> None:
         """Asks for the next batches, and sends the workers a new lease if it gives them more than their last."""
         if error := progress.due_batch_error():
-            self._abort(Fault(Cause.ERROR, error))
+            self._abort(Fault(Cause.ERROR, error, min(progress.ranks)))
             return
         loader, program = self._processes.loader, self._program
         if loader and loader.state is State.IDLE and program:

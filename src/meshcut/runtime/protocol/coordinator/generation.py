@@ -85,7 +85,7 @@ class GenerationState:
         reports = self._reports.get(self.window.saves[0], {}) if self.window.saves else {}
         return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
 
-    def settle(self, now: float, step: int) -> None:
+    def settle(self, now: float, step: int, is_committed: bool = True) -> None:
         """Forgets a save that has been committed or abandoned."""
         del self._reports[step]
-        self.window.settle(now, step)
+        self.window.settle(now, step, is_committed)

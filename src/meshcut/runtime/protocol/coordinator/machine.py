@@ -72,7 +72,7 @@ class Coordinator:
         self._effects: list[s.Effect] = []
         self._log_queue = LogWriteQueue(self._effects)
         self._waiting = WaitNotice(self._effects)
-        self._membership = Membership(config.rank_order)
+        self._membership = Membership(config.rank_order, config.copies or 1)
         self._election = LeaderElection(now, config.index, config.timing)
         self._retries = RetryPolicy()
         self._hung_step: int | None = None
@@ -400,8 +400,12 @@ class Coordinator:
         if self.phase is Phase.RUNNING:
             self._move_slow_machines(state)
         # Once a machine is leaving, no step beyond its save could be kept.
-        is_ending = any(window.ends_with(member.leaves_after) for member in self._membership.working)
-        if self.phase is not Phase.RUNNING or is_ending or state.move or self._is_stopping_for_nan(state):
+        last_saves = [member.leaves_after for member in self._membership.working] + [state.move and state.move.step]
+        if (
+            self.phase is not Phase.RUNNING
+            or any(map(window.ends_with, last_saves))
+            or self._is_stopping_for_nan(state)
+        ):
             return
         if window.extend(self._now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             self._send_assignments(self._membership.working)
@@ -432,7 +436,7 @@ class Coordinator:
         self._abandoned = Save(state.generation, report.step)
         self._effects.append(s.Discard(self._abandoned))
         if report.step < state.window.last_step:
-            state.settle(self._now, report.step)
+            state.settle(self._now, report.step, is_committed=False)
             self._broadcast()
         elif self._stopping:
             self._finish(f"Could not save step {report.step} before stopping: {report.error}")
@@ -498,7 +502,8 @@ class Coordinator:
             self._fail(stall.silent_link or deadlock)
         if self.generation:
             self._watch_stragglers()
-        if self._membership.missing_slots and (self.generation or not self._membership.has_leader):
+        is_short = self._membership.missing_slots or self._membership.missing_machines
+        if is_short and (self.generation or not self._membership.has_leader):
             self._waiting.because(self._now, self._membership.describe_shortage())
         elif self._log_queue.idle:
             self._waiting.over()

@@ -24,8 +24,9 @@ class Member:
     together and the last of them must be answered too.
     """
     ranks: tuple[int, ...] = ()
-    deprioritized: bool = False
-    """Whether it gets ranks only if no other machine can take them."""
+    deprioritized: int = 0
+    """If this is above 0, it gets ranks only if no machine with a lower number can take them. The machine that was
+    blamed last has the highest."""
     replaced_at_commit: int = -1
     """The step of the latest commit when a spare last took over from it."""
     rests_until: float = float("-inf")
@@ -52,8 +53,12 @@ class Member:
 class Membership:
     """The table of live agents, by name."""
 
-    def __init__(self, rank_order: tuple[int, ...]) -> None:
-        """Starts with no agents. Ranks that should share a machine are adjacent in `rank_order`."""
+    def __init__(self, rank_order: tuple[int, ...], copies: int = 1) -> None:
+        """Starts with no agents. Ranks that should share a machine are adjacent in `rank_order`.
+
+        Only working machines keep copies of shards, so the ranks are spread over at least `copies` of them.
+        """
+        self._least_machines = min(copies, len(rank_order))
         self.members: dict[str, Member] = {}
         self.last_ranks: dict[str, tuple[int, ...]] = {}
         """The ranks that each machine ran last, according to the commit log."""
@@ -70,6 +75,16 @@ class Membership:
         """How many more workers the mesh needs than all members together can run."""
         slots = sum(len(member.ranks) + member.free_slots for member in self.members.values())
         return max(len(self._rank_order) - slots, 0)
+
+    @property
+    def missing_machines(self) -> int:
+        """How many more machines the copies need. A run that never had enough is ended instead, and counts none."""
+        had_enough = len(self.last_ranks) >= self._least_machines
+        return max(self._least_machines - self._usable_machines, 0) if had_enough else 0
+
+    @property
+    def _usable_machines(self) -> int:
+        return sum(bool(member.ranks or member.free_slots) for member in self.members.values())
 
     @property
     def log_length(self) -> int:
@@ -114,15 +129,19 @@ class Membership:
         blamed_before, self._last_suspect = member is self._last_suspect, member
         if member is None or not (blamed_before and is_recurring):
             return False
-        member.deprioritized, member.ranks = True, ()
+        self._demote(member)
         return True
 
     def hand_over(self, members: list[Member], spares: list[Member], committed: int) -> None:
         """Takes away these members' ranks, so that the next `assign` gives them to the spares."""
         for spare in spares:
-            spare.deprioritized = False
+            spare.deprioritized = 0
         for member in members:
-            member.deprioritized, member.ranks, member.replaced_at_commit = True, (), committed
+            self._demote(member)
+            member.replaced_at_commit = committed
+
+    def _demote(self, member: Member) -> None:
+        member.deprioritized, member.ranks = max(each.deprioritized for each in self.members.values()) + 1, ()
 
     def spares_for(self, members: list[Member], committed: int) -> list[Member]:
         """Returns the members that may take over from these.
@@ -131,6 +150,8 @@ class Membership:
         progress.
         """
         others = (other for other in self.members.values() if other.free_slots and other not in members)
+        needs_new_machine = len(self.working) - len(members) < self._least_machines
+        others = (other for other in others if not (needs_new_machine and other.ranks))
         return [other for other in others if not other.is_stuck and other.replaced_at_commit < committed]
 
     def assign(self) -> list[Member]:
@@ -146,13 +167,17 @@ class Membership:
         members = sorted(self.members.values(), key=_preference)
         trusted = [member for member in members if not member.deprioritized and not member.is_stuck]
         candidates = [(member, member.status.ranks) for member in trusted]
-        if not self.missing_slots:
+        if not self.missing_slots and not self.missing_machines:
             candidates += [(member, self.last_ranks.get(member.status.machine, ())) for member in trusted]
             candidates += [(member, self._rank_order) for member in members]
         gained = {}
         for member, ranks in candidates:
-            granted = [rank for rank in ranks if rank in free][: member.free_slots] if member.free_slots else []
-            for rank in granted:
+            if not member.free_slots:
+                continue
+            held_back = max(min(self._least_machines, self._usable_machines) - len({member, *self.working}), 0)
+            for rank in [rank for rank in ranks if rank in free][
+                : min(member.free_slots, max(len(free) - held_back, 0))
+            ]:
                 del free[rank]
                 member.ranks += (rank,)
                 gained[member.status.agent] = member
@@ -187,6 +212,8 @@ class Membership:
         """Returns a message that says how many workers are missing and where to start them."""
         absent = sorted(self.last_ranks.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
+        if not self.missing_slots:
+            return f"each shard needs a copy on {self._least_machines} machines; start an agent on {where}"
         return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
 
     def may_hold_stale_duplicate(self, silence_s: float) -> bool:

@@ -91,6 +91,7 @@ class StepWindow:
         self._every = every
         self._interval = interval
         self._wanted: set[int] = set()
+        self._abandoned: int | None = None
         self._last_save = self.finished
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
@@ -105,7 +106,14 @@ class StepWindow:
         self._wanted.add(step)
 
     def save_soon(self) -> int:
-        """Adds a save of the last granted step, which no worker can be past, and returns that step."""
+        """Adds a save of the last granted step, which no worker can be past, and returns that step.
+
+        If that step's save has failed already, it is the step after it. The failed save's files are being deleted, so
+        they cannot be written again.
+        """
+        if self.run_until == self._abandoned:
+            self.save_at(self.run_until + 1)
+            return self.run_until + 1
         if self.run_until > self.settled and self.run_until not in self.saves:
             self.saves.append(self.run_until)
             self._last_save = self.run_until
@@ -134,8 +142,9 @@ class StepWindow:
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
-    def settle(self, now: float, step: int) -> None:
+    def settle(self, now: float, step: int, is_committed: bool = True) -> None:
         """Notes that this step's save has been committed or abandoned."""
+        self._abandoned = None if is_committed else step
         self._interval.duration_s = now - self._save_began_at.pop(step, now)
         self.saves.remove(step)
         self.settled = step
