@@ -475,3 +475,18 @@ test's own pause of the loader. The loader has then been paused for 2.4 s, which
 only delays. So Meshcut was right to keep it, and the test waited for a replacement that was not due. An independent review did this
 on purpose and got the symptom 6 times of 6, and `test_a_paused_batch_loader_that_is_woken_along_with_the_whole_run_is_kept` now holds
 that behaviour. No test signals another's run, so the pause of every run came from outside the suite. The first test is unchanged.
+
+## The first attack on the runtime after run identity
+
+An independent review wrote its own harness and reference. Each fault has a test now.
+
+| Fault | Cause | Why the checker and the simulator could not find it |
+|---|---|---|
+| A replaced leader committed its old layout under the record of a run that a standby had changed. Good commits were collected. | Fencing orders generations, but nothing tied a coordinator's *program* to the log's record. A generation is now begun only under the record that its command wrote, and a live run cannot be changed. | Every coordinator there runs the same command. |
+| Resuming a copy of a directory retired the original's commits in etcd. | A copy counted as an old disk. It is refused while the original exists. | Copies were struck only on a shared disk. |
+| SIGTERM just after a failed save committed nothing, and exited with 143. | An abandoned save counted as settled. Its files are being deleted, so the next step is saved. | The window is one step long, unless a batch is slow. |
+| Moving a slow machine's ranks left too few machines for the copies, which ended the run. | Free slots on a working machine counted as a spare. Ranks are now spread over enough machines, and a run waits for them. | All machines had the same number of slots. |
+| A spare without the data ended a healthy run. | A batch's error named no suspect. | Batches failed on all machines or on none. |
+| A full shared disk evicted the only machine that writes. | The stall did not look shared. A full shared disk is now nobody's fault. | Every rank had a shard. |
+| On GPU workers, two slow steps were taken for hangs in turn, for ever. | Only the last such step was remembered. | Only one step was slow. |
+| Daemons that a job started outlived the command. | The command was no subreaper. | The jobs started no processes. |

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
+from meshcut.checkpoint.failures import DiskFull
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -284,14 +285,13 @@ class WorkerProcess(ChildProcess):
     def _write(self, rank: int, save: Save) -> None:
         while self.saver_hangs:
             sleep(self.world.timing.wakeup_s)
-        checksums, error = {}, None
+        checksums, error, is_full = {}, None, False
         try:
             checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
         except SaveFailed as failure:
-            error = str(failure)
+            error, is_full = str(failure), isinstance(failure, DiskFull)
         share = digest.partial_digest(self.world.schema, rank, [self._snapshot])
         self._saving = False
-        self.tell(
-            m.Saved(save.generation, m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share))
-        )
+        report = m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share, is_disk_full=is_full)
+        self.tell(m.Saved(save.generation, report))
         self.thread.unpark()

@@ -146,8 +146,9 @@ def test_one_failed_save_before_a_long_interval_replaces_nobody():
     assert not world.events("abort") and not world.events("slow")
 
 
-def test_no_spare_takes_over_when_the_shared_disk_is_full():
-    world = running(hosts=4, stall_limit_s=LIMIT_S, last_step=10_000)
+@pytest.mark.parametrize("ranks", [4, 2], ids=["two machines write", "one writes"])
+def test_no_spare_takes_over_when_the_shared_disk_is_full(ranks):
+    world = running(ranks=ranks, hosts=4, stall_limit_s=LIMIT_S, last_step=10_000)
     world.shared_disk.full = 1
     world.run(3 * LIMIT_S)
     world.shared_disk.full = 0

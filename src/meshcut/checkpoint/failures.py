@@ -19,6 +19,10 @@ class WrongDirectory(MeshcutError):
     """A directory is not the one that the run is using: it is another run's, a copy, or an empty mount point."""
 
 
+class DiskFull(SaveFailed):
+    """A shard could not be written for lack of space or of quota."""
+
+
 class Fenced(MeshcutError):
     """Another coordinator has begun a later generation, so this one may not write to the log again."""
 

@@ -1,6 +1,7 @@
 """Writes, finds and garbage-collects the shard files of one run directory."""
 
 import contextlib
+import errno
 import functools
 import re
 from collections.abc import Iterable, Iterator, Sequence
@@ -11,7 +12,7 @@ import numpy as np
 
 from meshcut.checkpoint import locks, ownership
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
-from meshcut.checkpoint.failures import BadCopy, LogUnavailable, SaveFailed, UnreadableCopy, WrongDirectory
+from meshcut.checkpoint.failures import BadCopy, DiskFull, LogUnavailable, SaveFailed, UnreadableCopy, WrongDirectory
 from meshcut.checkpoint.records import Checkpoint, Identity, Retained, Save
 from meshcut.checkpoint.replication.peers import Peers
 from meshcut.checkpoint.retries import is_transient
@@ -135,7 +136,8 @@ class Shards:
         except ChannelClosed:
             raise  # The machine that sends `content` has failed, and not this disk.
         except OSError as error:
-            raise SaveFailed(f"Cannot save step {save.step} to {path}: {error.strerror or error}.") from None
+            failure = DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else SaveFailed
+            raise failure(f"Cannot save step {save.step} to {path}: {error.strerror or error}.") from None
         except (WrongDirectory, LogUnavailable) as error:
             raise SaveFailed(f"Cannot save step {save.step}: {error}") from None
 

@@ -118,6 +118,7 @@ class SaveReport(msgspec.Struct, frozen=True):
     least_busy_s: float = 0.0
     partial_digest: int = 0
     """These workers' contribution to the digest of the whole state."""
+    is_disk_full: bool = False
 
 
 class Outcome(msgspec.Struct, frozen=True):

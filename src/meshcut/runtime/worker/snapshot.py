@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
+from meshcut.checkpoint.failures import DiskFull
 from meshcut.checkpoint.shards import digest
 from meshcut.rpc import Secret
 from meshcut.runtime.os import processes
@@ -81,7 +82,7 @@ class Snapshot:
                 report = replace(report, checksums={rank: checksum}, partial_digest=share)
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
-                report = replace(report, error=error)
+                report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
             cost_s = report.cost_s + time.thread_time() - cpu_began_s
             report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
             self.in_use = False

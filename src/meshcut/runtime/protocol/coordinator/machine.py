@@ -75,7 +75,6 @@ class Coordinator:
         self._membership = Membership(config.rank_order, config.copies or 1)
         self._election = LeaderElection(now, config.index, config.timing)
         self._retries = RetryPolicy()
-        self._hung_step: int | None = None
         self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
         self._slow_machines = SlowMachines(self._membership, config, self._effects)
         self._log_is_slow = False
@@ -401,11 +400,8 @@ class Coordinator:
             self._move_slow_machines(state)
         # Once a machine is leaving, no step beyond its save could be kept.
         last_saves = [member.leaves_after for member in self._membership.working] + [state.move and state.move.step]
-        if (
-            self.phase is not Phase.RUNNING
-            or any(map(window.ends_with, last_saves))
-            or self._is_stopping_for_nan(state)
-        ):
+        is_ending = any(map(window.ends_with, last_saves)) or self._is_stopping_for_nan(state)
+        if self.phase is not Phase.RUNNING or is_ending:
             return
         if window.extend(self._now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             self._send_assignments(self._membership.working)
@@ -483,10 +479,9 @@ class Coordinator:
     @property
     def _excused_s(self) -> float:
         """The part of a stall that is ignored, because this very step seemed to hang before and may only be slow."""
-        is_second_try = self._state is not None and self._state.window.finished + 1 == self._hung_step
-        if not (self._config.infers_stalls and is_second_try):
+        if not (self._config.infers_stalls and self._state):
             return 0.0
-        return (self._retries.patience() - 1) * self._timing.deadlock_s
+        return (self._retries.patience(self._state.window.finished + 1) - 1) * self._timing.deadlock_s
 
     def _tick(self) -> None:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
@@ -497,7 +492,9 @@ class Coordinator:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
-            self._hung_step = None if stall.silent_link else stall.step
+            if self._config.infers_stalls and not stall.silent_link:
+                self._retries.seemed_to_hang(stall.step)
+                self._save_before = stall.step - 1  # Otherwise each slow step would replay all the earlier ones.
             deadlock = Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked")
             self._fail(stall.silent_link or deadlock)
         if self.generation:

@@ -175,9 +175,8 @@ class Membership:
             if not member.free_slots:
                 continue
             held_back = max(min(self._least_machines, self._usable_machines) - len({member, *self.working}), 0)
-            for rank in [rank for rank in ranks if rank in free][
-                : min(member.free_slots, max(len(free) - held_back, 0))
-            ]:
+            room = min(member.free_slots, max(len(free) - held_back, 0))
+            for rank in [rank for rank in ranks if rank in free][:room]:
                 del free[rank]
                 member.ranks += (rank,)
                 gained[member.status.agent] = member
