@@ -50,6 +50,12 @@ factor of 25, where the clock's rule needed 1.25. With stand-ins, the review's t
 long steps cause no failure. The fourfold wait remains for one case, a single operation that overruns its allowance. It now applies only
 to the very step that hung. Before, any hang during the replay waited 26 s.
 
+An independent review then made a link drop its large packets, so that the same step hung again, and the second abort took 26 s. A GPU cannot
+say whether it waits or computes. But the compiler knows which stretches between reports hold an operation that can overrun, and the report now
+says so. Elsewhere no try gets more time, and a device or link that is 25 times slower than described ends the run with that advice. What is left is
+a repeated hang within a quarter of a second of such an operation. Reports around every collective would not cure that, because XLA overlaps
+collectives with the very operations in question.
+
 Bytes on sockets still count as progress, so a slow link only delays stand-ins, and NCCL over TCP. NCCL's own keepalives would hide a
 hang for the same reason, so they are switched off. Until a function's first report, the host's threads are judged as on CPUs.
 

@@ -18,7 +18,7 @@ namespace nb = nanobind;
 
 namespace {
 
-using Status = std::array<uint32_t, 5>;
+using Status = std::array<uint32_t, 6>;
 using Words = ffi::BufferR1<ffi::U32>;
 // The type of cuMemcpyDtoHAsync. Python looks the function up, so that building needs no CUDA.
 using CopyToHost = int (*)(void* host, const void* device, size_t bytes, void* stream);
@@ -38,13 +38,13 @@ Status latest() {
 }
 
 ffi::Error report_from_cpu(Words status, ffi::Result<Words>) {
-  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has five words.");
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has six words.");
   post(status.typed_data());
   return ffi::Error::Success();
 }
 
 ffi::Error report_from_gpu(void* stream, Words status, ffi::Result<Words>) {
-  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has five words.");
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has six words.");
   if (!copy_to_host) return ffi::Error::Success();  // This process is not a worker, so nobody reads the mailbox.
   const int code = copy_to_host(mailbox, status.typed_data(), sizeof(Status), stream);
   return code ? ffi::Error::Internal("cuMemcpyDtoHAsync failed with error " + std::to_string(code))

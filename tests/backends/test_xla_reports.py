@@ -173,3 +173,15 @@ def test_each_transfer_between_gpus_is_right_or_found_damaged(monkeypatch, trans
     assert agreed.all() and intact.tolist() == [not is_damaged] * MESH.size
     for got in [] if is_damaged else moved:
         assert_delivered(transfer, terms, got, MESH)
+
+
+def test_only_the_report_before_an_irregular_operation_says_that_it_may_overrun():
+    x = jax.ShapeDtypeStruct((1024, 1024), jnp.float32)
+    assert [point.may_overrun for point in points_of(lambda x: jnp.tanh(jnp.roll(x @ x, 1)), x)] == [False]
+    assert [point.may_overrun for point in points_of(lambda x: lax.betainc(x, x, x @ x), x)] == [True]
+
+    def sort_after_a_loop(x, trips):
+        return lax.sort(lax.fori_loop(0, trips, lambda _, x: jnp.sin(x), x))
+
+    *earlier, last = points_of(sort_after_a_loop, x, np.int32(3))
+    assert last.may_overrun and not any(point.may_overrun for point in earlier)

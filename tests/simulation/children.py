@@ -57,8 +57,9 @@ class ChildProcess(Process):
         if not self.saver_hangs:
             self._saver_alive_at, self._checked_at = self._checked_at, self.kernel.now
         saver_silence_s = self.kernel.now - self._saver_alive_at
+        overruns = self.world.may_overrun
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, saver_silence_s, self.disk_call_s
-        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer))
+        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer, may_overrun=overruns))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:

@@ -52,3 +52,17 @@ def test_on_accelerators_a_second_hang_in_an_earlier_step_is_given_no_more_time(
             world.run(0.5)
         assert world.kernel.now - began < 10
         world.run(3)
+
+
+def test_on_accelerators_a_step_without_irregular_operations_aborts_in_time_however_often_it_hangs(monkeypatch):
+    config = Scripted.coordinator_config
+    monkeypatch.setattr(Scripted, "coordinator_config", lambda *given: replace(config(*given), infers_stalls=True))
+    world = Scripted(step_s=1.0)
+    world.may_overrun = False
+    for failures in (1, 2, 3):
+        while len(world.running_workers()) < 4:
+            world.run(0.1)
+        world.worker(3).diverges = True
+        while len(world.events("failure")) < failures:
+            world.run(0.1)  # The oracle times each abort.
+    assert [event["step"] for event in world.events("failure")] == [1, 1, 1]

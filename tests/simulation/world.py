@@ -149,6 +149,8 @@ class World:
         self.on_event: Callable[[str], None] | None = None
         self.nan_changes: dict[tuple[int, int], m.NanChanges] = {}
         """What workers report of the state's NaNs, by step and rank."""
+        self.may_overrun = True
+        """Whether workers say that the step has an operation whose time is hard to predict."""
         self.raises_at: int | None = None
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None

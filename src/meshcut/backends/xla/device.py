@@ -166,10 +166,12 @@ class XlaDevice:
         # A pause of the whole process is left out of a thread's, because the agent judges that one.
         if self._monitors.threads.sample(min(elapsed_s, 2 * self._setup.heartbeat_s)) > self._setup.silence_s:
             self._fault = DeviceFault(FaultKind.HANG, f"a thread of worker {self._rank} is paused", self._rank)
+        status = Status.latest()
         waits = Waits(
             stuck_s=self._follow_call(self._monitors, elapsed_s),
             thread_silence_s=now - self._monitors.threads.all_ran_at,
             sending_s=self._monitors.links.sending_s,
+            may_overrun=bool(status.may_overrun or not status.reports),
         )
         silence = self._monitors.links.longest_silence()
         return waits._replace(link_silence_s=silence.seconds, silent_peer=silence.peer) if silence else waits

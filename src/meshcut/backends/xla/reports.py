@@ -17,10 +17,12 @@ import jax
 from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.transfers import ShardMapCollectives, Token
 from meshcut.planner.cost import transfer_seconds
+from meshcut.rules.registry import RULES
+from meshcut.rules.rounding import name_of, wraps_code
 from meshcut.spmd import Body, Branch, Compute, Instruction, PipelinedScan, Program, WhileLoop
 from meshcut.spmd.memory import block_bytes
 from meshcut.spmd.program import Control, bodies_of, communicates
-from meshcut.target import Target
+from meshcut.target import Target, WorkKind
 
 REPORT_S = 0.25
 """The predicted time between reports. A device may be 25 times as slow before it looks stalled."""
@@ -34,6 +36,9 @@ LAUNCH_S = 2e-6
 """The least time that an instruction takes."""
 CPU_CAUTION = 4
 """CPUs are often shared, so their predicted times are multiplied by this."""
+IRREGULAR_NAMES = ("scatter", "cum", "igamma", "polygamma", "regularized_incomplete_beta", "zeta", "conv_")
+IRREGULAR_WORK = (WorkKind.FACTORIZATION, WorkKind.COMPARISON, WorkKind.CANDIDATE)
+"""These can take many times their prediction, since it depends on the data or on the kernel that XLA picks."""
 
 
 class Point(NamedTuple):
@@ -45,6 +50,8 @@ class Point(NamedTuple):
     """For how long the instruction may keep the device from reporting, before that counts as a stall."""
     is_pinned: bool = True
     """Whether XLA must keep the report in its place. At the start of a body, any place in that body will do."""
+    may_overrun: bool = False
+    """Whether an operation whose time is hard to predict comes before the next report. Only then may a stall be one."""
 
 
 class Reports:
@@ -69,7 +76,8 @@ class Reports:
         is_pinned, ready, words = point.is_pinned and blocks, token.ready, token.status
         if is_pinned:
             ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
-        words = Status(*words)._replace(quiet_s=point.quiet_s, is_computing=self._is_on_cpu).posted()
+        status = Status(*words)._replace(quiet_s=point.quiet_s, may_overrun=point.may_overrun)
+        words = status._replace(is_computing=self._is_on_cpu).posted()
         if is_pinned:
             ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
         return token._replace(ready=ready, status=words), list(blocks)
@@ -77,17 +85,23 @@ class Reports:
     def _place(self, body: Body, points: dict[Instruction, Point], compares_first: bool) -> None:
         """Adds the points of a body and of those inside it. Each body begins with one."""
         unreported_s, unchecked_s = 0.0, None
+        reporter: Instruction | None = None  # The last that has a point, unless a loop has reported since.
         for position, instruction in enumerate(body.instructions):
             whole_s = self._seconds(instruction)
             reports_itself = _reports_itself(instruction, whole_s)
             own_s = 0.0 if reports_itself else whole_s
             compares = unchecked_s is not None and unchecked_s + whole_s > COMPARE_S
             is_long_loop = reports_itself and whole_s > COMPARE_S
+            may_overrun = not reports_itself and (_is_irregular(instruction) or _quiet_s(instruction, own_s) > 0)
+            is_due = unreported_s + whole_s > REPORT_S or (may_overrun and reporter is None)
             if position == 0:
                 points[instruction] = Point(compares_first, _quiet_s(instruction, own_s), whole_s > REPORT_S)
-            elif compares or (unreported_s + whole_s > REPORT_S and instruction.operands):
+            elif compares or (is_due and instruction.operands):
                 points[instruction] = Point(compares, _quiet_s(instruction, own_s))
                 unreported_s, unchecked_s = 0.0, None if compares else unchecked_s
+            reporter = None if reports_itself else instruction if instruction in points else reporter
+            if may_overrun and reporter:
+                points[reporter] = points[reporter]._replace(may_overrun=True)
             unreported_s += own_s
             if unchecked_s is not None or communicates(instruction):
                 unchecked_s = (unchecked_s or 0.0) + whole_s
@@ -120,6 +134,15 @@ class Reports:
 def _reports_itself(instruction: Instruction, seconds: float) -> bool:
     """Returns whether an instruction's bodies report. Those of a short loop need not, which keeps its trips cheap."""
     return bool(bodies_of(instruction)) and seconds > REPORT_S
+
+
+def _is_irregular(instruction: Instruction) -> bool:
+    """Returns whether an instruction has a kernel that iterates, serialises on its data, or is the user's own."""
+    if not isinstance(instruction, Compute):
+        return any(_is_irregular(each) for body in bodies_of(instruction) for each in body.instructions)
+    name = name_of(instruction.op)
+    is_users = wraps_code(instruction.op) or not getattr(RULES.get(name), "__module__", "").startswith("meshcut.")
+    return is_users or name.startswith(IRREGULAR_NAMES) or instruction.rule.work.kind in IRREGULAR_WORK
 
 
 def _quiet_s(instruction: Instruction, seconds: float) -> int:

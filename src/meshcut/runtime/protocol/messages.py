@@ -148,6 +148,8 @@ class Stall(msgspec.Struct, frozen=True):
     """
     silent_link: Fault | None = None
     """A link that has been silent for much of the stall, and so explains it better than a divergence."""
+    may_overrun: bool = False
+    """Whether a worker that has not finished the step may be in a long operation, and not stalled at all."""
 
 
 class Slowdown(msgspec.Struct, frozen=True):
@@ -365,6 +367,8 @@ class Heartbeat(Message, frozen=True):
     """The rank at the other end of the quietest link."""
     sending_s: float = 0.0
     """For how long its usual connection to other machines has been sending, in this generation."""
+    may_overrun: bool = False
+    """Whether it may only seem stuck, because its device cannot report from inside an operation that takes long."""
 
 
 class Ready(Message, frozen=True):

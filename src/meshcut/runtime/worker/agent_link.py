@@ -220,6 +220,5 @@ class AgentLink:
         saver_silence_s = max(looked_at - self.saver.confirmed_alive_at, 0.0) if self.saver else 0.0
         thread_silence_s = max(saver_silence_s, waits.thread_silence_s)
         ages_s = waits.link_silence_s, waits.stuck_s, saver_hung_s, thread_silence_s, disk_call_s
-        self.tell(
-            Heartbeat(progress_counter, looked_at, *ages_s, silent_peer=waits.silent_peer, sending_s=waits.sending_s)
-        )
+        links = waits.silent_peer, waits.sending_s
+        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, *links, waits.may_overrun))

@@ -15,7 +15,7 @@ for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progre
 
 
 class Status(NamedTuple):
-    """Five 32-bit words, which are traced scalars in the module and integers in the worker."""
+    """Six 32-bit words, which are traced scalars in the module and integers in the worker."""
 
     reports: Any
     """How many reports the current call has made."""
@@ -25,6 +25,8 @@ class Status(NamedTuple):
     """Whether the device is sure not to be waiting in a collective. Only a CPU, which overlaps none, can tell."""
     diverged: Any
     damaged: Any
+    may_overrun: Any = False
+    """Whether an operation whose time is hard to predict comes before the next report."""
 
     @staticmethod
     def latest() -> "Status":

@@ -422,7 +422,9 @@ class Agent:
             return None
         step = progress.grant.finished + 1
         lasted_s, since = self._processes.stall(self._now, step)
-        return m.Stall(step, lasted_s, assignment.sent_at + since - self._assigned_at, self._processes.silent_link())
+        since += assignment.sent_at - self._assigned_at
+        may_overrun = any(child.may_overrun and child.finished < step for child in self._processes.by_rank.values())
+        return m.Stall(step, lasted_s, since, self._processes.silent_link(), may_overrun)
 
     def _describe(self) -> m.Status:
         """Returns the current Status, with the last one's timestamps, so that the two are equal unless something has

@@ -70,6 +70,7 @@ class Child:
     saver_hung_s: float = 0.0
     disk_call_s: float = 0.0
     sending_s: float = 0.0
+    may_overrun: bool = False
     finished: int = 0
     """The last step that it has finished in the current generation."""
     finished_between: tuple[float, float] = (0.0, 0.0)
@@ -102,6 +103,7 @@ class Child:
                 max(self.confirmed_alive_at, self.heartbeat_at),
             )
         self.heard_at, self.heartbeat_at, self.sending_s = now, heartbeat.sent_at, heartbeat.sending_s
+        self.may_overrun = heartbeat.may_overrun
         self.link_silence_s, self.silent_peer = heartbeat.link_silence_s, heartbeat.silent_peer
         self.all_confirmed_at = heartbeat.sent_at - max(heartbeat.link_silence_s, heartbeat.thread_silence_s)
 

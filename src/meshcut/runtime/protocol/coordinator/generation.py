@@ -70,7 +70,7 @@ class GenerationState:
 
     def stall(self, excused_s: float) -> Stall | None:
         """Returns the whole mesh's stall in the earliest unfinished step, once every machine has reported on
-        that step. Its first `excused_s` are left out.
+        that step. If some worker may be in a long operation, its first `excused_s` are left out.
         """
         step = self.window.finished + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
@@ -78,7 +78,9 @@ class GenerationState:
             return None
         lasted_s, since = min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls)
         silent_link = next((stall.silent_link for stall in stalls if stall.silent_link), None)
-        return Stall(step, max(lasted_s - excused_s, 0.0), since + excused_s, silent_link)
+        may_overrun = any(stall.may_overrun for stall in stalls)
+        excused_s *= may_overrun
+        return Stall(step, max(lasted_s - excused_s, 0.0), since + excused_s, silent_link, may_overrun)
 
     def complete_save(self) -> SaveReport | None:
         """Returns the mesh's report on the oldest unsettled save, once every machine has reported on it."""

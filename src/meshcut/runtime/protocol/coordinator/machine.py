@@ -492,7 +492,7 @@ class Coordinator:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
-            if self._config.infers_stalls and not stall.silent_link:
+            if self._config.infers_stalls and stall.may_overrun and not stall.silent_link:
                 self._retries.seemed_to_hang(stall.step)
                 self._save_before = stall.step - 1  # Otherwise each slow step would replay all the earlier ones.
             deadlock = Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked")

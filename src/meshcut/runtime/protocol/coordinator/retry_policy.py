@@ -26,7 +26,8 @@ ADVICE = {
     Cause.STORAGE: "Make room on the disk, and run the same command again to resume.",
     Cause.DEADLINE: "If steps are meant to take this long, raise --step-deadline.",
     Cause.CRASH: "Look for the worker's last output above, and for the out-of-memory killer in the system's log.",
-    Cause.HANG: "Look for something in the step that sleeps or waits, and for a machine that is swapping.",
+    Cause.HANG: "Look for something in the step that sleeps or waits, for a machine that is swapping, and for devices "
+    "or links that are over 25 times slower than --target says.",
 }
 NETWORK_ADVICE = "Check that every machine can reach every other on the workers' ports."
 
