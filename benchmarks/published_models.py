@@ -19,8 +19,10 @@ from plans import GB, amount, measure
 from runs import EXAMPLES, MESHCUT
 
 HERE = Path(__file__).resolve().parent
+EXPERT_BYTES = 108.7 * GB
+"""What an expert's plan for the decoder sends. Below that, time decides and not bytes."""
 CHECKPOINT_SLACK = 1.1
-"""An example without its checkpoints may send this many times what it sends with them."""
+"""An example without its checkpoints may be predicted to take this many times as long as with them."""
 CHECKPOINTED_EXAMPLES = {
     "gqa_lm": "data=64,model=8",
     "vit": "data=128,model=4",
@@ -38,7 +40,7 @@ class Row:
     limit_bytes: float | None = None
     mesh: str = "data=64,model=8"
     baseline: "Row | None" = None
-    """A row whose traffic, times `CHECKPOINT_SLACK`, is this one's limit."""
+    """A row whose predicted step, times `CHECKPOINT_SLACK`, is this one's limit."""
     library: str = "jax"
     """The module that the job needs."""
     tiny_size: str | None = None
@@ -58,9 +60,9 @@ def all_rows() -> list[Row]:
     llama, maxtext = library("transformers", "transformers_llama.py"), library("maxtext", "maxtext_decoder.py")
     mixtral = partial(maxtext, limit_s=60, tiny_size="tiny-mixtral")
     rows = [
-        Row("decoder, with its checkpoint", EXAMPLES / "decoder.py", "size=full", 6, 77 * GB),
-        Row("decoder", plain, "example=decoder", 6, 77 * GB),
-        Row("decoder, unrolled", plain, "example=decoder_unrolled", 15, 80 * GB),
+        Row("decoder, with its checkpoint", EXAMPLES / "decoder.py", "size=full", 6, EXPERT_BYTES),
+        Row("decoder", plain, "example=decoder", 6, EXPERT_BYTES),
+        Row("decoder, unrolled", plain, "example=decoder_unrolled", 15, EXPERT_BYTES),
         Row("decoder, 32,768 long", plain, "example=decoder length=32768", 15),
         llama("Transformers Llama 8B", settings="size=8b", limit_s=25, limit_bytes=34 * GB),
         llama("Transformers Llama 70B", settings="size=70b", limit_s=60, tiny_size=None),
@@ -83,10 +85,9 @@ def all_rows() -> list[Row]:
 def plan(row: Row) -> dict:
     """Returns the figures of a row's plan, with its limits."""
     result = measure([MESHCUT, "plan", *row.arguments(row.mesh), "--memory", "32GB", "--json"])
-    limit_bytes = row.limit_bytes
-    if row.baseline:
-        limit_bytes = CHECKPOINT_SLACK * plan(row.baseline).get("sent_bytes", 0)
-    return result | {"limit_bytes": limit_bytes, "limit_s": row.limit_s}
+    baseline = plan(row.baseline) if row.baseline else {}
+    limit_step_s = CHECKPOINT_SLACK * baseline["predicted_step_s"] if baseline.get("fits") else None
+    return result | {"limit_bytes": row.limit_bytes, "limit_step_s": limit_step_s, "limit_s": row.limit_s}
 
 
 def passes_check(row: Row) -> bool:
@@ -101,6 +102,7 @@ def misses(result: dict) -> list[str]:
     found = {
         "check": result.get("passes_check") is False,
         "traffic": result["limit_bytes"] is not None and result["sent_bytes"] > result["limit_bytes"],
+        "step": result["limit_step_s"] is not None and result["predicted_step_s"] > result["limit_step_s"],
         "time": result["limit_s"] is not None and result["wall_s"] > result["limit_s"],
     }
     return [name for name, is_missed in found.items() if is_missed]

@@ -63,6 +63,9 @@ Moves come in a fixed order, so a forced flag is a subtree. Making a variant of 
 - **A wrong guess: that a move costs about the same wherever it is made.** To save work we remembered the least time that each had
   added. A tiling before any recomputation added 2,700 s, and so no tiling was tried again: 1,697 s in place of 1,238. It is now
   remembered only among variants that differ in their number of microbatches.
+- **A wrong guess: that a relative's shardings are always a good start.** Without its checkpoint, "deep" passed the shardings of a step
+  that could not fit on to its recomputation, which then seemed to take 4.99 s and lost to microbatches. A variant that comes out 4%
+  above what its relative promised is now solved afresh: 3.48 s.
 - **Refusals were slow at first**, 45 s and more for toy programs, since a budget of zero asked for two million trips. The search now
   turns greedy after half its moves, or at once if the arguments alone exceed the budget.
 - **Code that grows with the square of the depth is refused**, forced or not, above 4 times the operations. 15 batch norms give 7.4
@@ -76,8 +79,20 @@ reported its savings. It ranks up to six finalists, and it matters: for "small" 
 
 - **Solving again with three times the weight on the busier lane** (e6cbdab) gained 0.6% on one job of seven and nothing on the
   others, for up to 40% more planning. We removed it.
+- **Solving again with no stack split by layer** (d4841a1) took unannotated "deep" from 3.39 to 2.93 s, but nearly tripled its
+  planning, and sent 310 MB out of a machine in place of 243. We removed it. It belongs in the solver's own costs.
 - **Ranking finalists' memory by liveness on the program** would not help. For "deep" it gave 54.2 to 55.3 MB for plans that need
   67 to 75 MB once built, and ranked the largest among the smallest. The difference is in message buffers.
+
+## Results
+
+Regret is not yet under 1.02. Of 187 of the benchmark's 224 plans, the median is 1.000, 42 are above 1.02, and 6 above 1.1, where
+there were 39 and 22 of 224. The best known plans have improved too, which raises the bar. About half of the 42 lose to
+`--microbatches 2`, for the reason above. The worst are "deep" on slow links without annotations (1.23, and 1.31 on a flat mesh), and `moe`
+on V100 rates with its mesh transposed (1.14). That run came before the fix for inherited shardings.
+
+Planning "full" took 1.05, 1.09 and 1.16 times as long as before, in alternating runs on five busy cores, and "deep" on slow
+links 0.92 times, in one run. Steps that need several rewrites plan more slowly: `gqa_lm` without its checkpoint takes 35 s.
 
 ## What is left
 
