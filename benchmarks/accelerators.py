@@ -1,7 +1,8 @@
 """Plans full-size jobs for accelerators with their own compilers, and puts the decoder beside JAX's expert styles.
 
-It needs meshcut[cuda,tpu] and no device, so nothing runs: times and cycles are XLA's estimates. It exits with 1 if a
-gate fails, which is a plan that does not fit in 32 GB, or a module that does not send what its plan says.
+It needs meshcut[cuda,tpu] and no device, so nothing runs: times and cycles are XLA's estimates, and the roofline
+is a floor that owes nothing to those. Both sides get the same compiler options. It exits with 1 if a gate fails,
+which is a plan that does not fit in 32 GB, or a module that does not send what its plan says.
 """
 
 import argparse
@@ -29,6 +30,9 @@ DEVICES, CAP_BYTES, GB = 512, 32e9, 1e9
 BYTES_TOLERANCE = 0.02
 COMPARED_TARGETS = ("h100", "tpu-v4")
 EXPERT_STYLES = [("fsdp", "data=512,model=1"), ("sequence", "data=64,model=8"), ("maxtext", "data=64,model=8")]
+KEPT = ("q", "q k", "q k v", "residual", "q residual")
+KEPT_WITH_CUDNN = ("q k v", "q k v residual", "q k v mixed residual")
+"""What FSDP on GPUs may keep and not recompute. The best choice that fits the cap is the one to beat."""
 
 
 class Row(NamedTuple):
@@ -39,6 +43,7 @@ class Row(NamedTuple):
     setting: str = "size=full"
     expert_style: str | None = None
     """If this is set, JAX partitions the job in place of Meshcut."""
+    expert_flags: str = ""
     is_compared: bool = False
     library: str = "jax"
 
@@ -59,6 +64,10 @@ def all_rows() -> list[Row]:
                 for style, mesh in EXPERT_STYLES
             ),
         ]
+    for attention, flag, choices in ("", "", KEPT), (" with cuDNN", "--cudnn", KEPT_WITH_CUDNN):
+        for kept in choices:
+            name, flags = f"decoder in JAX, fsdp{attention}, keeping {kept}", f"{flag} --keep {kept}"
+            rows.append(Row(name, "h100", decoder, "data=512,model=1", "size=full", "fsdp", flags, is_compared=True))
     return rows
 
 
@@ -69,7 +78,13 @@ def measure(row: Row) -> dict:
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "step.mlir"
         if row.expert_style:
-            flags = ["--expert", row.expert_style, "--platform", TARGETS[row.target].platform]
+            flags = [
+                *row.expert_flags.split(),
+                "--expert",
+                row.expert_style,
+                "--platform",
+                TARGETS[row.target].platform,
+            ]
             command = [sys.executable, HERE / "peer/jax_export.py", *flags]
         else:
             command = [MESHCUT, "plan", "--target", row.target, "--memory", "32GB", "--json"]
@@ -94,6 +109,7 @@ def estimates(module: str, target: str) -> dict:
         figures["compiled_bytes"] = xla_estimates.sent_bytes(report.hlo, DEVICES)
         if is_gpu:
             figures["estimated_s"] = xla_estimates.gpu_seconds(report.hlo, report.log)
+            figures["roofline_s"] = xla_estimates.roofline_seconds(report.hlo)
         else:
             figures["cycles"] = xla_estimates.tpu_cycles(report.hlo)
     return figures
@@ -109,9 +125,8 @@ def fails_a_gate(row: Row, figures: dict) -> bool:
 
 def table_line(row: Row, figures: dict) -> str:
     columns = {"peak_bytes": GB, "sent_bytes": GB, "exported_bytes": GB, "compiled_bytes": GB, "estimated_s": 1}
-    cells = [
-        f"{figures[key] / unit:.2f}" if key in figures else "" for key, unit in (columns | {"cycles": 1e9}).items()
-    ]
+    columns |= {"roofline_s": 1, "cycles": 1e9}
+    cells = [f"{figures[key] / unit:.2f}" if key in figures else "" for key, unit in columns.items()]
     note = figures.get("left_out") or figures.get("error") or ("FAILS A GATE" if fails_a_gate(row, figures) else "")
     return " | ".join(["", row.name, row.target, *cells, note]).strip()
 
@@ -119,14 +134,21 @@ def table_line(row: Row, figures: dict) -> str:
 def comparisons(results: dict[Row, dict]) -> list[str]:
     """Compares the decoder with the best of JAX's styles that fits the cap, for each figure separately."""
     lines = []
-    goals = [("h100", "estimated_s", 1.0), ("tpu-v4", "cycles", 1.0), ("tpu-v4", "compiled_bytes", 0.7)]
+    goals = [
+        ("h100", "estimated_s", 1.0),
+        ("h100", "roofline_s", 1.0),
+        ("tpu-v4", "cycles", 1.0),
+        ("tpu-v4", "compiled_bytes", 0.7),
+    ]
     for target, key, goal in goals:
         known = {row: each for row, each in results.items() if row.target == target and key in each}
         ours = [each[key] for row, each in known.items() if not row.expert_style]
-        theirs = [each[key] for row, each in known.items() if row.expert_style and each["peak_bytes"] <= CAP_BYTES]
-        if ours and theirs:
-            ratio = ours[0] / min(theirs)
-            lines.append(f"{target}, {key}: {ratio:.3f} times JAX's best, by XLA's estimate. The goal is {goal}.")
+        fitting = [row for row, each in known.items() if row.expert_style and each["peak_bytes"] <= CAP_BYTES]
+        for peer, has_cudnn in ("JAX's best", False), ("JAX's best with cuDNN", True):
+            theirs = [known[row][key] for row in fitting if ("--cudnn" in row.expert_flags) == has_cudnn]
+            if ours and theirs:
+                ratio = ours[0] / min(theirs)
+                lines.append(f"{target}, {key}: {ratio:.3f} times {peer}, as an estimate. The goal is {goal}.")
     return lines
 
 
@@ -137,8 +159,9 @@ def main() -> None:
     parser.add_argument("--json", type=Path)
     args = parser.parse_args()
     rows, results = [row for row in all_rows() if re.search(args.pattern, f"{row.name} {row.target}")], {}
-    print("| job | target | peak, GB | sent, GB | in the module | once compiled | estimated s | 10^9 cycles |")
-    print("|---|---|--:|--:|--:|--:|--:|--:|")
+    sizes = "peak, GB | sent, GB | in the module | once compiled"
+    print(f"| job | target | {sizes} | XLA's estimate, s | roofline, s | 10^9 cycles |")
+    print("|---|---|--:|--:|--:|--:|--:|--:|--:|")
     with ThreadPoolExecutor(args.parallel) as pool:
         for row, figures in zip(rows, pool.map(measure, rows), strict=True):
             results[row] = figures

@@ -25,6 +25,8 @@ def add_arguments(parser: argparse.ArgumentParser):
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--partitioner", choices=["shardy", "gspmd"], default="shardy")
     parser.add_argument("--expert", choices=expert_decoder.STYLES, help="add hand-placed constraints to decoder.py")
+    parser.add_argument("--keep", nargs="*", default=[], choices=expert_decoder.ACTIVATIONS, help="with --expert")
+    parser.add_argument("--cudnn", action="store_true", help="with --expert fsdp, use cuDNN's attention")
 
 
 def device_count(args) -> int:
@@ -67,7 +69,7 @@ class ShardedJob:
         self.mesh = Mesh(np.array(devices).reshape(*args.mesh.values()), tuple(args.mesh))
         module = load_module(args.job)
         if args.expert:
-            expert_decoder.apply(module, self.mesh, args.expert)
+            expert_decoder.apply(module, self.mesh, args.expert, args.keep, args.cudnn)
         self.job = job = module.build(mesh=args.mesh, **dict(setting.split("=", 1) for setting in args.set))
         self.state = self._abstract(jax.eval_shape(lambda: job.init(jax.random.key(0))), job.state_rules)
         self.batch = self._abstract(job.batch(0), job.batch_rules)
