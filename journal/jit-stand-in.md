@@ -63,3 +63,24 @@ The first 1,000 programs all passed. We had expected trouble with typed keys in 
 are explicit, and met neither.
 
 On a mesh of described H100s, and of TPU v4 chips, a test compiles it with those compilers and caps it at half of what it would take.
+
+## One word in real trainers
+
+An independent review changed the word in four public trainers, and two failed before any planning: on `backend=None`,
+`compile(compiler_options=None)` and `_cache_size()`. Adding those three would have mended those two trainers. Instead a test now walks
+the signature of `jax.jit` and the attributes of its four stages, on every supported release, so the next addition to JAX fails in CI.
+Our stages had also described the flat leaves that the executable takes, and not the caller's pytrees, in `args_info` and `in_tree`.
+
+- **Options at `compile`.** Passing them to XLA would have been simplest, but the plan's memory is known only under the options
+  with which it was compiled. So the same trace is planned again.
+- **`nnx.jit`.** It calls `jax.jit` itself, and a jitted function inside it is inlined. We could have rebuilt it from `nnx.split` and
+  `nnx.merge`, but would then have to follow its rules for aliases, prefixes and updates. `meshcut.nnx_jit` lets
+  Flax's own code run, and swaps the one call, for one thread, while the function is wrapped. It fails loudly if Flax stops making that call.
+- **Explicit axes.** Above we say that they gave no trouble. They did, for arrays that a function closes over, whose types name the mesh.
+  Tracing under the caller's mesh would turn every `with_sharding_constraint` into an assertion. So while Meshcut traces, such an array
+  has the type that it would have on one device.
+- **Planning at every call.** A plan was reused only if no argument had to move. An argument on the same devices in another order always
+  has to. The test is now whether planning again could give anything else, whatever the reason for the move.
+
+MaxText 0.2.7's own trainer, with the word changed in `jit_train_step`, ran a small model for five steps on four CPU devices with FSDP and
+tensor parallelism, under JAX 0.12.0.1. Three losses equalled JAX's in every bit, and two differed by about 1e-7 of their value.

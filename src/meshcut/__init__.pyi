@@ -6,6 +6,7 @@ from .api.checking.check import check as check
 from .api.checking.result import CheckResult as CheckResult
 from .api.exporting import export as export
 from .api.jitting.jit import jit as jit
+from .api.jitting.nnx import nnx_jit as nnx_jit
 from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.training import train as train

@@ -11,6 +11,7 @@ import sys
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import fields, replace
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -24,7 +25,7 @@ from meshcut.errors import MeshcutError
 try:
     from jax._src import array, config, dispatch, distributed, lib, literals, tree_util, util, xla_bridge
     from jax._src.api_util import InternalFloatingPointError, maybe_recursive_nan_check, resolve_argnums
-    from jax._src.core import internal_mutable_array_effect, trace_ctx
+    from jax._src.core import internal_mutable_array_effect, pytype_aval_mappings, trace_ctx
     from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
     from jax._src.interpreters import mlir, pxla
     from jax._src.interpreters.partial_eval import lower_jaxpr2
@@ -144,6 +145,36 @@ def global_name(value: Any) -> str | None:
 def abstract_mesh(sizes: Mapping[str, int]) -> AbstractMesh:
     """Returns a mesh without devices, whose axes are left to the compiler. JAX 0.11 made them explicit by default."""
     return AbstractMesh(tuple(sizes.values()), tuple(sizes), (AxisType.Auto,) * len(sizes))
+
+
+_hides_explicit_axes = ContextVar("hides_explicit_axes", default=False)
+
+
+@contextmanager
+def explicit_axes_hidden() -> Iterator[None]:
+    """Runs a block in which an array on a mesh with explicit axes has the type that it would have on one device.
+
+    A function that closes over such an array could otherwise be traced only under that very mesh.
+    """
+    _wrap_array_types()
+    token = _hides_explicit_axes.set(True)
+    try:
+        yield
+    finally:
+        _hides_explicit_axes.reset(token)
+
+
+@cache
+def _wrap_array_types() -> None:
+    def type_of(original: Callable[[Any], Any], array: Any) -> Any:
+        aval = original(array)
+        if _hides_explicit_axes.get() and aval.sharding.mesh.explicit_axes:
+            return jax.core.ShapedArray(aval.shape, aval.dtype, aval.weak_type)
+        return aval
+
+    for kind, original in list(pytype_aval_mappings.items()):
+        if kind.__name__ in ("ArrayImpl", "PRNGKeyArray"):
+            pytype_aval_mappings[kind] = partial(type_of, original)
 
 
 def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
@@ -279,6 +310,13 @@ def on_arrays(function: Callable[..., Any], avals: Sequence[Any]) -> Callable[..
 def written_refs(jaxpr: Jaxpr) -> set[Any]:
     """Returns those of a jaxpr's arguments that are refs to which it may write."""
     return {each.input for each in jaxpr.effects if isinstance(each, WriteEffect | AccumEffect)}
+
+
+def with_kernel_metadata(params: Mapping[str, Any], **entries: str) -> dict[str, Any]:
+    """Returns a `pallas_call`'s parameters with more `metadata`, which does not change what the kernel computes."""
+    from jax._src.frozen_dict import FrozenDict
+
+    return {**params, "metadata": FrozenDict({**(params["metadata"] or {}), **entries})}
 
 
 def resized_pallas_call(

@@ -14,6 +14,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.accelerator import compiler
+from meshcut.backends.xla_options import PINNED
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import DoesNotFit, MeshcutError
 from meshcut.hardware import TARGETS
@@ -83,7 +84,9 @@ def test_a_stored_plan_brings_its_target_and_refuses_another(tmp_path):
 
 
 @pytest.mark.processes
-@pytest.mark.parametrize("flags", [[], ["--virtual"]], ids=["gloo", "virtual"])
+@pytest.mark.parametrize(
+    "flags", [["--no-force-rewrites"], ["--virtual", "--no-force-rewrites"]], ids=["gloo", "virtual"]
+)
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
 def test_the_lowering_for_accelerators_matches_one_device(tmp_path, dtype, flags):
     (tmp_path / "job.py").write_text(DECODER_IN_DTYPE.format(examples=Path("examples").resolve(), dtype=dtype))
@@ -104,6 +107,39 @@ def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel():
     assert compiled.sent_bytes == 0 and "tpu_custom_call" in compiled.stablehlo()
 
 
+def test_a_kernel_that_reads_its_program_id_gets_no_table_on_gpus():
+    def kernel(block, result):
+        result[...] = 2 * block[...] + pl.program_id(0)
+
+    def function(x):
+        blocks = pl.BlockSpec((16, 64), lambda i: (i, 0))
+        return pl.pallas_call(kernel, x, grid=(4,), in_specs=[blocks], out_specs=blocks)(x)
+
+    assert compile_function(function, [jnp.zeros((64, 64))], {"x": 2}, P("x"), P("x"), Options(target=TARGETS["h100"]))
+
+
+def test_the_users_options_reach_the_compiler_and_the_cache():
+    def plan(**options):
+        return meshcut.jit(jnp.sin, {"x": 2}, target="h100", compiler_options=options).plan(jnp.zeros(8))
+
+    plain, tuned = (each.compiled.bundle for each in (plan(), plan(xla_gpu_all_gather_combine_threshold_bytes=7)))
+    assert plain.functions["call"].overlaps and plain.functions["call"].xla_options.items() > PINNED.items()
+    assert tuned.functions["call"].xla_options["xla_gpu_all_gather_combine_threshold_bytes"] == 7
+    assert tuned.numerics != plain.numerics
+    for mistake in ({"xla_no_such_option": 1}, {"xla_gpu_enable_triton_gemm": "perhaps"}):
+        with pytest.raises(meshcut.BadInput, match="XLA refuses an option"):
+            plan(**mistake)
+
+
+@pytest.mark.processes
+def test_a_resume_compares_the_users_options(tmp_path):
+    train = ["train", "examples/quickstart.py", "--mesh", "data=1,model=1", "--target", "h100", "--stand-in"]
+    train += ["--run-dir", tmp_path / "run", "--steps"]
+    assert run(*train, 1, "--xla-option", "xla_gpu_enable_triton_gemm=true").returncode == 0
+    done = run(*train, 2)
+    assert done.returncode == 2 and "xla_gpu_enable_triton_gemm was true" in done.stderr, done.stderr
+
+
 @pytest.mark.processes
 def test_complex_constants_are_certified_and_stand_ins_can_call_lapack():
     def step(w, x):
@@ -112,4 +148,4 @@ def test_complex_constants_are_certified_and_stand_ins_can_call_lapack():
 
     batch = lambda n: jnp.sin(jnp.arange(128.0)).reshape(16, 8)  # noqa: E731
     job = meshcut.Job({"data": 2}, lambda key: jnp.eye(8), batch, step, batch_rules={"": P("data")})
-    assert meshcut.check(job, target="h100")
+    assert meshcut.check(job, target="h100", force_rewrites=False)

@@ -283,7 +283,7 @@ def test_a_saved_plan_is_replayed(tmp_path):
 @pytest.mark.parametrize(
     ("call", "message"),
     [
-        (lambda: meshcut.jit(jnp.sin)(1.0), "no mesh"),
+        (lambda: meshcut.jit(jnp.sin, MESH, backend="cpu"), "only one"),
         (lambda: meshcut.jit(jnp.sin, MESH, P("expert"))(floats(8)), 'names axis "expert"'),
         (lambda: meshcut.jit(jnp.sin, {"data": 2}, donate_argnums=0), "need a jax.sharding.Mesh"),
         (lambda: meshcut.jit(jnp.sin, MESH, memroy="1GB"), "no option `memroy`"),

@@ -22,7 +22,6 @@ def driver(monkeypatch):
     monkeypatch.setattr(AcceleratorPlatform, "check_machine", lambda *_: None)
     monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)
     monkeypatch.setattr(drivers, "LocalDevice", lambda client: client)
-    monkeypatch.setattr(drivers, "AcceleratorFunctions", lambda bundle, client, platform, options: options)
     return drivers.CudaDriver(SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9))
 
 
@@ -36,7 +35,6 @@ def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, mo
     client = driver.open(Group(None, rank=5, size=8, own_host=""), slot=1)
     wanted = {"visible_devices": [1], "memory_fraction": 0.4, "preallocate": True, "node_id": 5, "num_nodes": 8}
     assert wanted.items() <= client.items()
-    assert driver.load(client)["xla_gpu_exclude_nondeterministic_ops"]
     assert os.environ["NCCL_RAS_ENABLE"] == "0" and reporting == ["page of 1", "copy"]
     assert free_bytes == {1: []}
 

@@ -4,6 +4,7 @@ The commands' flags are converted here too, so the same choices give the same pl
 """
 
 import os
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypedDict
 
 from meshcut.errors import BadInput
@@ -34,6 +35,8 @@ class PlanOptions(TypedDict, total=False):
     """Which backend runs the program: "native", which is the default on CPUs, or "jax"."""
     ignore_constraints: bool
     """Whether to ignore the sharding constraints and partitioning metadata in the model's code."""
+    compiler_options: Mapping[str, bool | int | float | str] | None
+    """Options for XLA, as `jax.jit` takes them. They need an accelerator as the target, or a `jax.sharding.Mesh`."""
     replay: bytes | None
     """The contents of a file that `Plan.save` wrote. That plan is then used, and there is no search."""
 
@@ -67,6 +70,7 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
         "microbatches": given.get("microbatches"),
         "stages": given.get("stages"),
         "ignore_constraints": given.get("ignore_constraints", False),
+        "xla_options": tuple(sorted((given.get("compiler_options") or {}).items())),
         "replay": given.get("replay"),
     }
 

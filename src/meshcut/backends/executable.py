@@ -90,6 +90,10 @@ class Executable(msgspec.Struct, frozen=True):
     """Whether the code multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
     sent_bytes: int | None = None
     """What the code's own collectives send in one call, if the platform counts that. It replaces the plan's figure."""
+    xla_options: dict[str, bool | int | float | str] = {}
+    """For an accelerator, the options under which the module was certified, and with which workers compile it."""
+    overlaps: bool = False
+    """Whether those include the options that pipeline collectives."""
 
     @property
     def uses_lapack(self) -> bool:

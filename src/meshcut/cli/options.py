@@ -1,5 +1,6 @@
 """Parses the values of flags, and defines the single flags that several commands share. See also plan_flags.py."""
 
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -30,6 +31,18 @@ def parse_settings(settings: list[str] | None) -> dict[str, str]:
     if bad := next((setting for setting in settings or [] if "=" not in setting[1:]), None):
         raise BadInput(f'--set has "{bad}", which is not a setting. Write it like --set size=full.')
     return {key: value for key, _, value in (setting.partition("=") for setting in settings or [])}
+
+
+def parse_xla_options(given: list[str] | None) -> dict[str, bool | int | float | str]:
+    """Parses the values of --xla-option, which are spelled as in XLA_FLAGS. A name alone means true."""
+    options: dict[str, bool | int | float | str] = {}
+    for name, equals, text in (each.removeprefix("--").partition("=") for each in given or []):
+        try:
+            value = json.loads(text.lower()) if equals else True
+        except ValueError:
+            value = text
+        options[name] = value if isinstance(value, int | float) else text
+    return options
 
 
 def read_file(path: Path | None, flag: str) -> bytes | None:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, option_fields
-from meshcut.cli.options import parse_mesh, parse_settings, read_file
+from meshcut.cli.options import parse_mesh, parse_settings, parse_xla_options, read_file
 from meshcut.errors import BadInput
 from meshcut.hardware import TARGETS, find_target, read_target
 
@@ -49,6 +49,9 @@ class PlanFlags:
     ignore_constraints: Annotated[
         bool, _flag("--ignore-constraints", "Ignore the sharding constraints in the model's code.")
     ] = False
+    xla_options: Annotated[
+        list[str] | None, _flag("--xla-option", "An option for an accelerator's compiler.", metavar="NAME=VALUE")
+    ] = None
     replay: Annotated[Path | None, _flag("--plan", "Replay a plan from `meshcut plan --save`.")] = None
 
     def option_fields(self) -> dict[str, Any]:
@@ -96,5 +99,6 @@ class PlanFlags:
             stages=self.stages,
             engine=self.engine,
             ignore_constraints=self.ignore_constraints,
+            compiler_options=parse_xla_options(self.xla_options),
             replay=read_file(self.replay, "--plan"),
         )

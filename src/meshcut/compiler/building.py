@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
 from meshcut.backends.interface import BuildingBackend, HeldBytes
+from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
@@ -49,6 +50,10 @@ class Builder:
         Saving memory in one can cost message buffers, which all functions share, and so raise the step's peak.
         """
         return replace(self, cap_bytes=None)
+
+    def without_pipelining(self) -> "Builder":
+        """Returns a builder for GPUs that does not let XLA pipeline collectives, which takes memory."""
+        return replace(self, numerics=self.numerics | UNPIPELINED, _builds=[])
 
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
@@ -108,11 +113,14 @@ def _deciding(functions: Mapping[str, PlannedFunction]) -> list[PlannedFunction]
 def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
     """Adds to the pinned numerics whether float16 arithmetic was fused, which depends on the processor.
 
+    For GPUs it adds which functions have their collectives pipelined, which depends on whether XLA accepted that.
     A run that is compiled again on another machine then notices if this has changed.
     """
-    numerics = {key: value for key, value in pinned.items() if key != "f16"}
+    numerics = {key: value for key, value in pinned.items() if key not in ("f16", "pipelined")}
     if any(executable.fuses_f16 for name, executable in executables.items() if name != "evaluate"):
         numerics["f16"] = "fused"
+    if pipelined := sorted(name for name, each in executables.items() if each.overlaps and name != "evaluate"):
+        numerics["pipelined"] = " and ".join(pipelined)
     return numerics
 
 

@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
+from meshcut.backends import xla_options
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
@@ -103,7 +104,7 @@ def _settled(options: Options) -> Options:
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
     backend = backend_for(options.engine, options.target)
     platform = backend.platform
-    numerics = options.numerics or platform.detect_numerics()
+    numerics = (options.numerics or platform.detect_numerics()) | _own_numerics(options)
     with own_settings():
         request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
         key = cache.key_for(functions, platform.compiler_identity(), request) if options.cache else None
@@ -115,6 +116,16 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
     if key:
         cache.store(cache.Entry(key, compiled.bundle, compiled.plan_file))
     return compiled
+
+
+def _own_numerics(options: Options) -> dict[str, str]:
+    """Returns the user's options for XLA as numerics, since they can change the bits."""
+    if options.xla_options and not options.target.accelerator:
+        raise BadInput(
+            f"XLA's option {options.xla_options[0][0]} cannot be set for CPU workers, whose bits and memory bounds "
+            "depend on Meshcut's own options. Leave it out, or add a --target such as h100."
+        )
+    return xla_options.as_numerics(dict(options.xla_options))
 
 
 def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None) -> Compiled | None:
@@ -152,6 +163,9 @@ def _plan_and_build(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
         if cap_bytes is not None and may_fit_unrolled(root, built.bundle.peak_bytes, cap_bytes):
             unrolled = search(with_inner_axis(starting_point(as_written, options, may_roll=False)), builder, cap_bytes)
             built = min(built, unrolled, key=lambda each: each.bundle.peak_bytes)
+    if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes and options.target.platform == "cuda":
+        unpipelined = builder.without_pipelining().build_planned(built.functions)
+        built = min(built, unpipelined, key=lambda each: each.bundle.peak_bytes)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
         raise refusal(built, cap_bytes)
     return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)

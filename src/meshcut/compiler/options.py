@@ -28,6 +28,8 @@ class Options:
     """The number of microbatches to force. None leaves it to the search."""
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. None or 1 means no pipeline."""
+    xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()
+    """The user's own options for an accelerator's compiler, by name."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own. It never exceeds what an accelerator has."""

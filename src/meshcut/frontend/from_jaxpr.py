@@ -35,6 +35,7 @@ from meshcut.jax_compat import (
     scan_arity,
     to_plain_jaxpr,
     warn_if_untested,
+    with_kernel_metadata,
     without_meshes,
 )
 
@@ -145,6 +146,8 @@ class _Importer:
             return [self.constrain(op.operands[0], op.params[CONSTRAINTS[op.name]], op.source)]
         if op.name in STRUCTURED:
             return STRUCTURED[op.name](self, op)
+        if op.name == "pallas_call" and self.platform == "cuda":
+            op.params = with_kernel_metadata(op.params, platform=self.platform)  # Its rule needs to know.
         _refuse_if_unsupported(op)
         with applied(op.context):
             function = on_one_device(op) or self.decomposer(op)

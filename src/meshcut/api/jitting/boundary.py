@@ -7,7 +7,8 @@ from dataclasses import replace
 from typing import Any
 
 import jax
-from jax.sharding import NamedSharding, PartitionSpec
+from jax.experimental.layout import Format
+from jax.sharding import NamedSharding, PartitionSpec, Sharding
 
 from meshcut.backends.executable import MAX_METRIC_SIZE
 from meshcut.errors import BadInput, IgnoredAnnotation
@@ -18,7 +19,10 @@ from meshcut.sharding import Mesh
 
 
 def find_mesh(shardings: Any, leaves: Sequence[Any]) -> jax.sharding.Mesh:
-    """Returns the mesh for a call that was given none: that of its shardings, of `jax.set_mesh` or of its arguments."""
+    """Returns the mesh for a call that was given none: that of its shardings, of `jax.set_mesh` or of its arguments.
+
+    If none has a mesh, the call runs on one device, which is chosen as `jax.jit` would choose it.
+    """
     meshes = [
         *(getattr(each, "mesh", None) for each in jax.tree.leaves(shardings)),
         jax.sharding.get_mesh(),
@@ -27,7 +31,32 @@ def find_mesh(shardings: Any, leaves: Sequence[Any]) -> jax.sharding.Mesh:
     for mesh in meshes:
         if isinstance(mesh, jax.sharding.Mesh) and not mesh.empty:
             return mesh
-    raise BadInput("meshcut.jit has no mesh, and no argument is on one. Pass mesh=, or call it under jax.set_mesh.")
+    held = [leaf.sharding for leaf in leaves if getattr(leaf, "committed", False)]
+    devices = {device for sharding in held for device in sharding.device_set}
+    if len(devices) > 1:
+        raise BadInput("meshcut.jit has no mesh, and its arguments are on several devices. Pass mesh=.")
+    default = jax.config.values["jax_default_device"]
+    if default is None or isinstance(default, str):
+        default = jax.local_devices(backend=default)[0]
+    return mesh_of_one(next(iter(devices), default))
+
+
+def mesh_of_one(device: Any) -> jax.sharding.Mesh:
+    """Returns a mesh that has only this device."""
+    return jax.sharding.Mesh([device], ("device",))
+
+
+def as_named(shardings: Any) -> Any:
+    """Replaces each `Format`, and each sharding of one device, by a `NamedSharding`. Layouts are left to XLA."""
+
+    def named(sharding: Any) -> Any:
+        if isinstance(sharding, Format):
+            sharding = sharding.sharding
+        if isinstance(sharding, Sharding) and not isinstance(sharding, NamedSharding) and sharding.num_devices == 1:
+            return NamedSharding(mesh_of_one(*sharding.device_set), PartitionSpec())
+        return sharding
+
+    return jax.tree.map(named, shardings)
 
 
 def sharding_on(mesh: jax.sharding.Mesh | jax.sharding.AbstractMesh, leaf: Any) -> NamedSharding | None:

@@ -6,6 +6,7 @@ from typing import Any, Unpack
 import jax
 
 from meshcut.api.arguments import axis_sizes
+from meshcut.api.jitting import boundary
 from meshcut.api.jitting.calls import Parameters
 from meshcut.api.jitting.on_devices import JitFunction
 from meshcut.api.jitting.on_workers import PartitionedFunction
@@ -25,8 +26,9 @@ def jit(
     donate_argnums: int | Sequence[int] | None = None,
     donate_argnames: str | Iterable[str] | None = None,
     keep_unused: bool = False,
-    inline: bool = False,
-    compiler_options: Mapping[str, Any] | None = None,
+    device: Any = None,
+    backend: str | None = None,
+    inline: Any = False,
     **options: Unpack[PlanOptions],
 ) -> Any:
     """Like `jax.jit`, but Meshcut partitions the function. docs/jit.md has examples.
@@ -34,18 +36,24 @@ def jit(
     Args:
         function: A function of pytrees of arrays, written for one device. Without it, a decorator is returned.
         mesh: A `jax.sharding.Mesh`, on whose devices the function then runs as it would under `jax.jit`. By default it
-            is the mesh of the shardings, of `jax.set_mesh` or of the arguments. With axis sizes instead, such as
-            `{"data": 4, "model": 2}` or an `AbstractMesh`, the function runs on Meshcut's own worker processes.
+            is the mesh of the shardings, of `jax.set_mesh` or of the arguments, and failing those one device.
+            With axis sizes instead, such as `{"data": 4, "model": 2}` or an `AbstractMesh`, the function runs on
+            Meshcut's own worker processes.
         in_shardings: `PartitionSpec`s or `NamedSharding`s, as a pytree prefix of the positional arguments that are not
             static. Where there is None, an argument that is on the mesh keeps its sharding, and otherwise Meshcut
             chooses. It also chooses for `PartitionSpec.UNCONSTRAINED`.
         out_shardings: The same for the results. By default, a result that updates an argument is sharded like it.
         static_argnums: As for `jax.jit`, and so are the next three. They need a `jax.sharding.Mesh`.
         keep_unused: Accepted as for `jax.jit`, like `inline`. Neither has any effect.
-        compiler_options: Options for XLA, as for `jax.jit`.
-        options: The fields of `PlanOptions`, such as `memory="32GB"`.
+        device: The one device to run on, in place of a mesh. `backend` names the first device of a platform.
+        options: The fields of `PlanOptions`, such as `memory="32GB"` and `compiler_options`.
     """
     option_fields(options)  # A misspelt option is reported here, and not at the first call.
+    if device is not None or backend is not None:
+        if mesh is not None or None not in (device, backend):
+            raise BadInput("meshcut.jit got more than one of mesh, device and backend. Give only one.")
+        mesh = boundary.mesh_of_one(device or jax.local_devices(backend=backend)[0])
+    in_shardings, out_shardings = map(boundary.as_named, (in_shardings, out_shardings))
     static_and_donated = (static_argnums, static_argnames, donate_argnums, donate_argnames)
 
     def wrap(function: Callable[..., Any]) -> JitFunction | PartitionedFunction:
@@ -55,14 +63,11 @@ def jit(
             )
         if mesh is None or isinstance(mesh, jax.sharding.Mesh):
             parameters = Parameters.of(function, *static_and_donated)
-            xla_options = dict(compiler_options or {})
-            return JitFunction(
-                Definition(function, parameters, mesh, in_shardings, out_shardings, options, xla_options)
-            )
-        if compiler_options or any(each is not None for each in static_and_donated):
+            return JitFunction(Definition(function, parameters, mesh, in_shardings, out_shardings, options))
+        if any(each is not None for each in static_and_donated):
             raise BadInput(
-                "Static arguments, donation and compiler_options need a jax.sharding.Mesh of devices, and this mesh "
-                "has only axis sizes. Pass a Mesh, or leave them out."
+                "Static arguments and donation need a jax.sharding.Mesh of devices, and this mesh has only axis sizes. "
+                "Pass a Mesh, or leave them out."
             )
         return PartitionedFunction(function, axis_sizes(mesh), in_shardings, out_shardings, options)
 

@@ -9,8 +9,8 @@ import operator
 import threading
 import types
 from collections import defaultdict
-from collections.abc import Callable, Hashable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from typing import Any
 
 import jax
 
@@ -19,7 +19,8 @@ from meshcut.api.jitting import boundary
 from meshcut.api.jitting.agreement import agreed
 from meshcut.api.jitting.calls import Call
 from meshcut.api.jitting.specialization import Definition, Specialization
-from meshcut.frontend.jaxprs import shape_of
+from meshcut.backends.xla.in_process import platform_of
+from meshcut.errors import BadInput
 from meshcut.report.plan import Plan
 
 _DISPATCH: Any = property(operator.attrgetter("_dispatch"))
@@ -31,7 +32,7 @@ class JitFunction:
 
     def __init__(self, definition: Definition) -> None:
         functools.update_wrapper(self, definition.function, updated=())
-        self._definition = definition
+        self._definition, self._fun = definition, definition.function
         self._lock = threading.RLock()
         self.clear_cache()
         jax_compat.clear_with_jax_caches(self)
@@ -40,6 +41,12 @@ class JitFunction:
 
     def __get__(self, instance: Any, owner: Any = None) -> Any:
         return self if instance is None else types.MethodType(self, instance)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return JitFunction, (self._definition,)
+
+    def __repr__(self) -> str:
+        return f"<meshcut.jit of {self._fun!r}>"
 
     def plan(self, /, *args: Any, **kwargs: Any) -> Plan:
         """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
@@ -56,9 +63,15 @@ class JitFunction:
 
     def trace(self, /, *args: Any, **kwargs: Any) -> "Traced":
         """Traces the function for these arrays or `jax.ShapeDtypeStruct`s, as it is written and without planning."""
-        call = Call(self._definition.parameters, args, kwargs)
-        traced = jax.jit(call.bind(self._definition.function)).trace(*jax.tree.map(shape_of, call.arguments))
-        return Traced(traced.jaxpr, traced.out_info, functools.partial(self.lower, *args, **kwargs))
+        parameters = self._definition.parameters
+        plain = jax.jit(
+            self._definition.function,
+            static_argnums=parameters.static_numbers,
+            static_argnames=parameters.static_names,
+            donate_argnums=parameters.donated_numbers,
+            donate_argnames=parameters.donated_names,
+        )
+        return Traced(plain.trace(*args, **kwargs), functools.partial(self.lower, *args, **kwargs))
 
     def eval_shape(self, /, *args: Any, **kwargs: Any) -> Any:
         """Returns the shapes and dtypes of the results, without planning."""
@@ -72,6 +85,12 @@ class JitFunction:
         self._dispatch = jax_compat.dispatcher(
             self._definition.name, self._on_miss, self._uncompiled, parameters.static_numbers, parameters.static_names
         )
+
+    _clear_cache = clear_cache
+
+    def _cache_size(self) -> int:
+        """Returns the number of plans. Trainers read this of `jax.jit`, to notice that a step is compiled again."""
+        return sum(map(len, self._specializations.values()))
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         call = Call(self._definition.parameters, args, kwargs)
@@ -113,52 +132,89 @@ class JitFunction:
             known.append(specialization)
 
 
-class Traced(NamedTuple):
-    """The counterpart of `jax.stages.Traced`."""
+class Traced:
+    """The counterpart of `jax.stages.Traced`, to which it passes on `jaxpr`, `out_info` and so on."""
 
-    jaxpr: Any
-    out_info: Any
-    lower: Callable[[], "Lowered"]
+    def __init__(self, traced: jax.stages.Traced, lower: Callable[[], "Lowered"]) -> None:
+        self._traced, self._lower = traced, lower
+
+    def lower(self, *, lowering_platforms: Sequence[str] | None = None) -> "Lowered":
+        """Plans the function for the devices of its mesh."""
+        lowered = self._lower()
+        platform = platform_of(lowered._specialization.mesh)
+        if set(lowering_platforms or ()) - {platform}:
+            raise BadInput(
+                f"meshcut.jit lowers for its mesh, which is on {platform}, and not for {lowering_platforms}. "
+                "Make the mesh from jax.experimental.topologies."
+            )
+        return lowered
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._traced, name)
 
 
-class Lowered:
+class _Stage:
+    """Describes the arguments as the caller passes them. The executable itself takes only their leaves."""
+
+    def __init__(self, specialization: Specialization, in_tree: Any) -> None:
+        self.plan, self.in_tree = specialization.plan, in_tree
+        self._specialization = specialization
+
+    @property
+    def args_info(self) -> Any:
+        return self.in_tree.unflatten(self._specialization.loaded.lowered.args_info[0])
+
+    @property
+    def in_avals(self) -> Any:
+        return self.in_tree.unflatten(self._specialization.loaded.lowered.in_avals[0])
+
+
+class Lowered(_Stage):
     """The counterpart of `jax.stages.Lowered`, to which it passes on `as_text`, `cost_analysis` and so on."""
 
     def __init__(self, specialization: Specialization, call: Call) -> None:
-        self.plan = specialization.plan
-        self._specialization = specialization
-        self._shapes = jax.tree.map(shape_of, (call.args, call.kwargs))
+        super().__init__(specialization, jax.tree.structure((call.args, call.kwargs)))
 
-    def compile(self) -> "Compiled":
-        """Returns the executable, which planning has already compiled."""
-        return Compiled(self._specialization, self._shapes)
+    def compile(
+        self, compiler_options: Mapping[str, Any] | None = None, *, device_assignment: Sequence[Any] | None = None
+    ) -> "Compiled":
+        """Returns the executable, which planning has already compiled.
+
+        Further options can change the memory that it needs, so with those the function is planned again.
+        """
+        specialization = self._specialization
+        if device_assignment is not None and list(device_assignment) != list(specialization.mesh.devices.flat):
+            raise BadInput("device_assignment differs from the devices of the mesh. Give meshcut.jit a mesh of those.")
+        return Compiled(specialization.with_options(compiler_options or {}), self.in_tree)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._specialization.loaded.lowered, name)
 
 
-class Compiled:
+class Compiled(_Stage):
     """The counterpart of `jax.stages.Compiled`, to which it passes on `memory_analysis`, `as_text` and so on.
 
     It is called without the static arguments.
     """
 
-    def __init__(self, specialization: Specialization, shapes: Any) -> None:
-        self.plan = specialization.plan
-        self._specialization = specialization
-        self._structure: Any = jax.tree.structure(shapes)
-        self.input_shardings = jax.tree.unflatten(self._structure, specialization.loaded.in_shardings)
+    def __init__(self, specialization: Specialization, in_tree: Any) -> None:
+        super().__init__(specialization, in_tree)
+        self.input_shardings = in_tree.unflatten(specialization.loaded.in_shardings)
         self._dispatch = jax_compat.dispatcher(self.plan.title, self._on_miss, self._without_shortcut)
 
     __call__ = _DISPATCH
+
+    @property
+    def input_formats(self) -> Any:
+        return self.in_tree.unflatten(self._specialization.loaded.compiled.input_formats[0])
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._specialization.loaded.compiled, name)
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         leaves, structure = jax.tree.flatten((args, kwargs))
-        if self._structure != structure:
-            raise TypeError(f"{self.plan.title} was compiled for {self._structure}, and was called with {structure}.")
+        if self.in_tree != structure:
+            raise TypeError(f"{self.plan.title} was compiled for {self.in_tree}, and was called with {structure}.")
         if not self._specialization.is_agreed:
             _agree(self._specialization.mesh, lambda: self._specialization)
         with jax_compat.locating_nans(None):

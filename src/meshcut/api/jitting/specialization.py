@@ -5,9 +5,10 @@ result to its argument (frontend/feedback.py), and run the compiler's search wit
 process (backends/xla/in_process.py).
 """
 
+import copy
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
 
@@ -41,7 +42,6 @@ class Definition:
     in_shardings: Any
     out_shardings: Any
     options: PlanOptions
-    xla_options: Mapping[str, Any]
 
     @property
     def name(self) -> str:
@@ -53,11 +53,11 @@ class Specialization:
 
     def __init__(self, definition: Definition, call: Call, mesh: jax.sharding.Mesh) -> None:
         self.mesh, self._name = mesh, definition.name
+        self._held = [boundary.sharding_on(mesh, leaf) for leaf in call.leaves]
         self.is_agreed = False
         """Whether all the processes of the mesh are known to have the same plan."""
         device = [*mesh.local_devices, *mesh.devices.flat][0]
         self._options = compiler_options({"target": target_of(device), **definition.options})
-        self._xla_options = definition.xla_options
         traced = _trace(definition, call, mesh, self._options.ignore_constraints)
         self._follows_argument = [not leaf.origin for leaf in traced.inputs]
         """This says, for each leaf, whether `in_shardings` is silent about it."""
@@ -73,19 +73,28 @@ class Specialization:
 
     @cached_property
     def _built(self) -> tuple[Plan, Loaded]:
-        backend = InProcessBackend(self.mesh, self._convention, self._xla_options)
+        backend = InProcessBackend(self.mesh, self._convention, dict(self._options.xla_options))
         with _mesh_in_context({}):
             compiled = compile_for_jax_arrays(self._traced, Mesh.of(self.mesh.shape), self._options, backend)
         return Plan(compiled, self._name), backend.loaded[compiled.bundle.functions["call"].code]
+
+    def with_options(self, xla_options: Mapping[str, Any]) -> "Specialization":
+        """Returns the same trace, to be planned and compiled with further options for XLA."""
+        merged = tuple(sorted({**dict(self._options.xla_options), **xla_options}.items()))
+        if merged == self._options.xla_options:
+            return self
+        other = copy.copy(self)
+        vars(other).pop("_built", None)
+        other._options, other.is_agreed = replace(self._options, xla_options=merged), False
+        return other
 
     def describe(self) -> str:
         """Returns a line that is the same in two processes only if they are about to plan the same thing."""
         traced, devices = self._traced, [device.id for device in self.mesh.devices.flat]
         shardings = [leaf.spec for leaf in (*traced.inputs, *traced.outputs)]
-        options = self._options, sorted(self._xla_options.items())
         return (
             f"{self._name} with program {_short(traced.fingerprint)}, shardings {_short(shardings)}, options "
-            f"{_short(options)}, mesh {Mesh.of(self.mesh.shape)} of devices {_short(devices)}, "
+            f"{_short(self._options)}, mesh {Mesh.of(self.mesh.shape)} of devices {_short(devices)}, "
             f"Meshcut {meshcut.__version__}, JAX {jax.__version__}"
         )
 
@@ -95,9 +104,14 @@ class Specialization:
         return [position for position, leaf in enumerate(leaves) if boundary.must_move(leaf, wanted[position])]
 
     def serves(self, leaves: Sequence[Any]) -> bool:
-        """Returns whether the plan keeps the sharding of each argument that is on the mesh and has no other given."""
+        """Returns whether planning again could not spare any of these arguments a move.
+
+        It cannot if `in_shardings` asks for the move, or if the plan was made for this very sharding. Such an argument
+        still moves if its mesh has the devices in another order, for example.
+        """
         return not any(
-            self._follows_argument[position] and boundary.sharding_on(self.mesh, leaves[position])
+            self._follows_argument[position]
+            and boundary.sharding_on(self.mesh, leaves[position]) not in (None, self._held[position])
             for position in self.misplaced(leaves)
         )
 
@@ -152,7 +166,11 @@ def _with_boundary(
 def _mesh_in_context(sizes: Mapping[str, int]) -> Iterator[None]:
     """Replaces the mesh of `jax.set_mesh` by one whose axes are left to the compiler, or by none."""
     # JAX lets a mesh replace only one of the same size, or none.
-    with use_abstract_mesh(jax_compat.abstract_mesh({})), use_abstract_mesh(jax_compat.abstract_mesh(sizes)):
+    with (
+        use_abstract_mesh(jax_compat.abstract_mesh({})),
+        use_abstract_mesh(jax_compat.abstract_mesh(sizes)),
+        jax_compat.explicit_axes_hidden(),
+    ):
         yield
 
 

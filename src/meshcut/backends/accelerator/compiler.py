@@ -1,8 +1,11 @@
 """Runs an accelerator's compiler in a child process (child_compiler.py), and reads how much memory the result needs."""
 
 import re
+import signal
 from collections.abc import Mapping, Sequence
+from functools import partial
 from importlib import metadata
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import jax
@@ -13,9 +16,10 @@ from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
 from meshcut.backends.accelerator import topology
-from meshcut.backends.child_compiler import Compiler
+from meshcut.backends.child_compiler import Compiler, CompilerDied
 from meshcut.backends.host.compiler import array_bytes
 from meshcut.backends.xla.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
+from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.jax_compat import xla_client
 from meshcut.target import Target
@@ -38,6 +42,7 @@ _ENVIRONMENT = {
 }
 _OUT_OF_MEMORY = re.compile(r"(?:Used |HLO temporaries \(|Allocation \(size=)([\d.]+)([KMGT]?)(?: of \S+ hbm|\) \w+)")
 """Matches the three ways in which libtpu says that a program exceeds the chip's memory, and captures the need."""
+_BAD_OPTION = re.compile("No such compile option|While setting option")
 _UNITS = {"": 1, "K": 1 << 10, "M": 1 << 20, "G": 1 << 30, "T": 1 << 40}
 
 
@@ -51,6 +56,10 @@ class Report(NamedTuple):
     hlo: str = ""
     """The optimized and scheduled program, if it was asked for."""
     log: str = ""
+    options: XlaOptions = MappingProxyType({})
+    """The options under which the figures hold."""
+    overlaps: bool = False
+    """Whether those include the ones that pipeline collectives."""
 
 
 def compiler_version(target: Target) -> str:
@@ -68,21 +77,44 @@ def compiler_version(target: Target) -> str:
 
 
 def compile_module(
-    module: str, target: Target, num_devices: int, with_hlo: bool = False, environment: Mapping[str, str] | None = None
+    module: str,
+    target: Target,
+    num_devices: int,
+    with_hlo: bool = False,
+    environment: Mapping[str, str] | None = None,
+    numerics: Mapping[str, str] = MappingProxyType({}),
 ) -> Report:
-    """Compiles a StableHLO module for this many of the target's devices."""
+    """Compiles a StableHLO module for this many of the target's devices, with the options that the numerics ask for."""
+    compile_with = partial(_compile, module, target, num_devices, with_hlo, _ENVIRONMENT | dict(environment or {}))
+    own = among(numerics)
+    if target.platform != "cuda":
+        return compile_with(own)
+    report, overlaps = overlapped_if_possible(compile_with, PINNED, own, numerics, _is_rejection)
+    return report._replace(overlaps=overlaps)
+
+
+def _is_rejection(error: Exception) -> bool:
+    """Returns whether the program is the cause. A compiler that was killed must not change a run's bits."""
+    return error.status == -signal.SIGABRT if isinstance(error, CompilerDied) else isinstance(error, MeshcutError)
+
+
+def _compile(
+    module: str, target: Target, num_devices: int, with_hlo: bool, environment: Mapping[str, str], options: XlaOptions
+) -> Report:
     assert target.accelerator
-    reply, _, log = Compiler.acquire(__name__, _ENVIRONMENT | dict(environment or {})).compile(
+    reply, _, log = Compiler.acquire(__name__, environment).compile(
         module.encode(),
         cluster=topology.topology_arguments(target, num_devices),
-        options=topology.compiler_options(target),
+        options=dict(options),
         num_devices=num_devices,
         with_hlo=with_hlo,
     )
     if "error" not in reply:
-        return Report(**reply, log=log)
+        return Report(**reply, log=log, options=options)
     if found := _OUT_OF_MEMORY.search(reply["error"]):
-        return Report(int(float(found[1]) * _UNITS[found[2]]), was_refused=True)
+        return Report(int(float(found[1]) * _UNITS[found[2]]), was_refused=True, options=options)
+    if _BAD_OPTION.search(reply["error"]):
+        raise BadInput(f"XLA refuses an option: {reply['error'][:500]}\nCorrect that --xla-option, or leave it out.")
     raise MeshcutError(f"The compiler for {target.accelerator.name} rejects the program: {reply['error'][:2000]}")
 
 

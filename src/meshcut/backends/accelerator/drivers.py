@@ -8,7 +8,7 @@ import os
 import time
 
 from meshcut import _progress, jax_compat
-from meshcut.backends.accelerator import cuda, topology
+from meshcut.backends.accelerator import cuda
 from meshcut.backends.accelerator.loaded import AcceleratorFunctions
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
@@ -66,7 +66,7 @@ class StandInDriver:
 
     def load(self, client: GlooClient) -> AcceleratorFunctions:
         client.load_libraries(self._bundle)
-        return AcceleratorFunctions(self._bundle, client, "cpu", jax_compat.KEEPS_NANS)
+        return AcceleratorFunctions(self._bundle, client, "cpu")
 
 
 class CudaDriver:
@@ -117,7 +117,7 @@ class CudaDriver:
         return LocalDevice(jax_compat.plugin_client("cuda", options, group.client))
 
     def load(self, client: LocalDevice) -> AcceleratorFunctions:
-        return AcceleratorFunctions(self._bundle, client, "cuda", topology.compiler_options(self._bundle.target))
+        return AcceleratorFunctions(self._bundle, client, "cuda")
 
     def _wait_for_memory(self, index: int) -> None:
         deadline = time.monotonic() + MEMORY_WAIT_S

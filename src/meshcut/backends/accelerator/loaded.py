@@ -14,15 +14,19 @@ from meshcut.backends.accelerator.compiler import compile_options
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex
+from meshcut.backends.xla_options import XlaOptions
 
 
 class AcceleratorFunctions:
     """Compiles and calls a bundle's functions. Blocks stay on the device, and reach the host only through `view`."""
 
-    def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str, options: dict[str, Any]) -> None:
-        self._device, self._platform_name, self._compiler_options = device, platform_name, options
+    def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str) -> None:
+        self._device, self._platform_name = device, platform_name
         ranks = sorted(device.pjrt.devices(), key=lambda each: each.process_index)
-        self._executables = {name: self._compile(each.code.decode(), ranks) for name, each in bundle.functions.items()}
+        self._executables = {
+            name: self._compile(each.code.decode(), ranks, each.xla_options) for name, each in bundle.functions.items()
+        }
+        self._counter_options = next(iter(bundle.functions.values())).xla_options
         self._nan_counter: tuple[Sequence[BlockIndex], Any] | None = None
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
@@ -52,9 +56,9 @@ class AcceleratorFunctions:
             shapes = [jax.ShapeDtypeStruct(block.shape, block.dtype) for block in blocks]
             traced = jax.jit(count, keep_unused=True).trace(*shapes)
             module = lowering.to_stablehlo(traced, self._platform_name)
-        return self._compile(str(module), self._device.pjrt.local_devices())
+        return self._compile(str(module), self._device.pjrt.local_devices(), self._counter_options)
 
-    def _compile(self, text: str, devices: Sequence[Any]) -> Any:
+    def _compile(self, text: str, devices: Sequence[Any], options: XlaOptions) -> Any:
         with mlir.make_ir_context():
             module = ir.Module.parse(text)
-            return self._device.pjrt.compile_and_load(module, *compile_options(devices, self._compiler_options))
+            return self._device.pjrt.compile_and_load(module, *compile_options(devices, options))

@@ -1,7 +1,7 @@
 """The `Platform` for GPUs and TPUs.
 
 An executable's `code` is the StableHLO module itself, as text, and not machine code. The machine that plans has no
-device, so whoever runs the module compiles it again, with `topology.compiler_options`.
+device, so whoever runs the module compiles it again, with the executable's `xla_options`.
 """
 
 import math
@@ -69,7 +69,7 @@ class AcceleratorPlatform:
         constant_bytes = _constant_bytes(lowered.module)
 
         def certify() -> Executable:
-            report = compiler.compile_module(text, self._target, lowered.num_devices)
+            report = compiler.compile_module(text, self._target, lowered.num_devices, numerics=numerics)
             # What the compiler has refused must never look as if it fits.
             least_bytes = self._accelerator.memory_bytes if report.was_refused else 0
             return Executable(
@@ -82,6 +82,8 @@ class AcceleratorPlatform:
                 embedded_bytes=constant_bytes,
                 call_targets=call_targets,
                 sent_bytes=sent_bytes,
+                xla_options=dict(report.options),
+                overlaps=report.overlaps,
             )
 
         return in_background(certify, "mc-compile")

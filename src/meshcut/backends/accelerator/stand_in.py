@@ -13,6 +13,7 @@ from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import DeviceFunction
 from meshcut.backends.xla.build import lower
+from meshcut.jax_compat import KEEPS_NANS
 
 
 def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> Bundle:
@@ -22,5 +23,7 @@ def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> B
     executables = {}
     for name, executable in bundle.functions.items():
         module = lower(functions[name], platform).module
-        executables[name] = replace(executable, code=str(module).encode(), call_targets=mlir.call_targets(module))
+        executables[name] = replace(
+            executable, code=str(module).encode(), call_targets=mlir.call_targets(module), xla_options=KEEPS_NANS
+        )
     return replace(bundle, functions=executables, numerics=bundle.numerics | {"device": "cpu"})

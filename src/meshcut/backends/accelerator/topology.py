@@ -28,20 +28,6 @@ def topology_arguments(target: Target, num_devices: int) -> dict[str, Any]:
     }
 
 
-def compiler_options(target: Target) -> dict[str, bool]:
-    """Returns the XLA options under which a program is certified. Whoever runs it must compile with the same."""
-    if target.platform != "cuda":
-        return {}
-    return {
-        # Atomic additions and autotuning would make two runs differ in their last bits.
-        "xla_gpu_exclude_nondeterministic_ops": True,
-        # Without autotuning XLA guesses tiles for its matmuls, and for some shapes finds none. So cuBLAS runs them.
-        "xla_gpu_enable_triton_gemm": False,
-        # Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to.
-        "xla_gpu_enable_latency_hiding_scheduler": True,
-    }
-
-
 def _gpu_config(gpu: Gpu, memory_bytes: int) -> str:
     """Returns a `GpuTargetConfigProto` as text. The fixed limits are the same on every GPU since Volta."""
     major, minor = gpu.compute_capability

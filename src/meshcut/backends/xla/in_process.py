@@ -15,7 +15,7 @@ from jax.extend.core.primitives import convert_element_type_p
 from jax.extend.mlir import ir
 from jax.sharding import NamedSharding, PartitionSpec
 
-from meshcut.backends import lowering
+from meshcut.backends import lowering, xla_options
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
 from meshcut.backends.host.compiler import array_bytes, constant_bytes
@@ -28,9 +28,6 @@ from meshcut.ir.keys import from_stored, to_stored
 from meshcut.jax_compat import KEEPS_NANS
 from meshcut.sharding import Mesh
 from meshcut.target import Target
-
-XLA_OPTIONS: dict[str, dict[str, Any]] = {"cpu": KEEPS_NANS, "cuda": {"xla_gpu_enable_latency_hiding_scheduler": True}}
-"""The options that a plan counts on. Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to."""
 
 
 @dataclass(frozen=True)
@@ -92,7 +89,7 @@ class InProcessBackend:
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
         lowering.avoid_empty_operands(module)
         keep_apart(module)
-        compiled = lowered.compile({**XLA_OPTIONS.get(platform_name, {}), **self.compiler_options})
+        compiled = self._compile(lowered, platform_name, numerics)
         code = str(len(self.loaded)).encode()
         self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
@@ -104,6 +101,18 @@ class InProcessBackend:
         """Bounds what one call holds on a device. The process is the caller's, so nothing is known of the rest."""
         peak_bytes = max(each.peak_bytes for each in functions.values()) + held.total
         return MemoryBounds(peak_bytes, peak_bytes, 0)
+
+    def _compile(self, lowered: jax.stages.Lowered, platform_name: str, numerics: Numerics) -> jax.stages.Compiled:
+        if platform_name != "cuda":
+            return lowered.compile({**(KEEPS_NANS if platform_name == "cpu" else {}), **self.compiler_options})
+        compiled, _ = xla_options.overlapped_if_possible(
+            lambda options: lowered.compile(dict(options)),
+            xla_options.SCHEDULING,
+            self.compiler_options,
+            numerics,
+            lambda error: isinstance(error, jax.errors.JaxRuntimeError),
+        )
+        return compiled
 
     def _on_whole_arrays(self, function: DeviceFunction, platform_name: str) -> Callable[..., Any]:
         convention = self.convention

@@ -22,6 +22,7 @@ _REMEDY = (
     "The kernel's block specs show no grid axis whose steps are independent. Give it one, such as the batch, or mark "
     'one "parallel" in its dimension_semantics, or wrap it in custom_partitioning (docs/libraries.md).'
 )
+_ON_GPUS = " On GPUs, an axis also stays whole if the kernel reads its program_id, so pass positions in as an array."
 
 
 @rule("pallas_call")
@@ -56,7 +57,7 @@ def pallas_call(op: Op) -> Rule:
         reduce_op,
         work=_work(op),
         lower=lower,
-        why_whole="" if splits else _REMEDY,
+        why_whole="" if splits else _REMEDY + ("" if kernel.can_prefetch else _ON_GPUS),
     )
 
 

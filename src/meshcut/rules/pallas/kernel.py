@@ -77,7 +77,8 @@ class Kernel:
     def can_prefetch(self) -> bool:
         """Whether the kernel can be given more tables. Pallas's GPU backends have no scalar prefetch."""
         backend = type(self.params["compiler_params"]).__module__
-        return "triton" not in backend and "gpu" not in backend
+        is_for_gpus = (self.params["metadata"] or {}).get("platform") == "cuda" and not self.params["interpret"]
+        return not is_for_gpus and "triton" not in backend and "gpu" not in backend
 
 
 def nested_equations(equations: Sequence[JaxprEqn]) -> Iterator[JaxprEqn]:

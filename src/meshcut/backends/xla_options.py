@@ -1,0 +1,83 @@
+"""The options with which XLA compiles for GPUs. They come in three layers, of which a later one wins.
+
+1. `PINNED` makes every run give the same bits.
+2. `overlapping()` lets XLA move a loop's collectives into the trip before or after, as in hand-tuned FSDP.
+3. The user's own are kept among a bundle's numerics, so they are part of the cache's key and a resume compares them.
+
+XLA's pipeliner rejects some programs, so whoever compiles tries again without the second layer. Pipelining also takes
+memory, so the compiler leaves it out before it refuses a step.
+"""
+
+import json
+import logging
+from collections.abc import Callable, Mapping
+from importlib import metadata
+from typing import Any, TypeVar
+
+from meshcut.errors import BadInput
+
+logger = logging.getLogger(__name__)
+
+XlaOptions = Mapping[str, Any]
+T = TypeVar("T")
+
+_DETERMINISM = "xla_gpu_exclude_nondeterministic_ops"
+_PREFIX = "option "
+
+SCHEDULING = {"xla_gpu_enable_latency_hiding_scheduler": True}
+"""Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to. Every plan counts on that."""
+PINNED = SCHEDULING | {
+    # Atomic additions and autotuning would make two runs differ in their last bits.
+    _DETERMINISM: True,
+    # Without autotuning XLA guesses tiles for its matmuls, and for some shapes finds none. So cuBLAS runs them.
+    "xla_gpu_enable_triton_gemm": False,
+}
+UNPIPELINED = {"pipelined": "nothing"}
+"""Among the numerics of a build, this asks that the second layer be left out."""
+
+
+def overlapping() -> dict[str, Any]:
+    """Returns the options that pipeline collectives and join gathers. JAX 0.11 renamed the first three."""
+    kinds = ("all_gather", "reduce_scatter", "all_reduce")
+    options: dict[str, Any]
+    if metadata.version("jaxlib").startswith("0.10."):
+        options = {f"xla_gpu_enable_pipelined_{kind}": True for kind in kinds}
+    else:
+        options = {f"xla_gpu_pipeline_{kind}": "COLLECTIVE_PIPELINING_MODE_ON" for kind in kinds}
+    return options | {
+        "xla_gpu_enable_all_gather_combine_by_dim": False,
+        "xla_gpu_all_gather_combine_threshold_bytes": 1 << 30,
+    }
+
+
+def overlapped_if_possible(
+    compile_with: Callable[[XlaOptions], T],
+    base: XlaOptions,
+    own: XlaOptions,
+    numerics: Mapping[str, str],
+    is_rejection: Callable[[Exception], bool],
+) -> tuple[T, bool]:
+    """Compiles with the options that overlap or, if XLA rejects that, without. Also returns whether they were used."""
+    if UNPIPELINED.items() <= numerics.items():
+        return compile_with({**base, **own}), False
+    try:
+        return compile_with({**base, **overlapping(), **own}), True
+    except Exception as error:
+        if not is_rejection(error):
+            raise
+        reason = str(error)[:300]
+    result = compile_with({**base, **own})
+    logger.warning("XLA cannot pipeline this program's collectives, so it may wait longer for them: %s", reason)
+    return result, False
+
+
+def as_numerics(own: XlaOptions) -> dict[str, str]:
+    """Returns the user's options as entries of a bundle's numerics."""
+    if own.get(_DETERMINISM, True) is not True:
+        raise BadInput(f"Without {_DETERMINISM}, a step that is repeated could give other bits. Leave that option out.")
+    return {_PREFIX + name: json.dumps(value) for name, value in sorted(own.items())}
+
+
+def among(numerics: Mapping[str, str]) -> dict[str, Any]:
+    """Returns the options that `as_numerics` was given."""
+    return {key.removeprefix(_PREFIX): json.loads(value) for key, value in numerics.items() if key.startswith(_PREFIX)}
