@@ -3,8 +3,6 @@
 #include <bit>
 #include <tuple>
 
-#include "moves.h"
-
 namespace meshcut::solver {
 namespace {
 
@@ -35,7 +33,7 @@ std::vector<int> kinds_of(const std::vector<Node>& nodes) {
 }
 
 Costs::Costs(const Model& model, const std::vector<int>& kinds)
-    : model_(model), kinds_(kinds), by_kind_(kinds.size(), &memory_), array_numbers_(&memory_), reshards_(&memory_) {}
+    : model_(model), kinds_(kinds), by_kind_(kinds.size(), &memory_), array_numbers_(&memory_) {}
 
 const CostedStrategy* Costs::costed(int node, const Assignment& strategy) {
   auto& known = by_kind_[kinds_[node]];
@@ -46,23 +44,28 @@ const CostedStrategy* Costs::costed(int node, const Assignment& strategy) {
   return known[strategy] = costed;
 }
 
-double Costs::node_seconds(int index, const CostedStrategy& costed, const Prices& prices) const {
-  const Node& node = model_.nodes[index];
-  double seconds = costed.tie_break_s;
-  for (std::size_t port = 0; port < node.ports.size(); ++port)
-    seconds += costed.block_bytes[port] * prices.ports[index][port];
-  return seconds + node.trips * costed.own_traffic_s + node.work_s * costed.fraction_of_work;
+Options Costs::options(int node, const CostedStrategy& now, const Candidates& candidates) {
+  latest_options_.assign(1, &now);
+  for (const Assignment& candidate : candidates)
+    if (const CostedStrategy* each = candidate == now.strategy ? nullptr : costed(node, candidate);
+        each && std::ranges::find(latest_options_, each) == latest_options_.end())
+      latest_options_.push_back(each);
+  return latest_options_;
+}
+
+Options Costs::options(int node, const CostedStrategy& now, int move, const CandidatesFor& candidates_for) {
+  return options_.get(now.number, move, [&] {
+    const Options found = options(node, now, candidates_for(node, now.strategy));
+    auto* kept = std::pmr::polymorphic_allocator<const CostedStrategy*>(&memory_).allocate(found.size());
+    std::ranges::copy(found, kept);
+    return Options(kept, found.size());
+  });
 }
 
 double Costs::reshard_seconds(int index, const CostedStrategy& producer, const CostedStrategy& consumer) {
   const Edge& edge = model_.edges[index];
   const int from = producer.arrays[edge.producer_port], to = consumer.arrays[edge.consumer_port];
-  if (from == to) return 0;
-  const auto [entry, is_new] = reshards_[from].try_emplace(to);
-  if (is_new)
-    entry->second =
-        solver::reshard_seconds(model_.network, *arrays_[from].type, arrays_[from].sharding, arrays_[to].sharding);
-  return edge.trips * entry->second;
+  return from == to ? 0 : edge.trips * reshard_seconds(from, to);
 }
 
 double Costs::copy_bytes(int index, const CostedStrategy& producer, const CostedStrategy& consumer) const {
@@ -72,7 +75,8 @@ double Costs::copy_bytes(int index, const CostedStrategy& producer, const Costed
 }
 
 CostedStrategy Costs::evaluate(const Node& node, const Assignment& strategy) {
-  CostedStrategy costed{.strategy = strategy, .arrays = {}, .block_bytes = {}};
+  const int number = static_cast<int>(strategies_.size());
+  CostedStrategy costed{.strategy = strategy, .number = number, .arrays = {}, .block_bytes = {}};
   costed.tie_break_s = kBrokenRunSeconds * broken_runs(strategy.entries());
   for (const Port& port : node.ports) {
     costed.arrays.push_back(array_number(port.type, sharding_of(port, strategy)));
@@ -91,10 +95,7 @@ CostedStrategy Costs::evaluate(const Node& node, const Assignment& strategy) {
 
 int Costs::array_number(const ArrayType& type, const Sharding& sharding) {
   const auto [entry, is_new] = array_numbers_[type].try_emplace(sharding, static_cast<int>(arrays_.size()));
-  if (is_new) {
-    arrays_.push_back({&type, sharding, block_bytes(model_.network, type, sharding)});
-    reshards_.emplace_back();
-  }
+  if (is_new) arrays_.push_back({&type, sharding, block_bytes(model_.network, type, sharding)});
   return entry->second;
 }
 

@@ -34,7 +34,8 @@ class Eliminator {
   }
 
   std::vector<int> solve() {
-    for (int variable : order_) eliminate(variable);
+    for (int variable : order_)
+      if (!buckets_[variable].empty()) eliminate(variable);
     std::vector<int> chosen(order_.size());
     for (auto variable = order_.rbegin(); variable != order_.rend(); ++variable) choose(*variable, chosen);
     return chosen;
@@ -135,22 +136,17 @@ class Eliminator {
     }
   }
 
-  void choose(int variable, std::vector<int>& chosen) const {
-    double least = kInfinity;
-    int best = 0;
-    for (chosen[variable] = 0; chosen[variable] < choices_[variable]; ++chosen[variable]) {
-      double cost = 0;
-      for (const Table& table : buckets_[variable]) {
-        std::size_t index = 0;
-        for (int other : table.variables) index = index * choices_[other] + chosen[other];
-        cost += table.costs[index];
-      }
-      if (cost < least) {
-        least = cost;
-        best = chosen[variable];
-      }
+  void choose(int variable, std::vector<int>& chosen) {
+    totals_.assign(choices_[variable], 0);
+    for (const Table& table : buckets_[variable]) {
+      std::size_t start = 0;  // The variable's own choice is still 0.
+      for (int other : table.variables) start = start * choices_[other] + chosen[other];
+      const std::size_t step = stride_of(variable, table);
+      for (int choice = 0; choice < choices_[variable]; ++choice) totals_[choice] += table.costs[start + choice * step];
     }
-    chosen[variable] = best;
+    double least = kInfinity;
+    for (int choice = 0; choice < choices_[variable]; ++choice)
+      if (totals_[choice] < least) least = totals_[choice], chosen[variable] = choice;
   }
 
   const std::vector<int>& choices_;
@@ -160,7 +156,7 @@ class Eliminator {
   std::vector<std::size_t> turn_;
   std::pmr::vector<std::pmr::vector<Table>> buckets_;
   std::vector<Piece> pieces_;
-  std::vector<double> mean_;
+  std::vector<double> mean_, totals_;
   std::vector<std::size_t> starts_;
 };
 

@@ -59,13 +59,17 @@ class LocalSearch {
   void discourage(int edge, double weight) { edge_weights_[edge] = weight; }
 
   void reassign_sub_axes(const std::vector<int>& sub_axes, Place place) {
-    move([&](int node, const Assignment& now) {
+    std::vector<int> name = sub_axes;
+    name.push_back(-1 - static_cast<int>(place));
+    remembered_move(name, [&](int node, const Assignment& now) {
       return reassign(model_.network, model_.nodes[node], now, sub_axes, place);
     });
   }
 
   void trade_sub_axes(int one, int other) {
-    move([&](int node, const Assignment& now) { return swap_sub_axes(model_.nodes[node], now, one, other); });
+    remembered_move({one, other}, [&](int node, const Assignment& now) {
+      return swap_sub_axes(model_.nodes[node], now, one, other);
+    });
   }
 
   // Puts sub-axes in the order that reads best, wherever that costs nothing.
@@ -130,9 +134,12 @@ class LocalSearch {
  private:
   using CostedStrategies = std::pmr::vector<const CostedStrategy*>;
 
-  double edge_seconds(int edge, const CostedStrategy* producer, const CostedStrategy* consumer) {
-    return edge_weights_[edge] * costs_.reshard_seconds(edge, *producer, *consumer) +
-           costs_.copy_bytes(edge, *producer, *consumer) * prices_.copies[edge];
+  double edge_seconds(int index, const CostedStrategy* producer, const CostedStrategy* consumer) {
+    const Edge& edge = model_.edges[index];
+    const int from = producer->arrays[edge.producer_port], to = consumer->arrays[edge.consumer_port];
+    if (from == to) return 0;
+    return edge_weights_[index] * (edge.trips * costs_.reshard_seconds(from, to)) +
+           consumer->block_bytes[edge.consumer_port] * prices_.copies[index];
   }
 
   bool has_same_counts(int node, const Assignment& strategy) const {
@@ -172,8 +179,20 @@ class LocalSearch {
     return pairs;
   }
 
-  // Offers each node its candidates, and adopts the cheapest combination of them.
-  void move(const std::function<Candidates(int, const Assignment&)>& candidates_for) {
+  void move(const CandidatesFor& candidates_for) {
+    choose_among([&](int node) {
+      return costs_.options(node, *current_[node], candidates_for(node, current_[node]->strategy));
+    });
+  }
+
+  // Makes a move whose candidates follow from a node's kind and strategy alone. `name` tells it from the others.
+  void remembered_move(const std::vector<int>& name, const CandidatesFor& candidates_for) {
+    const int number = costs_.move_number(name);
+    choose_among([&](int node) { return costs_.options(node, *current_[node], number, candidates_for); });
+  }
+
+  // Offers each node its options, of which the first is its current strategy, and adopts the cheapest combination.
+  void choose_among(const std::function<Options(int)>& options_for) {
     Arena arena(arena_memory_.data(), arena_memory_.size());
     std::pmr::vector<CostedStrategies> options(&arena);
     std::vector<int> choices;
@@ -184,12 +203,11 @@ class LocalSearch {
       offered.reserve(kMostCandidates);
       offered.push_back(current_[node]);
       const bool is_kept = keeps_heavy_ && model_.nodes[node].work_s > 0;
-      for (const Assignment& candidate : is_kept ? Candidates{} : candidates_for(node, current_[node]->strategy))
-        if (const CostedStrategy* costed = costs_.costed(node, candidate);
-            costed && std::ranges::find(offered, costed) == offered.end() && has_same_counts(node, costed->strategy))
-          offered.push_back(costed);
+      for (const CostedStrategy* costed : is_kept ? Options{} : options_for(node).subspan(1))
+        if (has_same_counts(node, costed->strategy)) offered.push_back(costed);
       offered.resize(std::min(offered.size(), std::max(kMostCandidates, model_.nodes[node].slots.size() + 2)));
       choices.push_back(static_cast<int>(offered.size()));
+      if (offered.size() == 1) continue;
       Table& table = tables.emplace_back(Table({node}, arena));
       table.costs.reserve(offered.size());
       for (const CostedStrategy* costed : offered) table.costs.push_back(node_seconds(node, costed));
@@ -206,7 +224,7 @@ class LocalSearch {
     const std::vector<int> chosen = minimise(choices, std::move(tables), order_, kTableLimit, arena);
     CostedStrategies proposed;
     for (std::size_t node = 0; node < chosen.size(); ++node) proposed.push_back(options[node][chosen[node]]);
-    accept_gains(proposed);
+    if (proposed != current_) accept_gains(proposed);
   }
 
   // Variable elimination may be inexact. Each connected group of changed nodes is independent of the others, and is
@@ -224,6 +242,7 @@ class LocalSearch {
 
     std::vector<double> before(current_.size()), after(current_.size());
     for (int node = 0; node < std::ssize(current_); ++node) {
+      if (!changed(node)) continue;
       before[root(node)] += node_seconds(node, current_[node]);
       after[root(node)] += node_seconds(node, proposed[node]);
     }

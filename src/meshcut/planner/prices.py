@@ -4,7 +4,6 @@ The prices decide the plan, so they must have the same bits on every machine. Th
 pivots change between releases, and BLAS, whose order of summation depends on the processor.
 """
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -21,7 +20,7 @@ _TOLERANCE = 1e-9
 
 def rent(price: np.ndarray, memory: np.ndarray) -> float:
     """Returns the seconds that are charged for the bytes held at each program point."""
-    return math.fsum((price * memory).tolist())
+    return float(np.cumsum(price * memory)[-1])  # Unlike `sum`, this adds in an order that NumPy documents.
 
 
 def hardest_price(found: Sequence[Solution], budget_bytes: float, most_rent_s: float) -> tuple[np.ndarray, float]:

@@ -228,18 +228,19 @@ class Split:
         live_outs = {use.value for use in uses if use.needs_whole}
         self.live_out = {value: 0 for site in reversed(self.sites.all) for value in site.results if value in live_outs}
         raised_by: dict[Value, tuple[_Use, Value | None]] = {}
-        has_changed = True
-        while has_changed:
-            has_changed = False
+        while True:
+            last_raised = None
             for use in reversed(uses):
                 result = max(use.site.results, key=self.needed_at.__getitem__) if use.site else None
                 level = (self.needed_at[result] if result else 0) + use.needs_whole
                 if use.needs_whole:
                     self.live_out[use.value] = max(self.live_out[use.value], level)
                 if level > self.needed_at[use.value]:
-                    self.needed_at[use.value], raised_by[use.value], has_changed = level, (use, result), True
-                    if level > len(live_outs):
-                        raise self._circular(_cycle_from(use.value, raised_by))
+                    self.needed_at[use.value], raised_by[use.value], last_raised = level, (use, result), use.value
+            if last_raised is None:
+                return
+            if cycle := _cycle_from(last_raised, raised_by):
+                raise self._circular(cycle)
 
     def _circular(self, cycle: list[_Use]) -> PassDoesNotApply:
         user, value, _ = next(use for use in cycle if use.needs_whole)
@@ -256,8 +257,8 @@ class Split:
 
 
 def _cycle_from(value: Value | None, raised_by: dict[Value, tuple[_Use, Value | None]]) -> list[_Use]:
-    """Follows the uses that set each value's level until they come round, as Bellman-Ford finds a negative cycle."""
+    """Follows the uses that set each value's level, and returns their cycle if they come round, as in Bellman-Ford."""
     path: dict[Value, _Use] = {}
-    while value is not None and value not in path:
+    while value in raised_by and value not in path:
         path[value], value = raised_by[value]
-    return list(path.values())[list(path).index(value) :] if value else []
+    return list(path.values())[list(path).index(value) :] if value in path else []
