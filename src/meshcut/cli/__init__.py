@@ -89,6 +89,8 @@ def main() -> None:
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_meshcut)
     asked_for = [name for name in sys.argv[1:2] if name in COMMANDS]
+    if asked_for == ["plan"]:
+        gc.disable()  # It would scan a large model's graphs for seconds, just before the process ends.
     for name in asked_for or COMMANDS:
         module = importlib.import_module(f"meshcut.cli.{COMMANDS[name]}")
         app.command(name, context_settings=getattr(module, "CONTEXT_SETTINGS", None))(

@@ -14,6 +14,7 @@ It is made once, and differs from one device's no more than it would after any c
 decide_once.py repairs a graph that breaks these rules.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from functools import cached_property
@@ -308,4 +309,6 @@ class Decisions:
 
 def _holds_whole_numbers(constant: np.ndarray) -> bool:
     numbers = np.asarray(constant)
+    if numbers.dtype.kind != "c" and not numbers.ndim:  # Nearly all are scalars, and NumPy is slow with those.
+        return (number := float(numbers)).is_integer() or math.isinf(number)
     return numbers.dtype.kind != "c" and bool(np.all(np.floor(wide := numbers.astype(np.float64)) == wide))

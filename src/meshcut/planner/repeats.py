@@ -26,8 +26,10 @@ def representatives(problem: Problem) -> list[int]:
     for edge in problem.edges:
         # Scalars, such as a gradient's norm, touch every layer and say nothing about shardings.
         if problem.nodes[edge.producer].values[edge.producer_port].rank:
-            neighbours[edge.producer].append((edge.producer_port, edge.consumer_port, edge.consumer))
-            neighbours[edge.consumer].append((edge.consumer_port, edge.producer_port, edge.producer))
+            defined = _role(problem.nodes[edge.producer], edge.producer_port)
+            used = _role(problem.nodes[edge.consumer], edge.consumer_port)
+            neighbours[edge.producer].append((defined, used, edge.consumer))
+            neighbours[edge.consumer].append((used, defined, edge.producer))
     first = _first_with_same(map(_signature, problem.nodes))
     for _ in range(RADIUS):
         first = _first_with_same(
@@ -43,13 +45,22 @@ def _with_stacked_leaves_merged(problem: Problem) -> list[int]:
     for edge in problem.edges:
         neighbours[edge.producer].add((edge.consumer, True))
         neighbours[edge.consumer].add((edge.producer, False))
-    stacks = {index for index, node in enumerate(problem.nodes) if node.op and node.op.name in ("stack", "unstack")}
+    stacks = {index for index, node in enumerate(problem.nodes) if _is_stack(node)}
     return _first_with_same(
         (_signature(node), frozenset(around))
         if not node.op and around and all(other in stacks for other, _ in around)
         else index
         for index, (node, around) in enumerate(zip(problem.nodes, neighbours, strict=True))
     )
+
+
+def _is_stack(node: Node) -> bool:
+    return node.op is not None and node.op.name in ("stack", "unstack")
+
+
+def _role(node: Node, port: int) -> int:
+    """Returns a port's number, but one number for all the rows of a stack, or no two layers would look the same."""
+    return int(port >= node.num_operands) if _is_stack(node) else port
 
 
 def _signature(node: Node) -> Hashable:
