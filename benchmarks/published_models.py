@@ -1,4 +1,4 @@
-"""Plans models as their authors wrote them, on 512 devices of 32 GB, and holds each plan to its limits.
+"""Plans models as their authors wrote them, nearly all on 512 devices of 32 GB, and holds each plan to its limits.
 
 No row has a checkpoint that its author did not write, and the published models have only their batch annotated. Their
 libraries are listed in published/requirements.txt, and a row whose library is not installed is reported as left out.
@@ -19,10 +19,11 @@ from plans import GB, amount, measure
 from runs import EXAMPLES, MESHCUT
 
 HERE = Path(__file__).resolve().parent
-EXPERT_BYTES = 108.7 * GB
-"""What an expert's plan for the decoder sends. Below that, time decides and not bytes."""
 CHECKPOINT_SLACK = 1.1
 """An example without its checkpoints may be predicted to take this many times as long as with them."""
+EXPERT_BYTES = 108.7 * GB
+"""What the decoder sends with an expert's shardings. The other rows may send more wherever that saves time."""
+FAMILIES = ("gpt2", "gemma", "bert", "vit", "t5", "whisper")
 CHECKPOINTED_EXAMPLES = {
     "gqa_lm": "data=64,model=8",
     "vit": "data=128,model=4",
@@ -39,6 +40,7 @@ class Row:
     limit_s: float | None
     limit_bytes: float | None = None
     mesh: str = "data=64,model=8"
+    memory: str = "32GB"
     baseline: "Row | None" = None
     """A row whose predicted step, times `CHECKPOINT_SLACK`, is this one's limit."""
     library: str = "jax"
@@ -55,19 +57,22 @@ def all_rows() -> list[Row]:
     plain, published = HERE / "without_checkpoints.py", HERE / "published"
 
     def library(module: str, job: str) -> partial[Row]:
-        return partial(Row, job=published / job, library=module, limit_s=None, tiny_size="tiny")
+        return partial(Row, job=published / job, library=module, limit_s=180, tiny_size="tiny")
 
     llama, maxtext = library("transformers", "transformers_llama.py"), library("maxtext", "maxtext_decoder.py")
+    family = library("transformers", "transformers_families.py")
     mixtral = partial(maxtext, limit_s=60, tiny_size="tiny-mixtral")
     rows = [
         Row("decoder, with its checkpoint", EXAMPLES / "decoder.py", "size=full", 6, EXPERT_BYTES),
         Row("decoder", plain, "example=decoder", 6, EXPERT_BYTES),
         Row("decoder, unrolled", plain, "example=decoder_unrolled", 15, EXPERT_BYTES),
         Row("decoder, 32,768 long", plain, "example=decoder length=32768", 15),
-        llama("Transformers Llama 8B", settings="size=8b", limit_s=25, limit_bytes=34 * GB),
-        llama("Transformers Llama 70B", settings="size=70b", limit_s=60, tiny_size=None),
-        maxtext("MaxText 8B", settings="size=8b", limit_s=25, limit_bytes=32 * GB),
-        maxtext("MaxText 8B, flash", settings="size=8b attention=flash", limit_s=25, limit_bytes=32 * GB),
+        llama("Transformers Llama 8B", settings="size=8b", limit_s=15),
+        llama("Transformers Llama 70B", settings="size=70b", limit_s=45, tiny_size=None),
+        *(family(f"Transformers {name}", settings=f"size=full model={name}", limit_s=30) for name in FAMILIES),
+        family("Transformers ResNet-50", settings="size=full model=resnet", limit_s=60, mesh="data=8", memory="4GB"),
+        maxtext("MaxText 8B", settings="size=8b", limit_s=25),
+        maxtext("MaxText 8B, flash", settings="size=8b attention=flash", limit_s=25),
         maxtext("MaxText 70B", settings="size=70b", limit_s=60, tiny_size=None),
         mixtral("MaxText Mixtral, dense", settings="size=mixtral capacity_factor=1.25"),
         mixtral("MaxText Mixtral, sparse", settings="size=mixtral sparse_matmul=True megablox=True"),
@@ -84,7 +89,7 @@ def all_rows() -> list[Row]:
 
 def plan(row: Row) -> dict:
     """Returns the figures of a row's plan, with its limits."""
-    result = measure([MESHCUT, "plan", *row.arguments(row.mesh), "--memory", "32GB", "--json"])
+    result = measure([MESHCUT, "plan", *row.arguments(row.mesh), "--memory", row.memory, "--json"])
     baseline = plan(row.baseline) if row.baseline else {}
     limit_step_s = CHECKPOINT_SLACK * baseline["predicted_step_s"] if baseline.get("fits") else None
     return result | {"limit_bytes": row.limit_bytes, "limit_step_s": limit_step_s, "limit_s": row.limit_s}
@@ -113,8 +118,9 @@ def print_line(name: str, cells: list[str], verdict: str = "") -> None:
 
 
 def print_row(name: str, result: dict) -> None:
-    sizes = [amount(result.get(key)) for key in ("peak_bytes", "sent_bytes", "limit_bytes")]
-    times = [f"{result[key]:.0f} s" if result[key] else "-" for key in ("wall_s", "cpu_s", "limit_s")]
+    sizes = [amount(result.get(key)) for key in ("peak_bytes", "sent_bytes")]
+    timed = ("predicted_step_s", "wall_s", "cpu_s", "limit_s")
+    times = [f"{result[key]:,.0f} s" if result.get(key) else "-" for key in timed]
     missed = ", ".join(misses(result))
     checked = {True: "passes", False: "FAILS", None: "-"}[result.get("passes_check")]
     print_line(
@@ -138,7 +144,7 @@ def main() -> None:
         return plan(row) | ({"passes_check": passes_check(row)} if args.check and row.tiny_size else {})
 
     rows = [row for row in all_rows() if any(part in row.name for part in args.rows or [""])]
-    print_line("", ["fits", "peak", "sent", "limit", "plans in", "CPU time", "limit", "check"])
+    print_line("", ["fits", "peak", "sent", "step", "plans in", "CPU time", "limit", "check"])
     results = {}
     with ThreadPoolExecutor(args.parallel) as pool:
         for row, result in zip(rows, pool.map(run, rows), strict=True):

@@ -30,7 +30,8 @@ class Frontier:
     def __init__(self, root: Variant):
         self.root = root
         self._solved: list[Variant] = [root] if root.is_solved else []
-        self._has_searched = False
+        self._last_limit_bytes: float | None = None
+        """The budget of the latest search, if there has been one."""
 
     def best(self, budget_bytes: float | None) -> Candidate:
         """Searches, and returns the candidate within the budget whose timeline is shortest, or one of the smallest.
@@ -47,16 +48,22 @@ class Frontier:
     def explore(self, budget_bytes: float | None) -> None:
         """Adds the points that could be the best for a budget."""
         # A later budget only corrects an earlier one, so it gets less effort.
-        variants = self.root.effort.variants // 2 + 1 if self._has_searched else self.root.effort.variants
-        self._has_searched = True
+        earlier_bytes, limit_bytes = self._last_limit_bytes, math.inf if budget_bytes is None else budget_bytes
+        variants = self.root.effort.variants if earlier_bytes is None else self.root.effort.variants // 2 + 1
+        self._last_limit_bytes = limit_bytes
         Exploration(self.root, self._solved, budget_bytes, variants).run()
 
         # Only the winner gets a thorough search. The variants started from each other, so they were compared fairly.
         def rank(each: Variant) -> tuple[float, float]:
             answer = each.solutions.best_found(budget_bytes)
-            return max(answer.peak_bytes, math.inf if budget_bytes is None else budget_bytes), answer.seconds
+            return max(answer.peak_bytes, limit_bytes), answer.seconds
 
-        min(self._solved, key=rank).solutions.within(budget_bytes)
+        solutions = min(self._solved, key=rank).solutions
+        if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):
+            earlier = solutions.best_found(earlier_bytes)
+            if earlier.peak_bytes <= earlier_bytes and (1 - 2 * TIE) * earlier.seconds <= solutions.fastest.seconds:
+                return  # Even unlimited memory would not save enough to be worth another build.
+        solutions.within(budget_bytes)
 
     def best_found(self, budget_bytes: float | None, among: list[Variant] | None = None) -> Candidate:
         """Answers as `best` does, but from the points so far and by the solver's costs alone."""
