@@ -11,10 +11,12 @@ COMPILER_FLAGS = (
 )
 
 _COMPILER_MALLOC = ":".join(
-    f"glibc.malloc.{setting}"
-    for setting in ("hugetlb=1", "top_pad=0x4000000", "arena_max=1", "mxfast=0", "tcache_count=4096")
+    f"glibc.malloc.{setting}" for setting in ("hugetlb=1", "top_pad=0x4000000", "mxfast=0", "tcache_count=4096")
 )
-"""Settings that speed up XLA's passes, which follow pointers among millions of small objects."""
+"""Settings that speed up XLA's passes, which follow pointers among millions of small objects.
+
+A single arena would help those too, but the threads that generate machine code then wait for its lock.
+"""
 
 
 def worker_environment() -> dict[str, str]:
