@@ -489,4 +489,12 @@ An independent review wrote its own harness and reference. Each fault has a test
 | A spare without the data ended a healthy run. | A batch's error named no suspect. | Batches failed on all machines or on none. |
 | A full shared disk evicted the only machine that writes. | The stall did not look shared. A full shared disk is now nobody's fault. | Every rank had a shard. |
 | On GPU workers, two slow steps were taken for hangs in turn, for ever. | Only the last such step was remembered. | Only one step was slow. |
+| A read-only shared disk did the same. | A rank with no shard "saved" without touching the disk. It now makes the save's directory. | The same. |
+| A second hang in one GPU step was reported after 26 s. | [gpu-workers.md](gpu-workers.md) has the cure, and what is left. | Faults never struck the same step twice. |
+| `train` ended a healthy run, with no commit, when its own idle agent gave up. | Any error of that agent was the command's. | No agent there ever fails to build the job. |
+| Equally slow loaders got one machine replaced. | The one that began last is charged all the waiting. The time to make a batch must differ too. | Simulated batches take no time. |
+| Ranks moved to a stuck spare for good. | The slow machine had to wait for a commit after the move's own. | Spares were sound. |
+| A lost download stalled a spare for 300 s. | That was the limit for a whole program. It is now 20 s for each 64 kB. | Cuts there take all of a machine's connections. |
+| An agent on a fork with a longer log ended the run as damaged. | Before anyone leads, both logs have the entry that was compared. | Copies there are never ahead. |
+| Our first cure for daemons killed the shell's `tee`. | A command inherits children from the shell that it replaces. | Tests start commands without a shell. |
 | Daemons that a job started outlived the command. | The command was no subreaper. | The jobs started no processes. |

@@ -8,13 +8,25 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshcut.checkpoint import SCRATCH_BYTES, Checkpoint, Commit, Damaged, Save, SavedLeaf, Schema, Shards, digest
+from meshcut.checkpoint import (
+    SCRATCH_BYTES,
+    Checkpoint,
+    Commit,
+    Damaged,
+    Save,
+    SavedLeaf,
+    SaveFailed,
+    Schema,
+    Shards,
+    digest,
+)
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes, schema, shard_file
 from meshcut.checkpoint.shards.shard_file import ReadAhead
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, Sharding
 from tests.checkpoint.support import (
+    MESH,
     FragileDisk,
     assert_holds_step,
     blocks_of,
@@ -180,3 +192,11 @@ def test_reading_ahead_gives_the_bytes_of_the_source_in_any_order(ahead_bytes, r
     for start, stop in map(sorted, ranges):
         source.read_into(start, buffer := memoryview(bytearray(stop - start)))
         assert bytes(buffer) == bytes(range(start, stop))
+
+
+def test_a_rank_with_nothing_to_save_still_notices_a_failing_disk(tmp_path):
+    replicated = Schema.of(MESH, [leaf(MESH, "count", (), "int32")])
+    idle = next(rank for rank in range(MESH.size) if not replicated.pieces_of(rank))
+    (tmp_path / "shards").write_text("not a directory")
+    with pytest.raises(SaveFailed):
+        Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])

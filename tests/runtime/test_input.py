@@ -3,10 +3,14 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 
 import psutil
 import pytest
 
+from meshcut.rpc import Address, Secret
+from meshcut.runtime.os.addresses import open_listener
 from tests.runtime.commands import JOB, Command, eventually, files_of, is_gone, train
 
 pytestmark = pytest.mark.processes
@@ -142,3 +146,30 @@ def test_allowing_another_mesh_does_not_excuse_a_forgotten_setting_that_changes_
         run.result()
     with train_on(tmp_path, "none", "--mesh", "data=3", "--allow-change", "mesh", steps=4) as run:
         assert "--set first=100" in run.refusal()
+
+
+def test_a_command_leaves_alone_the_children_that_it_inherits_from_a_shell():
+    script = f"sleep 60 >/dev/null & echo $!; exec {sys.executable} -m meshcut.cli --version"
+    server = psutil.Process(int(subprocess.check_output(script, shell=True).split()[0]))
+    assert not is_gone(server)
+    server.kill()
+
+
+def test_a_refusal_takes_back_the_secret_that_it_made(tmp_path):
+    with train_on(tmp_path / "run", "none", "--set", "unknown=1", "--secret-file", tmp_path / "secret") as run:
+        run.refusal()
+    assert not any(tmp_path.iterdir())
+
+
+def test_a_run_goes_on_when_the_agent_of_its_command_gives_up(tmp_path, monkeypatch):
+    monkeypatch.setenv("MARKS", str(tmp_path))
+    Secret.generate().write(tmp_path / "secret")
+    with open_listener(Address()) as free:
+        address = Address(*free.getsockname())
+    shared = "--secret-file", tmp_path / "secret", "--workers", 2
+    with train_on(tmp_path / "run", "breaks_the_loader", "--listen", address, *shared) as run:
+        eventually(lambda: "have left the run" in run.errors)
+        assert [event["step"] for event in run.events("commit")][-1:] == [5]
+        (tmp_path / "broken").unlink()
+        with Command("agent", "--coordinators", address, *shared, run_dir=run.run_dir):
+            assert run.result()["committed_step"] == 10

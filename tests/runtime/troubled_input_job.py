@@ -16,15 +16,16 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def die_once_and_fail_the_next_build() -> None:
+def die_once(mark: str) -> None:
     with contextlib.suppress(FileExistsError):
         Path(os.environ["MARKS"], "died").touch(exist_ok=False)
-        Path(os.environ["MARKS"], "stale").touch()
+        Path(os.environ["MARKS"], mark).touch()
         os.kill(os.getpid(), signal.SIGKILL)
 
 
 TROUBLES = {
-    "dies_once": die_once_and_fail_the_next_build,
+    "dies_once": lambda: die_once("stale"),
+    "breaks_the_loader": lambda: die_once("broken"),
     "none": lambda: None,
     "stalls": lambda: time.sleep(3600),
     "crashes": lambda: os.kill(os.getpid(), signal.SIGSEGV),
@@ -36,6 +37,8 @@ def build(mesh, trouble="none", first="0", starts_processes=""):
     if trouble == "dies_once" and (stale := Path(os.environ["MARKS"], "stale")).exists():
         stale.unlink()
         raise OSError(errno.ESTALE, "Stale file handle")
+    if trouble == "breaks_the_loader" and Path(os.environ["MARKS"], "broken").exists():
+        raise OSError(errno.EIO, "Input/output error")
     if starts_processes:  # A child in a session of its own, with a child of its own.
         subprocess.Popen(["sh", "-c", "sleep 3600 & wait"], start_new_session=True)
         subprocess.run("(trap '' TERM; exec tail -f /dev/null) &", shell=True)  # A daemon that ignores SIGTERM.

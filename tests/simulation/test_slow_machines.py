@@ -2,8 +2,10 @@
 
 import pytest
 
+from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.slow_machines import REST_S
+from meshcut.runtime.protocol.messages import Cost
 from tests.simulation.children import WorkerProcess
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
@@ -194,3 +196,28 @@ def test_free_slots_on_a_working_machine_are_no_spare_if_too_few_machines_would_
     world.machines["host1"].power_on()
     world.run(10)
     assert hosts_at_work(world) == {"host0", "host1"} and world.outcome(0) is None
+
+
+def test_ranks_return_to_the_slow_machine_from_a_spare_that_is_stuck():
+    world = training(stall_limit_s=10.0)
+    world.machines["host1"].slowness = 4.0
+    while not world.events("moved"):
+        world.run(0.001)
+    world.machines["host3"].stuck_batch = world.events("moved")[0]["step"] + 1
+    world.run(20)
+    assert hosts_at_work(world) == {"host0", "host1", "host2"}
+
+
+@pytest.mark.parametrize(("loading_s", "is_slow"), [(1.0, False), (0.1, True)])
+def test_a_machine_that_waits_for_batches_is_slow_only_if_the_others_make_theirs_sooner(
+    monkeypatch, loading_s, is_slow
+):
+    def count_waiting(progress, seconds):
+        is_last = 2 in progress.ranks
+        progress.spend(Cost.BATCHES, seconds * is_last)
+        progress.spend(Cost.LOADING, seconds * (1.0 if is_last else loading_s))
+
+    monkeypatch.setattr(MachineProgress, "count_waiting", count_waiting)
+    world = training()
+    world.run(30)
+    assert slow_hosts(world)[:1] == ["host1"] * is_slow

@@ -64,6 +64,8 @@ class Welcome(Message, frozen=True):
     numerics: dict[str, str] = msgspec.field(default_factory=dict)
     extensions: tuple[str, ...] = ()
     """The processor extensions that the program needs."""
+    is_from_latest_entry: bool = False
+    """Whether a shared log was read after the Hello came, so that it has no later entry than the identity names."""
 
 
 class FetchProgram(Message, frozen=True):

@@ -111,6 +111,9 @@ class Shards:
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
         """Durably saves the rank's pieces of its padded blocks, and returns the checksum to commit."""
         if not (pieces := list(schema.cut(rank, blocks))):
+            # The attempt shows whether a fault that other machines meet is one of the disk that they all share.
+            with self._saving(save, self._directory(save)):
+                self._disk.make_directory(self._directory(save))
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
         self.put(save, rank, content)
@@ -125,14 +128,20 @@ class Shards:
             if self.owner:  # If the directory is swapped after this, the draft is not there to be renamed.
                 ownership.check(self._disk, self.run_dir, self.owner)
 
-        try:
-            self.claim()
+        with self._saving(save, path):
             self._disk.make_directory(path.parent)
             publish(self._disk, path, checked_content(), replace=True)
             self._disk.sync_directory(self._root)
             if not self._root_is_durable:
                 sync_ancestors(self._disk, self._root)
                 self._root_is_durable = True
+
+    @contextlib.contextmanager
+    def _saving(self, save: Save, path: Path) -> Iterator[None]:
+        """Checks that the directory is the run's, and turns any error of the block into SaveFailed."""
+        try:
+            self.claim()
+            yield
         except ChannelClosed:
             raise  # The machine that sends `content` has failed, and not this disk.
         except OSError as error:

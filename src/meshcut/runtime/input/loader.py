@@ -32,7 +32,7 @@ from meshcut.runtime.input.data_sample import sample_first_batch, samples_differ
 from meshcut.runtime.input.job_code import JobCode, recording_imports
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.input.ring import BatchRing, eval_leaves
-from meshcut.runtime.os import processes
+from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import BatchesReady, CannotLoad, Heartbeat, Load, MakeBatches, ToLoader
 from meshcut.threads import start_helper
@@ -58,7 +58,8 @@ class BatchLoader:
         """Serves the agent until it hangs up."""
         start_helper("heartbeat", self._send_heartbeats)
         try:
-            program = self._load()
+            with orphans.ended_with_this_process():  # The fork server would end them too, unless it is killed as well.
+                program = self._load()
         except MeshcutError as error:
             self._channel.send(CannotLoad(f"This machine cannot build the job: {error}", exit_code=2))
             while True:

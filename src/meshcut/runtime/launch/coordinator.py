@@ -76,18 +76,22 @@ def _expected_links(bundle: Bundle, cluster: Cluster) -> ExpectedLinks | None:
 
 
 def wait_for_outcome(
-    coordinator: Supervised, agent: Supervised | None, signals: Signals, reporter: Reporter
+    coordinator: Supervised, agent: Supervised | None, signals: Signals, reporter: Reporter, is_alone: bool
 ) -> Outcome:
     """Supervises both processes and reports their events, until either one learns how the run ended.
 
-    The agent may learn it first, or alone, when the leader is a coordinator on another machine.
+    The agent may learn it first, or alone, when the leader is a coordinator on another machine. If it gives up,
+    a run that has been training goes on without it, unless this machine `is_alone`.
     """
     children = [coordinator, *([agent] if agent else [])]
     try:
         for _ in supervise(children, signals, Timing()):
             reporter.forward_new_events()
             if agent and agent.done and agent.done.error:
-                raise_if_failed(agent.done)
+                if is_alone or not reporter.has_seen_a_step:
+                    raise_if_failed(agent.done)
+                reporter.note(f"This machine's workers have left the run, which goes on: {agent.done.error}")
+                agent = None
             if agent and agent.done and agent.done.outcome:
                 coordinator.wait(LAST_EVENTS_PATIENCE_S)
                 return agent.done.outcome

@@ -27,6 +27,11 @@ class Reporter:
         self._metrics: dict[str, object] | None = None
         self._failures = 0
 
+    @property
+    def has_seen_a_step(self) -> bool:
+        """Whether a step has ended since the command started."""
+        return self._step_times.first_s is not None
+
     def note(self, text: str) -> None:
         """Tells observers something that is meant for the user, and is not kept in events.jsonl."""
         self._tell({"time": time.time(), "event": "note", "text": text})

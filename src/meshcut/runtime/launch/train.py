@@ -14,7 +14,7 @@ import dataclasses
 import os
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -23,7 +23,7 @@ from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import ownership, remembered_etcd
-from meshcut.errors import BadInput, MeshcutError, no_refusals
+from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
@@ -98,7 +98,7 @@ def _launch(
 ) -> TrainResult:
     """Runs the whole sequence. Everything that it starts or opens is closed by `stack`."""
     check_request(training, cluster)
-    secret = rpc.Secret.read_or_create(cluster.secret_file) if cluster.secret_file else rpc.Secret.generate()
+    secret = stack.enter_context(_secret_of(cluster))
     source = _job_source(training, secret, stack)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
@@ -135,7 +135,7 @@ def _launch(
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     coordinator.begin(coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path))
-    outcome = wait_for_outcome(coordinator, agent, signals, reporter)
+    outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
     if outcome.error:
         if reporter.saw_damage:
@@ -147,6 +147,19 @@ def _launch(
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
+
+
+@contextlib.contextmanager
+def _secret_of(cluster: Cluster) -> Iterator[rpc.Secret]:
+    """Yields the run's secret. A file that is made for it is deleted after a refusal, unless a standby may use it."""
+    path = cluster.secret_file
+    made = path if path and not os.path.exists(path) and not cluster.has_standbys else None
+    try:
+        yield rpc.Secret.read_or_create(path) if path else rpc.Secret.generate()
+    except (BadInput, DoesNotFit):
+        if made:
+            Path(made).unlink(missing_ok=True)
+        raise
 
 
 def _job_source(training: Training, secret: rpc.Secret, stack: contextlib.ExitStack) -> JobSource:

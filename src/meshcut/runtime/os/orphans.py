@@ -62,10 +62,11 @@ def ended_with_this_process() -> Iterator[None]:
 
 
 def end_at_exit() -> None:
-    """Ends whatever children this process still has when it exits. Call it before any other exit handler is set."""
+    """Ends the children that this process starts from now on, when it exits. Call it before any other exit handler."""
+    inherited = _children(os.getpid())  # A shell's, such as the reader of `> >(tee log)`.
 
     def end_remaining() -> None:
-        remaining = _children(os.getpid()) - _watchers
+        remaining = _children(os.getpid()) - _watchers - inherited
         patient = set(filter(_ignores_sigterm, remaining))
         for pid in remaining - patient:
             _kill_tree(pid)
@@ -78,7 +79,9 @@ def _end_later(pids: set[int]) -> None:
     """Starts this module as a process, which ends these ones once this process has ended."""
     with contextlib.ExitStack() as stack:
         if handles := _open_handles(sorted(pids), stack):
-            _watchers.add(processes.start_module(__name__, [*_open_handles([os.getpid()], stack), *handles]).pid)
+            handles = [*_open_handles([os.getpid()], stack), *handles]
+            # In a session of its own, it survives a hangup and a signal to the command's process group.
+            _watchers.add(processes.start_module(__name__, handles, in_own_session=True).pid)
 
 
 def _children(pid: int) -> set[int]:

@@ -20,7 +20,9 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _PR_SET_PDEATHSIG = 1
 
 
-def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None) -> subprocess.Popen:
+def start_module(
+    module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None, in_own_session: bool = False
+) -> subprocess.Popen:
     """Starts `python -m module` with these file descriptors, whose numbers become its arguments.
 
     The child ignores Ctrl-C and SIGTERM, and its output goes to standard error. Only the user's command acts on those
@@ -34,6 +36,7 @@ def start_module(module: str, fds: Sequence[int], environment: Mapping[str, str]
             env={**os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
             stdin=subprocess.DEVNULL,
             stdout=2,
+            start_new_session=in_own_session,
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)

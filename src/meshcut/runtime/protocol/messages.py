@@ -175,6 +175,8 @@ class Cost(enum.Enum):
     LINK = "its link is busy for"
     DISK = "its workers wait for its disk for"
     BATCHES = "its workers wait for its batches for"
+    LOADING = "it makes a batch in"
+    """This only limits `BATCHES`. Where all loaders are equally slow, the one that began last gets all the waiting."""
 
 
 class Costs(msgspec.Struct, frozen=True):

@@ -48,7 +48,8 @@ from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_e
 from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced
 
-FETCH_TIMEOUT_S = 300.0
+FETCH_TIMEOUT_S = 20.0
+"""A download starts again on another connection if no part of it comes for this long."""
 HEAL_AGAIN_S = 10.0
 """The time between attempts to restore the copies of older commits."""
 CHECK_DIRECTORY_EVERY_S = 1.0
@@ -65,7 +66,8 @@ class AgentService(EventLoop):
         name = f"{setup.machine}/{secrets.token_hex(6)}"
         self._disk_timer = DiskTimer(Disk())
         self._shards = Shards(setup.run_dir, self._disk_timer.disk)
-        super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._shards.log_length()).handle)
+        self._first_log_length = self._shards.log_length()
+        super().__init__(Agent(name, setup.machine, setup.slots, setup.timing, self._first_log_length).handle)
         self._setup = setup
         self._network = network_towards(setup.coordinators, setup.host, setup.ports)
         self._program_file = processes.MemoryFile("program")
@@ -235,20 +237,23 @@ class AgentService(EventLoop):
         except (rpc.ChannelClosed, TimeoutError):
             return False
         admission.check_machine(welcome, self._setup.machine, self._setup.engine)
-        if not await self._owns(welcome.identity):
+        if not await self._owns(welcome.identity, welcome.is_from_latest_entry):
             await asyncio.sleep(self._setup.timing.heartbeat_s)
             return False
         if self._events is None:
             self._announce(welcome.identity.run)
         return True
 
-    async def _owns(self, identity: Identity) -> bool:
+    async def _owns(self, identity: Identity, is_from_latest_entry: bool = False) -> bool:
         """Returns whether the directory is this run's, and if so makes the run the owner of all later writes.
 
         A directory that was never right is refused. One that was may be a mount that comes back, so the agent waits.
         """
         setup = self._setup
-        if problem := await admission.directory_problem(setup.run_dir, identity, CHECK_DIRECTORY_EVERY_S):
+        problem = await admission.directory_problem(setup.run_dir, identity, CHECK_DIRECTORY_EVERY_S)
+        if is_from_latest_entry and not self._is_admitted and self._first_log_length > identity.entry + 1:
+            problem = problem or f"{setup.run_dir} has a longer commit log than the coordinator's, so it is a fork"
+        if problem:
             message = f"On {setup.machine}, {problem}."
             if self._wrong_since is None and self._is_admitted:
                 print(f"meshcut: {message} This machine waits until that is put right.", file=sys.stderr)

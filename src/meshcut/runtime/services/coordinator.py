@@ -21,7 +21,6 @@ from meshcut import rpc
 from meshcut.checkpoint import (
     CommitLog,
     Fenced,
-    Identity,
     LogUnavailable,
     Save,
     SaveFailed,
@@ -30,7 +29,7 @@ from meshcut.checkpoint import (
     open_log,
 )
 from meshcut.errors import MeshcutError
-from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram
+from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram, Welcome
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
@@ -44,7 +43,7 @@ LINGER_S = 2.0
 """How long a coordinator whose run is over waits for the agents to hear of that."""
 RECORD_PATIENCE_S = 1.0
 READ_LOG_EVERY_S = 10.0
-PROGRAM_PART_BYTES = 1 << 22
+PROGRAM_PART_BYTES = 1 << 16
 
 
 def answer(
@@ -159,7 +158,7 @@ class CoordinatorService(EventLoop):
             async for message in channel:
                 match message:
                     case Hello():
-                        channel.send(msgspec.structs.replace(self._setup.welcome, identity=await self._identity()))
+                        channel.send(await self._welcome())
                     case Status() if self._finish_message:
                         channel.send(self._finish_message)
                     case Status():
@@ -187,14 +186,16 @@ class CoordinatorService(EventLoop):
                     del self._channels[agent]
                     self.feed(s.AgentLost(agent))
 
-    async def _identity(self) -> Identity | None:
-        """Returns the run's identity as of the newest entry that is known, which is the likeliest to expose a copy."""
+    async def _welcome(self) -> Welcome:
+        """Names the run as of the newest entry that is known, which is the likeliest to expose a copy."""
+        welcome = self._setup.welcome
         if self._setup.config.num_coordinators == 1:
             await self._has_asked_log.wait()  # It begins a generation at once.
         elif self._coordinator.phase is Phase.STANDBY and not self._setup.etcd:
             with contextlib.suppress(MeshcutError, OSError):  # TimeoutError is an OSError.
-                return (await asyncio.wait_for(asyncio.to_thread(self._open_log), RECORD_PATIENCE_S)).identity
-        return self._shards.owner
+                log = await asyncio.wait_for(asyncio.to_thread(self._open_log), RECORD_PATIENCE_S)
+                return msgspec.structs.replace(welcome, identity=log.identity, is_from_latest_entry=True)
+        return msgspec.structs.replace(welcome, identity=self._shards.owner)
 
     async def _report_slow(self, fields: dict[str, Any]) -> None:
         """Records a `slow` event. The disk that is stuck may hold events.jsonl, and then the user is told directly."""
@@ -209,7 +210,9 @@ class CoordinatorService(EventLoop):
         data, compressed = self._setup.program, channel.peer_host != channel.local_host
         if compressed:
             self._packed = self._packed or asyncio.ensure_future(asyncio.to_thread(zlib.compress, data, 3))
-            data = await asyncio.shield(self._packed)
+            while not (await asyncio.wait([self._packed], timeout=self._setup.config.timing.heartbeat_s))[0]:
+                channel.send(PackedProgram(b"", compressed, is_last=False))  # This shows that the connection works.
+            data = self._packed.result()
         with contextlib.suppress(rpc.ChannelClosed):
             for start in range(0, len(data), PROGRAM_PART_BYTES):
                 stop = start + PROGRAM_PART_BYTES

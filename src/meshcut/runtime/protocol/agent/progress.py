@@ -156,6 +156,8 @@ class MachineProgress:
 
     def count_waiting(self, seconds: float) -> None:
         """Charges the time that has just passed to this machine's batches or its disk, if the workers wait for them."""
+        if self.is_making_batch:
+            self.spend(Cost.LOADING, seconds)
         if self.awaits_batch:
             self.spend(Cost.BATCHES, seconds)
         elif (step := self.awaited_save) is not None and step not in self.copying:

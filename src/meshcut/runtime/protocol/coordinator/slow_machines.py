@@ -58,6 +58,10 @@ class _Lag(NamedTuple):
     usual_s: float
 
 
+def _share(lag: _Lag) -> float:
+    return lag.share
+
+
 @dataclass
 class _Evidence:
     """What counts against one machine since it was last in the clear."""
@@ -151,7 +155,8 @@ class SlowMachines:
                 self._moves.setdefault(rank, []).append(now)
             member.rests_until = max(map(self._rests_until, member.ranks))
             self._evidence.pop(member, None)
-        self._membership.hand_over(move.members, spares, move.step)
+        # The move's own commit counts as progress, so these machines may take over at once from a spare that is stuck.
+        self._membership.hand_over(move.members, spares, move.step - 1)
         return True
 
     def _compare(self, step_s: float) -> tuple[dict[Member, _Lag], dict[Cost, float]]:
@@ -163,7 +168,7 @@ class SlowMachines:
         self._costs = {member: member.status.costs for member in self._membership.working if member.status.costs}
         if any(member not in before or costs.step <= before[member].step for member, costs in self._costs.items()):
             return {}, {}
-        lags: dict[Member, list[_Lag]] = {member: [] for member in self._costs}
+        lags: dict[Member, dict[Cost, _Lag]] = {member: {} for member in self._costs}
         usual_s = {}
         for cost in Cost if lags else ():
             spent_s = {
@@ -172,8 +177,10 @@ class SlowMachines:
             }
             usual_s[cost] = statistics.median_low(spent_s.values())
             for member, own_s in spent_s.items():
-                lags[member].append(_Lag((own_s - usual_s[cost]) / step_s, cost, own_s, usual_s[cost]))
-        return {member: max(each, key=lambda lag: lag.share) for member, each in lags.items()}, usual_s
+                lags[member][cost] = _Lag((own_s - usual_s[cost]) / step_s, cost, own_s, usual_s[cost])
+        for each in lags.values():
+            each[Cost.BATCHES] = min(each[Cost.BATCHES], each.pop(Cost.LOADING), key=_share)
+        return {member: max(each.values(), key=_share) for member, each in lags.items()}, usual_s
 
     def _check_links(self, period_s: float, step_s: float, usual_s: dict[Cost, float]) -> None:
         """Records a `links` event, once. It changes no plan, because the same inputs must give the same bits."""
