@@ -49,7 +49,8 @@ def alternatives(plan: Explanation, annotations: list[str], budget_bytes: float 
 
     def without(annotation: str) -> Alternative:
         solver = plan.solver.without(annotation)
-        solution = MemoryBudgetSearch(solver, QUICK, [plan.solution.choice]).within(budget_bytes)
+        search = MemoryBudgetSearch(solver, QUICK, [plan.solution.choice])
+        solution = search.fastest if budget_bytes is None else search.within(budget_bytes)
         return Alternative(annotation, reshard_bytes(solver, solution.choice), solution.peak_bytes)
 
     with ThreadPoolExecutor() as pool:
