@@ -86,10 +86,13 @@ reported its savings. It ranks up to six finalists, and it matters: for "small" 
 
 ## Results
 
-Regret is not yet under 1.02. Of 187 of the benchmark's 224 plans, the median is 1.000, 42 are above 1.02, and 6 above 1.1, where
-there were 39 and 22 of 224. The best known plans have improved too, which raises the bar. About half of the 42 lose to
-`--microbatches 2`, for the reason above. The worst are "deep" on slow links without annotations (1.23, and 1.31 on a flat mesh), and `moe`
-on V100 rates with its mesh transposed (1.14). That run came before the fix for inherited shardings.
+Regret is not yet under 1.02. Of the benchmark's 224 plans, the median is 1.000, 44 are above 1.02 and 8 above 1.1, where there were
+39 and 22. The best known plans have improved too, which raises the bar. About half of the 44 lose to `--microbatches 2`, for the
+reason above. The worst are jobs without annotations on slow links: `unet` (1.33) and "deep" (1.23, and 1.31 on a flat mesh). That
+run came before the fix for inherited shardings.
+
+**A wrong guess: that those lacked a good start.** With a data-parallel start, `unet` has a lower sum than with
+its annotations (0.208 s against 0.220) and overlaps less, and `vit`'s timeline went from 0.64 s to 0.87. We left it out.
 
 Planning "full" took 1.05, 1.09 and 1.16 times as long as before, in alternating runs on five busy cores, and "deep" on slow
 links 0.92 times, in one run. Steps that need several rewrites plan more slowly: `gqa_lm` without its checkpoint takes 35 s.
