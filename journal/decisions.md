@@ -79,10 +79,26 @@ were not measured: Meshcut's own recomputation saves each of them.
 - Storing every mask that has two users changed the main job's program, for the sake of the sign of a sum of exponentials. XLA does not
   repeat a reduction, so only masks of elementwise results are stored.
 
+## Zeros survive any distance
+
+We first ended every cone at a plain sum, a dense matmul or the fifth rounding, and believed that one device keeps no tie beyond
+them either. That is false for a zero. `((x[:, None] - x) ** 2).sum(-1) > 0` is how everyone masks the diagonal of a table of
+distances. In the test mode it gave gradients that were off by 8%, as written and under each rewrite. (Plain `jax.jit` gets one
+of our tests wrong too, with a loss of 12.09 for 2.09, because it fuses the two sides of the difference differently.)
+
+| Option | Verdict |
+|---|---|
+| Follow all sums and matmuls | The norm of the gradients would tie with everything in the model |
+| Treat each `a - b` with a common source as a decision | It would store the scores of every softmax, for the sake of `x - max(x)` |
+| **Follow zeros forward from a difference of two views of one array** | Views come from moves and masks, so whole rows can cancel. The zero ends where anything else is added |
+
+No example's plan changed. The model fuzzer missed this because each of its ties was between an element and a statistic of its own
+row. It now draws `distances`, which fails on the old code.
+
 ## What the rules do not cover
 
-- A tie is followed through five roundings, and not through a plain sum or a dense matmul. Without a limit, the sign of a gradient
-  would seem to tie with everything in the model. Beyond it, one device does not keep the tie reliably either.
+- A tie that is not a row of zeros is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that
+  it needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`, which one device does not round alike reliably.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
 - Quantised activations inside the user's own `jax.checkpoint` are recomputed, as written.

@@ -26,6 +26,7 @@ from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.tiling.temporaries import Temporary
 from tests.fuzz.models.blocks import BLOCKS
+from tests.fuzz.models.reference import UNFUSED
 from tests.passes.support import as_written, assert_unchanged, draw
 
 LAYERS, EXAMPLES, TOKENS, WIDTH = 4, 4, 64, 8
@@ -140,6 +141,29 @@ def test_a_value_is_compared_with_its_own_maximum(tie, rewrite):
     stack, rewrites = REWRITES[rewrite]
     function = tied_gradient(TIES[tie], stack)
     assert_unchanged(rewritten(function, rewrites), function, (WEIGHTS, BATCH))
+
+
+def repulsion(points):
+    """Two points attract or repel each other by their distance, unless they are the same point."""
+    squares = (((points[:, None] - points) @ WEIGHTS[0] * 1.7) ** 2).sum(-1) / 3
+    return jnp.where(squares > 0, 1 / (squares + 0.1), 0).mean(1)
+
+
+@pytest.mark.parametrize("rewrite", ["checkpoint", "scans", "scans in stages"])
+def test_the_distance_from_a_token_to_itself_is_zero(rewrite):
+    stack, rewrites = REWRITES[rewrite]
+    function = tied_gradient(lambda h: h * jax.vmap(repulsion)(h)[..., None], stack)
+    assert_unchanged(rewritten(function, rewrites), function, (WEIGHTS, BATCH))
+
+
+def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
+    """With fusion, plain `jax.jit` rounds the two sides of the difference differently, and gets this one wrong."""
+
+    def loss(weights, x):
+        return repulsion(scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights).mean(1) * 9).sum()
+
+    got = VirtualMesh(rewritten(loss, [in_microbatches]).candidate(None).lower().program)(WEIGHTS, BATCH)
+    np.testing.assert_allclose(got, jax.jit(loss, compiler_options=UNFUSED)(WEIGHTS, BATCH), rtol=1e-4)
 
 
 def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):

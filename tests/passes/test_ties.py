@@ -54,6 +54,17 @@ def test_a_scatter_stays_in_order_inside_microbatches():
         (lambda x, ids: lax.top_k(x.at[ids].add(x)[ids].ravel(), 2), 1),
         (lambda x, ids: lax.top_k(x.at[ids].add(x), 2), 0),  # Each token chooses its experts.
         (lambda x, ids: x[:, 0].at[ids].add(1.0).argmax(), 0),  # Counts are exact in any order.
+        (lambda x, ids: (z := x.at[ids].add(x)) >= jnp.sort(z, 0)[-3], 1),
+        (lambda x, ids: (z := x.at[ids].add(x)) == z.max(), 1),
+        (lambda x, ids: (z := x.at[ids].add(x))[:, None] > z, 1),
+        (lambda x, ids: jnp.sign(jnp.diff(x.at[ids].add(x), axis=0)), 1),
+        (lambda x, ids: (z := x.at[ids].add(x)) > z[::-1], 1),
+        (lambda x, ids: (z := x.at[ids].add(x)) > z[ids], 1),
+        (lambda x, ids: (z := x.at[ids].add(x)) == lax.cummax(z), 1),
+        (lambda x, ids: (((z := x.at[ids].add(x))[:, None] - z) ** 2).sum(-1) > 0, 1),
+        (lambda x, ids: jnp.searchsorted(jnp.sort(z := x.at[ids].add(x)[:, 0]), z), 1),
+        (lambda x, ids: (z := x.at[ids].add(x)) >= jnp.sort(z)[:, -3:-2], 0),
+        (lambda x, ids: jnp.tanh(z := x.at[ids].add(x)) * z > 0, 0),
     ],
 )
 def test_only_scatters_whose_rows_are_ranked_give_up_a_split(function, count):

@@ -33,8 +33,10 @@ from meshcut.rules.rounding import (
     is_elementwise,
     is_float,
     name_of,
+    only_moves,
     outcomes_of,
     wraps_code,
+    zeros_kept_from,
 )
 
 MOST_ROUNDINGS = 5
@@ -159,7 +161,8 @@ class Decisions:
 
         Two paths from one element can meet in an exact tie, as in `h == max(h)`, `x >= top_k(x)[-1]` and
         `x[:, None] > x`. A sum of many elements ends a path, and so does a long series of roundings. A carry is not
-        followed into the previous trip, whose values are other values and not copies.
+        followed into the previous trip, whose values are other values and not copies. But nothing rounds a zero, so a
+        difference of two views of one array is in the cone however far away it is (see `_cancellations`).
         """
         users: dict[Value, set[Op | Value]] = {}
         least_roundings: dict[Value, int] = {}
@@ -172,6 +175,8 @@ class Decisions:
             if least_roundings.get(value, MOST_ROUNDINGS + 1) <= roundings:
                 continue
             least_roundings[value] = roundings
+            for difference in self._cancellations.get(value, ()):
+                waiting += [(operand, difference, MOST_ROUNDINGS) for operand in difference.operands]
             if (op := self.producers.get(value)) is None:
                 waiting += [(source, value, roundings) for source in self._links.get(value, ())]
             elif self._passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:
@@ -193,7 +198,46 @@ class Decisions:
             terms = self.producers.get(op.operands[0])
             is_masked = terms is not None and name_of(terms) in ("mul", "select_n") and len(set(terms.operands)) > 1
             return is_masked or op.operands[0].type.size == op.results[0].type.size
-        return name_of(op) in ("scatter-add", "update_row")
+        return name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
+
+    @cached_property
+    def _cancellations(self) -> dict[Value, set[Op]]:
+        """For each value that is exactly zero where a row was subtracted from itself, those subtractions.
+
+        The usual case is `((x[:, None] - x) ** 2).sum(-1) > 0`, which must be false all along the diagonal.
+        """
+        found: dict[Value, set[Op]] = {}
+
+        def behind(value: Value) -> set[Op]:
+            return found.get(value) or set().union(*map(behind, self._links.get(value, ())))
+
+        for op in self.nests:
+            differences = set[Op]()
+            if name_of(op) == "sub" and not self._views_of(op.operands[0]).isdisjoint(self._views_of(op.operands[1])):
+                differences = {op}
+            elif found and name_of(op) in ("add", "add_any", "max", "sub"):
+                differences = set().union(*terms) if all(terms := list(map(behind, op.operands))) else set()
+            elif found:
+                differences = set().union(*map(behind, zeros_kept_from(op)))
+            found.update((result, differences) for result in op.results if differences and is_float(result))
+        return found
+
+    def _views_of(self, value: Value) -> set[Hashable]:
+        """Returns the arrays whose elements a value merely rearranges. Copies of one array count as the same."""
+        found, waiting = set[Value](), [value]
+        while waiting:
+            if (value := waiting.pop()) not in found and value.constant is None and is_float(value):
+                found.add(value)
+                op = self.producers.get(value)
+                waiting += self._links.get(value, ()) if op is None else op.operands if self._picks(op) else ()
+        producers = (self.producers.get(value) for value in found)
+        return {*found, *(op.origin for op in producers if op and op.origin is not None)}
+
+    def _picks(self, op: Op) -> bool:
+        """Returns whether an operation moves elements, perhaps by way of a mask, as `one_hot(index) @ x` does."""
+        if name_of(op) in ("dot_general", "mul"):
+            return any(value.rank and value in self._whole for value in op.operands)
+        return self._passes_elements(op) if name_of(op) == "reduce_sum" else only_moves(op)
 
     def is_rounded(self, value: Value) -> bool:
         """Returns whether the operation that defines a value may round it."""

@@ -8,12 +8,14 @@ device. It can still be split along its rows, its features and its batch, but no
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterable, Iterator
+from functools import cache
 
 import jax.numpy as jnp
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Value
-from meshcut.rules.factors import factors_of
+from meshcut.passes.decisions import Decisions
+from meshcut.rules.factors import Factor, factors_of
 from meshcut.rules.helpers.addressing import Addressing
 from meshcut.rules.ops.scatter import SCATTER_IN_ORDER
 from meshcut.rules.registry import RULES
@@ -25,9 +27,11 @@ Axis = tuple[Value, int]
 def order_ranked_scatters(graph: Region) -> None:
     """Renames each float scatter-add whose rows are ranked, by following every ranked dimension back to its origin."""
     scatters = {op for op in graph.walk() if op.name in SCATTER_IN_ORDER and _depends_on_order(op)}
-    pending = [axis for op in graph.walk() for axis in _ranked(op)] if scatters else []
-    if not pending:
+    if not scatters:
         return
+    decisions = Decisions(graph)
+    pending = [axis for op in graph.walk() for axis in _ranked(op)]
+    pending += [axis for op in decisions.examined for axis in _compared_across(op, decisions)]
     producers, copied_from, seen = {each: op for op in graph.walk() for each in op.results}, _copies(graph), set()
     while pending:
         value, dim = axis = pending.pop()
@@ -69,6 +73,43 @@ def _ranked(op: Op) -> list[Axis]:
         case _:
             return []
     return [(key, dim % key.rank - key.rank) for key in keys]
+
+
+def _compared_across(decision: Op, decisions: Decisions) -> Iterator[Axis]:
+    """Yields the dimensions along which a decision sets one row of a value against another.
+
+    That is a ranking too, however it is written: `z >= sort(z)[-k]`, `z[:, None] > z` or `sign(z[1:] - z[:-1])`. A
+    dimension's *place* is the dimension of the decision that it lines up with, or else the operation that reorders or
+    reduces it on the way. Different rows meet if two paths give it different places.
+    """
+    cone = decisions.cone(decision)
+    if all(len(users) < 2 for users in cone.values()):
+        return
+
+    @cache
+    def places(value: Value, dim: int) -> frozenset[Hashable]:
+        return frozenset(place for user in cone[value] for place in places_through(user, value, dim))
+
+    def places_through(user: Op | Value, value: Value, dim: int) -> Iterable[Hashable]:
+        if isinstance(user, Value):
+            return places(user, dim) if dim >= -user.rank else [user]
+        if cone.keys().isdisjoint(user.results):  # It is the decision itself, or a difference that may be zero.
+            return [dim]
+        aligned = [axis for axis in _aligned_with(user, value, dim) if axis[0] in cone]
+        return [place for axis in aligned for place in places(*axis)] or [user]
+
+    for value in (value for value, users in cone.items() if len(users) > 1):
+        yield from ((value, dim) for dim in range(-value.rank, 0) if len(places(value, dim)) > 1)
+
+
+def _aligned_with(op: Op, operand: Value, dim: int) -> Iterator[Axis]:
+    """Yields the dimensions of an operation's results whose rows each depend only on the same row of an operand."""
+    if not (rule := RULES[op.name](op) if op.name in RULES else None):
+        return
+    factor = rule.operands[op.operands.index(operand)][dim]
+    if isinstance(factor, Factor) and not factor.comm_fraction:
+        for result, dims in zip(op.results, rule.results, strict=True):
+            yield from ((result, at) for at in range(-len(dims), 0) if dims[at] is factor)
 
 
 def _origins(op: Op, result: Value, dim: int) -> Iterator[Axis]:

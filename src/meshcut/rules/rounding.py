@@ -45,6 +45,12 @@ _ARITHMETIC = {
     **dict.fromkeys(["bitcast_convert_type", MATERIALIZE], Arithmetic.EXACT),
     **dict.fromkeys(_POLYNOMIALS.split(), Arithmetic.POLYNOMIAL),
 }
+_COPIES = {*_MOVES.split(), "convert_element_type", MATERIALIZE}
+_ZERO_AT_ZERO = (
+    "abs asin atan cbrt conv_general_dilated cumprod cumsum dot_general erf expm1 integer_pow "
+    "log1p mul neg reduce_max reduce_min reduce_precision reduce_prod reduce_sum sin sinh sqrt square tan tanh"
+)
+_KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
 """These choose pivots, signs or an order for their vectors."""
@@ -90,6 +96,19 @@ def wraps_code(op: Op) -> bool:
 def gives_whole_numbers(op: Op) -> bool:
     """Returns whether an operation's results are whole numbers, whatever its float operands are."""
     return name_of(op) in _TO_WHOLE_NUMBERS
+
+
+def only_moves(op: Op) -> bool:
+    """Returns whether an operation copies elements to places that do not depend on their own values."""
+    return name_of(op) in _COPIES and arithmetic_of(op) is Arithmetic.EXACT
+
+
+def zeros_kept_from(op: Op) -> list[Value]:
+    """Returns the operands of which a row of zeros can make part of the result exactly zero, in any arithmetic."""
+    name = name_of(op)
+    if name in ("div", "pow"):
+        return op.operands[:1]
+    return op.operands if name in _KEEP_ZEROS else []
 
 
 def examined_by(op: Op) -> list[Value]:

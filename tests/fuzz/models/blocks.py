@@ -234,6 +234,26 @@ def rank_after_rounding(x, variant, key, w):
     return jnp.tanh(x * jnp.take_along_axis(h, jnp.moveaxis(chosen, -1, axis), axis).mean(axis, keepdims=True))
 
 
+@block(w="dd")
+def distances(x, variant, key, w):
+    """The distance from a position to itself is exactly zero, whatever sums and products it then goes through."""
+    h = _mixed(x, w)
+    others = _pick(variant, lambda: h[:, None], lambda: h[:, None, ::2], lambda: h[:, None, [0, 3]])()
+    differences = h[:, :, None] - others
+    squares = ((differences @ w if variant % 2 else differences) ** 2).mean(-1)
+    return h * jnp.where(squares > 0, 1 / (1 + squares), 0).mean(-1, keepdims=True)
+
+
+@block(w="dd")
+def rank_equal_sums(x, variant, key, w):
+    """Two rows of a scatter-add that get the same terms in the same order tie, however their ranking is written."""
+    h = _mixed(x, w)
+    rows = jnp.arange(len(x) * x.shape[1]).reshape(x.shape[:2]) % 3
+    z = jnp.zeros_like(x, shape=(6, x.shape[-1])).at[jnp.concatenate([rows, rows + 3])].add(jnp.concatenate([h, h]))
+    ranks = _pick(variant, lambda: (z[:, None] > z).mean(1), lambda: z >= jnp.sort(z, 0)[3], lambda: z == z.max(0))
+    return jnp.tanh(h) * ranks().mean(0).astype(x.dtype)
+
+
 # Branches and loops.
 
 
