@@ -21,13 +21,15 @@ from meshcut.passes import (
     TileTemporaries,
     run_passes,
 )
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.tiling.temporaries import Temporary
-from tests.fuzz.models.blocks import BLOCKS
+from tests.fuzz.models.blocks import BLOCKS, third_largest_by_bisection
 from tests.fuzz.models.reference import UNFUSED
 from tests.passes.support import as_written, assert_unchanged, draw
+from tests.support.partitioned import assert_all_close
 
 LAYERS, EXAMPLES, TOKENS, WIDTH = 4, 4, 64, 8
 WEIGHTS, BATCH = draw(LAYERS, WIDTH, WIDTH), draw(EXAMPLES, TOKENS, WIDTH)
@@ -143,6 +145,55 @@ def test_a_value_is_compared_with_its_own_maximum(tie, rewrite):
     assert_unchanged(rewritten(function, rewrites), function, (WEIGHTS, BATCH))
 
 
+LABELS = np.eye(WIDTH, dtype=np.float32)[np.arange(TOKENS) % WIDTH]
+
+
+def above(level, h):
+    return jnp.where(h >= level[..., None], h, 0)
+
+
+def of_the_label(h):
+    labels = jnp.where(h > -99, LABELS, 0.5)  # Nothing says that these are whole numbers.
+    return jnp.einsum("bsv,bsv->bs", h, labels)
+
+
+DISTANT_TIES = {
+    "bisection": lambda h: above(third_largest_by_bisection(h)[..., 0], h),
+    "inner product": lambda h: above(of_the_label(h), h),
+    "two sums": lambda h: above((h * LABELS).reshape(EXAMPLES, TOKENS, 2, -1).sum(3).sum(2), h),
+    "many roundings": lambda h: h * (jnp.tanh(jnp.sin(jnp.expm1((h - h.min(2)[..., None]) / 3) * 1.1) ** 2 * 0.7) > 0),
+    "reciprocal": lambda h: h * lax.stop_gradient(1e-9 / (h - h.min(2)[..., None] + 1e-9)),
+    "arccos": lambda h: h * lax.stop_gradient(jnp.arccos(h / abs(h).max(2)[..., None])),
+    "power": lambda h: h * lax.stop_gradient((1 - jnp.exp(h - h.max(2)[..., None])) ** 0.1),
+}
+
+
+@pytest.mark.parametrize("tie", DISTANT_TIES)
+def test_a_tie_is_followed_to_wherever_it_matters(tie):
+    assert_as_unfused(tied_gradient(DISTANT_TIES[tie], scanned), [recomputing_scans])
+
+
+def test_the_best_example_is_at_no_distance_from_itself_across_microbatches():
+    def loss(weights, x):
+        errors = (scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights) ** 2).mean((1, 2))
+        return (errors * lax.stop_gradient(1e-9 / (errors - errors.min() + 1e-9))).sum()
+
+    assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
+
+
+@pytest.mark.parametrize("normalize", [jax.nn.softmax, jax.nn.log_softmax, lambda h: jnp.log(jax.nn.softmax(h))])
+def test_subtracting_a_maximum_for_stability_is_no_decision(normalize):
+    function = jax.grad(lambda weights, x: scanned(lambda x, w: normalize(x @ w) @ w, x, weights).sum())
+    assert not Decisions(as_written(function, WEIGHTS, BATCH).graph).examined
+
+
+def assert_as_unfused(function, rewrites):
+    """With fusion, plain `jax.jit` may round the two sides of a tie differently, and get the answer wrong itself."""
+    got = VirtualMesh(rewritten(function, rewrites).candidate(None).lower().program)(WEIGHTS, BATCH)
+    wanted = jax.tree.leaves(jax.jit(function, compiler_options=UNFUSED)(WEIGHTS, BATCH))
+    assert_all_close(got, list(map(np.asarray, wanted)), 1e-3, "")
+
+
 def repulsion(points):
     """Two points attract or repel each other by their distance, unless they are the same point."""
     squares = (((points[:, None] - points) @ WEIGHTS[0] * 1.7) ** 2).sum(-1) / 3
@@ -157,13 +208,10 @@ def test_the_distance_from_a_token_to_itself_is_zero(rewrite):
 
 
 def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
-    """With fusion, plain `jax.jit` rounds the two sides of the difference differently, and gets this one wrong."""
-
     def loss(weights, x):
         return repulsion(scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights).mean(1) * 9).sum()
 
-    got = VirtualMesh(rewritten(loss, [in_microbatches]).candidate(None).lower().program)(WEIGHTS, BATCH)
-    np.testing.assert_allclose(got, jax.jit(loss, compiler_options=UNFUSED)(WEIGHTS, BATCH), rtol=1e-4)
+    assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
 
 
 def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):

@@ -24,7 +24,7 @@ from jax import lax
 
 from meshcut.errors import BadInput
 from meshcut.rules.ops.elementwise import MATERIALIZE
-from meshcut.rules.rounding import Arithmetic, arithmetic_of, examined_by, name_of, outcomes_of
+from meshcut.rules.rounding import Arithmetic, arithmetic_of, examined_by, is_inner_product, name_of, outcomes_of
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Compute, Instruction, MakePartial, Program, Reshard
 
@@ -120,6 +120,9 @@ def _untouched(instruction: Compute, operands: list[Any], block: jax.Array) -> A
     """Returns where an addition of zeros or a multiplication by 1 or -1 has only passed an operand on."""
     if instruction.op.name == "reduce_sum":
         return jnp.count_nonzero(operands[0], instruction.op.params["axes"]) <= 1
+    if instruction.op.name == "dot_general" and is_inner_product(instruction.op):
+        first, second = ((operand != 0).astype(np.float32) for operand in operands)
+        return lax.dot_general(first, second, instruction.op.params["dimension_numbers"]) <= 1
     is_exact = False
     if name_of(instruction.op) in ("add", "add_any", "sub", "mul"):
         for operand in operands:

@@ -20,7 +20,8 @@ from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.bit_masks import is_packing, pack, packed_dim, unpack
 from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import remove_dead_code
-from meshcut.passes.decisions import Conflict, Decisions, Nest, has_copies
+from meshcut.passes.decisions import Conflict, Decisions, has_copies
+from meshcut.passes.float_flow import Nest
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.tracing import call
 from meshcut.rules.rounding import is_float, name_of, outcomes_of

@@ -11,10 +11,12 @@ has the same `Op.origin`. Copies of a rounded value may differ in their last bit
 A decision that only the backward pass needs, such as the mask of a ReLU, may thus be made from recomputed values alone.
 It is made once, and differs from one device's no more than it would after any change in the order of a sum.
 
+The first rule also holds where a cancellation is magnified, as in `sqrt(e - min(e))`. Such an operation counts as a
+decision that has no outcome.
+
 decide_once.py repairs a graph that breaks these rules.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from functools import cached_property
@@ -23,30 +25,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.ir import Cond, Identity, Loop, Op, Region, Value
+from meshcut.ir import Cond, Op, Region, Value
 from meshcut.ir.verify import InvalidGraph
+from meshcut.passes.float_flow import FloatFlow
 from meshcut.rules.rounding import (
-    Arithmetic,
-    arithmetic_of,
     examined_by,
-    gives_whole_numbers,
-    is_elementwise,
     is_float,
     name_of,
-    only_moves,
     outcomes_of,
-    wraps_code,
-    zeros_kept_from,
+    singular_operands,
 )
 
 MOST_ROUNDINGS = 5
 """How many roundings a tie is followed through. `floor((x - min) / (max - min) * bins)` has three."""
-_LARGEST_INSPECTED_CONSTANT = 4096
 _NEUTRAL = {"add": 0.0, "sub": 0.0, "mul": 1.0}
 """The basic operations, each with the operand that makes it exact."""
-
-Nest = tuple[tuple[Op, Region], ...]
-"""The loops and branches around an operation, outermost first, each with the region that leads to it."""
 
 
 class Conflict(NamedTuple):
@@ -86,45 +79,18 @@ def has_copies(ops: Iterable[Op]) -> bool:
     return len(set(origins)) < len(origins)
 
 
-class Decisions:
-    """The decisions of a whole graph, and the flow of floats into them through loops, branches and barriers."""
+class Decisions(FloatFlow):
+    """The decisions of a whole graph, and the values that can tie in each."""
 
     def __init__(self, graph: Region):
-        self.graph = graph
-        self.nests: dict[Op, Nest] = {}
-        """The place of each operation that applies a primitive, in program order."""
-        self.producers: dict[Value, Op] = {}
-        self._links: dict[Value, list[Value]] = {}
-        """For each value that no primitive defines, the values that it is another name for."""
-        self._updates: dict[Value, Value] = {}
-        """What each carry holds after the first trip."""
-        self._add_region(graph, ())
-        found = ((op, examined_by(op)) for op in self.nests)
+        super().__init__(graph)
+        found = ((op, examined_by(op) or self._magnified_ties(op)) for op in self.nests)
         self.examined = {op: values for op, values in found if values and not self._whole.issuperset(values)}
         """For each decision, the operands whose last bits could flip it."""
 
-    def _add_region(self, region: Region, nest: Nest) -> None:
-        for op in region.ops:
-            if isinstance(op, Identity):
-                self._link(op.results, op.operands)
-            elif isinstance(op, Loop):
-                for inner in op.regions:
-                    self._link(inner.params, op.operands)
-                    self._add_region(inner, (*nest, (op, inner)))
-                    self._updates.update(zip(op.split_operands(inner.params)[1], op.body.results, strict=False))
-                self._link(op.results, op.body.results)
-            elif isinstance(op, Cond):
-                for inner in op.regions:
-                    self._link(inner.params, op.operands[1:])
-                    self._add_region(inner, (*nest, (op, inner)))
-                    self._link(op.results, inner.results)
-            else:
-                self.nests[op] = nest
-                self.producers.update(dict.fromkeys(op.results, op))
-
-    def _link(self, values: list[Value], sources: list[Value]) -> None:
-        for value, source in zip(values, sources, strict=True):
-            self._links.setdefault(value, []).append(source)
+    def _magnified_ties(self, op: Op) -> list[Value]:
+        """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
+        return [value for value in singular_operands(op) if self.cancellation_in(value)]
 
     def conflicts(self) -> Iterator[Conflict]:
         """Yields what breaks the first rule, or else the second. Repairing the first often repairs the second too."""
@@ -161,12 +127,13 @@ class Decisions:
 
         Two paths from one element can meet in an exact tie, as in `h == max(h)`, `x >= top_k(x)[-1]` and
         `x[:, None] > x`. A sum of many elements ends a path, and so does a long series of roundings. A carry is not
-        followed into the previous trip, whose values are other values and not copies. But nothing rounds a zero, so a
-        difference of two views of one array is in the cone however far away it is (see `_cancellations`).
+        followed into the previous trip, whose values are other values and not copies. But an exact cancellation is in
+        the cone however far away it is, and so is the array in which a threshold was searched for.
         """
         users: dict[Value, set[Op | Value]] = {}
         least_roundings: dict[Value, int] = {}
         waiting: list[tuple[Value, Op | Value, int]] = [(value, decision, 0) for value in self.examined[decision]]
+        waiting += [(value, op, MOST_ROUNDINGS) for op in self._searches_for(decision) for value in self.examined[op]]
         while waiting:
             value, user, roundings = waiting.pop()
             if value.constant is not None or value in self._whole or not is_float(value):
@@ -175,75 +142,49 @@ class Decisions:
             if least_roundings.get(value, MOST_ROUNDINGS + 1) <= roundings:
                 continue
             least_roundings[value] = roundings
-            for difference in self._cancellations.get(value, ()):
-                waiting += [(operand, difference, MOST_ROUNDINGS) for operand in difference.operands]
+            if cancellation := self.cancellation_in(value):
+                waiting += [(operand, op, MOST_ROUNDINGS) for op in cancellation.meetings for operand in op.operands]
             if (op := self.producers.get(value)) is None:
                 waiting += [(source, value, roundings) for source in self._links.get(value, ())]
-            elif self._passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:
+            elif self.passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:
                 waiting += [(operand, op, roundings) for operand in op.operands]
         return users
+
+    def _searches_for(self, decision: Op) -> Iterator[Op]:
+        """Yields the earlier decisions from whose outcomes a threshold for the same array may be made.
+
+        Bisection finds the k-th largest element to the last bit by counting alone, and `h >= found` then ties.
+        """
+        if len(self.examined[decision]) < 2:
+            return
+        seen = max(map(self.views_of, self.examined[decision]), key=_least_size)
+        others = {op for view in seen for op in self._examiners.get(view, ())} - {decision}
+        own_params = {param for _, region in self.nests[decision] for param in region.params}
+        waiting = list(self.examined[decision]) if others else []
+        while waiting:
+            if (value := waiting.pop()) in seen:
+                continue
+            seen.add(value)
+            if (op := self.producers.get(value)) is None:
+                waiting += self._links.get(value, ())
+                waiting += [self._updates[value]] if value in self._updates and value not in own_params else []
+            elif name_of(op) != "dot_general":
+                waiting += op.operands
+                yield from others & {op}
+
+    @cached_property
+    def _examiners(self) -> dict[Hashable, list[Op]]:
+        """For each array, the decisions that examine a view of it."""
+        found = defaultdict(list)
+        for op, values in self.examined.items():
+            for view in set().union(*map(self.views_of, values)):
+                found[view].append(op)
+        return found
 
     @cached_property
     def in_cones(self) -> set[Value]:
         """The values that are in the cone of any decision."""
         return {value for decision in self.examined for value in self.cone(decision)}
-
-    def _passes_elements(self, op: Op) -> bool:
-        """A sum passes one element on if a mask hides the others, as in `sum(logits * one_hot(label))`."""
-        if is_elementwise(op) or wraps_code(op) or arithmetic_of(op) is Arithmetic.EXACT:
-            return True
-        if name_of(op) == "dot_general":
-            return not self._whole.isdisjoint(op.operands)
-        if name_of(op) == "reduce_sum":
-            terms = self.producers.get(op.operands[0])
-            is_masked = terms is not None and name_of(terms) in ("mul", "select_n") and len(set(terms.operands)) > 1
-            return is_masked or op.operands[0].type.size == op.results[0].type.size
-        return name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
-
-    @cached_property
-    def _cancellations(self) -> dict[Value, set[Op]]:
-        """For each value that is exactly zero where a row was subtracted from itself, those subtractions.
-
-        The usual case is `((x[:, None] - x) ** 2).sum(-1) > 0`, which must be false all along the diagonal.
-        """
-        found: dict[Value, set[Op]] = {}
-
-        def behind(value: Value) -> set[Op]:
-            return found.get(value) or set().union(*map(behind, self._links.get(value, ())))
-
-        for op in self.nests:
-            differences = set[Op]()
-            if name_of(op) == "sub" and not self._views_of(op.operands[0]).isdisjoint(self._views_of(op.operands[1])):
-                differences = {op}
-            elif found and name_of(op) in ("add", "add_any", "max", "sub"):
-                differences = set().union(*terms) if all(terms := list(map(behind, op.operands))) else set()
-            elif found:
-                differences = set().union(*map(behind, zeros_kept_from(op)))
-            found.update((result, differences) for result in op.results if differences and is_float(result))
-        return found
-
-    def _views_of(self, value: Value) -> set[Hashable]:
-        """Returns the arrays whose elements a value merely rearranges. Copies of one array count as the same."""
-        found, waiting = set[Value](), [value]
-        while waiting:
-            if (value := waiting.pop()) not in found and value.constant is None and is_float(value):
-                found.add(value)
-                op = self.producers.get(value)
-                waiting += self._links.get(value, ()) if op is None else op.operands if self._picks(op) else ()
-        producers = (self.producers.get(value) for value in found)
-        return {*found, *(op.origin for op in producers if op and op.origin is not None)}
-
-    def _picks(self, op: Op) -> bool:
-        """Returns whether an operation moves elements, perhaps by way of a mask, as `one_hot(index) @ x` does."""
-        if name_of(op) in ("dot_general", "mul"):
-            return any(value.rank and value in self._whole for value in op.operands)
-        return self._passes_elements(op) if name_of(op) == "reduce_sum" else only_moves(op)
-
-    def is_rounded(self, value: Value) -> bool:
-        """Returns whether the operation that defines a value may round it."""
-        op = self.producers.get(value)
-        is_computed = op is not None and arithmetic_of(op) is not Arithmetic.EXACT
-        return is_computed and is_float(value) and value not in self._whole
 
     def sources_of(self, values: Iterable[Value], known: Iterable[Value] = ()) -> Iterator[Value]:
         """Yields the values and the floats that they are made from without rounding or deciding, up to `known`."""
@@ -313,28 +254,6 @@ class Decisions:
         return self._scalar(subtraction.operands[1]) == 0
 
     @cached_property
-    def _whole(self) -> set[Value]:
-        """The floats that hold whole numbers, such as masks and counts. Their sums are the same in any order."""
-        found = set[Value]()
-
-        def is_whole(value: Value) -> bool:
-            if value in found or not is_float(value):
-                return True
-            if value.constant is not None:
-                holds = value.type.size <= _LARGEST_INSPECTED_CONSTANT and _holds_whole_numbers(value.constant)
-            else:
-                holds = value in self._links and value not in self._updates and all(map(is_whole, self._links[value]))
-            found.update([value] if holds else [])
-            return holds
-
-        for op in self.nests:
-            reads_whole = all([is_whole(value) for value in op.operands])
-            keeps_whole = arithmetic_of(op) is not Arithmetic.ROUNDED and name_of(op) != "bitcast_convert_type"
-            if (reads_whole and keeps_whole) or gives_whole_numbers(op):
-                found.update(filter(is_float, op.results))
-        return found
-
-    @cached_property
     def _used(self) -> set[Value]:
         return {value for region in self.graph.walk_regions() for value in region.users()}
 
@@ -351,8 +270,6 @@ class Decisions:
         return not any(isinstance(op, Cond) and op is other and one is not two for (op, one), (other, two) in nests)
 
 
-def _holds_whole_numbers(constant: np.ndarray) -> bool:
-    numbers = np.asarray(constant)
-    if numbers.dtype.kind != "c" and not numbers.ndim:  # Nearly all are scalars, and NumPy is slow with those.
-        return (number := float(numbers)).is_integer() or math.isinf(number)
-    return numbers.dtype.kind != "c" and bool(np.all(np.floor(wide := numbers.astype(np.float64)) == wide))
+def _least_size(views: set[Hashable]) -> int:
+    """Tells an array from a threshold that is broadcast to its shape."""
+    return min((view.type.size for view in views if isinstance(view, Value)), default=0)

@@ -51,6 +51,8 @@ _ZERO_AT_ZERO = (
     "log1p mul neg reduce_max reduce_min reduce_precision reduce_prod reduce_sum sin sinh sqrt square tan tanh"
 )
 _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
+_SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
+"""Each of these has an infinite slope, or no value, at 0 or 1."""
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
 """These choose pivots, signs or an order for their vectors."""
@@ -109,6 +111,23 @@ def zeros_kept_from(op: Op) -> list[Value]:
     if name in ("div", "pow"):
         return op.operands[:1]
     return op.operands if name in _KEEP_ZEROS else []
+
+
+def is_inner_product(matmul: Op) -> bool:
+    """Returns whether a "dot_general" is only `(a * b).sum(axes)` of two different arrays."""
+    (contracted, _), (batch, _) = matmul.params["dimension_numbers"]
+    first, second = matmul.operands
+    rank = len(contracted) + len(batch) + (matmul.name == "per_stage")
+    return first is not second and max(first.rank, second.rank) <= rank
+
+
+def singular_operands(op: Op) -> list[Value]:
+    """Returns the operands in which an operation magnifies an error without bound, if they are exactly 0 or 1."""
+    name = name_of(op)
+    if name == "div":
+        return op.operands[1:]
+    is_reciprocal = name == "integer_pow" and op.params["y"] < 0
+    return op.operands if is_reciprocal or name in _SINGULAR.split() else []
 
 
 def examined_by(op: Op) -> list[Value]:

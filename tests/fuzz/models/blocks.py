@@ -234,6 +234,33 @@ def rank_after_rounding(x, variant, key, w):
     return jnp.tanh(x * jnp.take_along_axis(h, jnp.moveaxis(chosen, -1, axis), axis).mean(axis, keepdims=True))
 
 
+def third_largest_by_bisection(h):
+    """Finds the element to its last bit by counting, so no arithmetic leads from the one to the other."""
+
+    def halve(_, bounds):
+        low, high = bounds
+        middle = (low + high) / 2
+        is_low = (lax.stop_gradient(h) >= middle).sum(-1, keepdims=True) >= 3
+        return jnp.where(is_low, middle, low), jnp.where(is_low, high, middle)
+
+    limit = jnp.full_like(h[..., :1], 64)
+    return lax.fori_loop(0, 10 * h.dtype.itemsize, halve, (-limit, limit))[0]
+
+
+@block(w="dd")
+def search_for_threshold(x, variant, key, w):
+    h = _mixed(x, w)
+    return jnp.tanh(jnp.where(h >= third_largest_by_bisection(h), h, 0))
+
+
+@block(w="dd")
+def distance_from_the_best(x, variant, key, w):
+    """No comparison reads these ties. A function that is singular there magnifies them."""
+    h, axes = lax.stop_gradient(_mixed(x, w)), _pick(variant, 2, 1, (1, 2), (0, 1))
+    gap = h - h.min(axes, keepdims=True) if variant % 2 else 1 - jnp.exp(h - h.max(axes, keepdims=True))
+    return jnp.tanh(x @ w) * _pick(variant // 4, jnp.sqrt, lambda gap: gap**0.1, lambda gap: 1e-20 / (gap + 1e-20))(gap)
+
+
 @block(w="dd")
 def distances(x, variant, key, w):
     """The distance from a position to itself is exactly zero, whatever sums and products it then goes through."""

@@ -29,7 +29,7 @@ OPTIMIZERS = {
     "adamax": optax.adamax(0.1, eps=0.01),
 }
 SMOOTH_LOSSES = ("cross_entropy", "squared_error", "contrastive")
-LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "hinge")
+LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "distance_from_best", "hinge")
 DEEP = 48
 """A depth at which unrolled layers are so many operations that the compiler rerolls them unasked."""
 
@@ -127,6 +127,8 @@ class Model:
                 loss = errors.max()
             case "hardest_examples":
                 loss = errors.mean(where=errors >= lax.top_k(errors, 2)[0][-1])
+            case "distance_from_best":
+                loss = (errors * lax.stop_gradient((errors - errors.min()) ** 0.1)).mean()
             case "hinge":
                 is_label = labels[..., None] == jnp.arange(self.classes)
                 loss = jax.nn.relu(1 + jnp.where(is_label, -1e4, logits).max(-1) - (logits * is_label).sum(-1)).mean()

@@ -1,0 +1,198 @@
+"""Follows floats through a graph's loops, branches and barriers, and finds those that are exact on one device.
+
+Whole numbers are exact. So is a *cancellation*, in which an element meets itself: `e - min(e)` is 0 for one example,
+`e / max(e)` is 1, and `((x[:, None] - x) ** 2).sum(-1)` is 0 all along the diagonal. decisions.py builds on this.
+"""
+
+import math
+from collections.abc import Callable, Hashable
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.ir import Cond, Identity, Loop, Op, Region, Value
+from meshcut.rules.rounding import (
+    Arithmetic,
+    arithmetic_of,
+    gives_whole_numbers,
+    is_elementwise,
+    is_float,
+    is_inner_product,
+    name_of,
+    only_moves,
+    wraps_code,
+    zeros_kept_from,
+)
+
+_LARGEST_INSPECTED_CONSTANT = 4096
+
+Nest = tuple[tuple[Op, Region], ...]
+"""The loops and branches around an operation, outermost first, each with the region that leads to it."""
+
+
+class Cancellation(NamedTuple):
+    """Says why some elements of a value are exactly a known number."""
+
+    meetings: frozenset[Op]
+    """The subtractions and divisions in which an element met itself."""
+    is_zero: bool
+    """Whether the number may be zero or nearly so, which a product with anything else keeps."""
+    fills_rows: bool
+    """Whether whole rows may have cancelled, so that their sums are exact too."""
+
+
+class FloatFlow:
+    """The operations of a whole graph that apply primitives, and the flow of values between them."""
+
+    def __init__(self, graph: Region):
+        self.graph = graph
+        self.nests: dict[Op, Nest] = {}
+        """The place of each operation that applies a primitive, in program order."""
+        self.producers: dict[Value, Op] = {}
+        self._links: dict[Value, list[Value]] = {}
+        """For each value that no primitive defines, the values that it is another name for."""
+        self._updates: dict[Value, Value] = {}
+        """What each carry holds after the first trip."""
+        self._add_region(graph, ())
+        self._cancellations: dict[Value, Cancellation | None] = {}
+        for op in self.nests:
+            self._cancellations.update(dict.fromkeys(filter(is_float, op.results), self._cancellation_by(op)))
+
+    def _add_region(self, region: Region, nest: Nest) -> None:
+        for op in region.ops:
+            if isinstance(op, Identity):
+                self._link(op.results, op.operands)
+            elif isinstance(op, Loop):
+                for inner in op.regions:
+                    self._link(inner.params, op.operands)
+                    self._add_region(inner, (*nest, (op, inner)))
+                    self._updates.update(zip(op.split_operands(inner.params)[1], op.body.results, strict=False))
+                self._link(op.results, op.body.results)
+            elif isinstance(op, Cond):
+                for inner in op.regions:
+                    self._link(inner.params, op.operands[1:])
+                    self._add_region(inner, (*nest, (op, inner)))
+                    self._link(op.results, inner.results)
+            else:
+                self.nests[op] = nest
+                self.producers.update(dict.fromkeys(op.results, op))
+
+    def _link(self, values: list[Value], sources: list[Value]) -> None:
+        for value, source in zip(values, sources, strict=True):
+            self._links.setdefault(value, []).append(source)
+
+    def is_rounded(self, value: Value) -> bool:
+        """Returns whether the operation that defines a value may round it."""
+        op = self.producers.get(value)
+        is_computed = op is not None and arithmetic_of(op) is not Arithmetic.EXACT
+        return is_computed and is_float(value) and value not in self._whole
+
+    def passes_elements(self, op: Op) -> bool:
+        """Returns whether an element of an operation's result may be made from a single element of each operand."""
+        is_accumulation = name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
+        return is_elementwise(op) or wraps_code(op) or is_accumulation or self._selects(op)
+
+    def _selects(self, op: Op) -> bool:
+        return arithmetic_of(op) is Arithmetic.EXACT or self._masks(op)
+
+    def _moves(self, op: Op) -> bool:
+        return only_moves(op) or self._masks(op)
+
+    def _masks(self, op: Op) -> bool:
+        """A sum passes one element on if a mask hides the others, as in `sum(logits * one_hot(label))`."""
+        match name_of(op):
+            case "mul":
+                return any(value.rank and value in self._whole for value in op.operands)
+            case "dot_general":  # Labels that arrive as floats are not known to be whole.
+                return is_inner_product(op) or not self._whole.isdisjoint(op.operands)
+            case "reduce_sum":
+                parts = self._made_from(op.operands[0], lambda op: only_moves(op) or name_of(op) == "reduce_sum")
+                terms = filter(None, map(self.producers.get, parts))
+                is_masked = any(name_of(each) in ("mul", "select_n") and len(set(each.operands)) > 1 for each in terms)
+                return is_masked or op.operands[0].type.size == op.results[0].type.size
+        return False
+
+    def _made_from(self, value: Value, passes: Callable[[Op], bool]) -> set[Value]:
+        """Returns a value, and the floats that lead to it through operations of one kind."""
+        found, waiting = set[Value](), [value]
+        while waiting:
+            value = waiting.pop()
+            if value in found or value.constant is not None or value in self._whole or not is_float(value):
+                continue
+            found.add(value)
+            op = self.producers.get(value)
+            waiting += self._links.get(value, ()) if op is None else op.operands if passes(op) else ()
+        return found
+
+    def views_of(self, value: Value, passes: Callable[[Op], bool] = only_moves) -> set[Hashable]:
+        """Returns the arrays whose elements a value merely rearranges. Copies of one array count as the same."""
+        found = self._made_from(value, passes)
+        producers = filter(None, map(self.producers.get, found))
+        return {*found, *(op.origin for op in producers if op.origin is not None)}
+
+    def cancellation_in(self, value: Value) -> Cancellation | None:
+        """Returns the cancellation that makes some of a value's elements exact, if there may be one."""
+        if value not in self._cancellations:
+            self._cancellations[value] = _merged([self.cancellation_in(each) for each in self._links.get(value, ())])
+        return self._cancellations[value]
+
+    def _cancellation_by(self, op: Op) -> Cancellation | None:
+        name = name_of(op)
+        if name in ("sub", "div") and self._meet(op, self._selects):
+            met = Cancellation(frozenset([op]), is_zero=name == "sub", fills_rows=self._meet(op, self._moves))
+            return _merged([met, *map(self.cancellation_in, op.operands)])
+        if not (known := _merged(list(map(self.cancellation_in, op.operands)))):
+            return None
+        kept = _merged(list(map(self.cancellation_in, zeros_kept_from(op))))
+        if kept and kept.is_zero and (kept.fills_rows or self.passes_elements(op)):
+            return kept
+        others = [value for value in op.operands if is_float(value) and not self.cancellation_in(value)]
+        if name == "add":  # The other term may be an epsilon for each row.
+            others = [value for value in others if value.type.size == op.results[0].type.size]
+        are_fixed = all(not value.rank or value.constant is not None or value in self._whole for value in others)
+        if only_moves(op) or (is_elementwise(op) and are_fixed):
+            is_shifted = name in ("add", "add_any", "log", "sub")
+            return known._replace(is_zero=is_shifted or (known.is_zero and arithmetic_of(op) is Arithmetic.EXACT))
+        return None
+
+    def _meet(self, op: Op, passes: Callable[[Op], bool]) -> bool:
+        """Returns whether both operands may hold the same element."""
+        first, second = op.operands
+        return bool(views := self.views_of(second, passes)) and not views.isdisjoint(self.views_of(first, passes))
+
+    @cached_property
+    def _whole(self) -> set[Value]:
+        """The floats that hold whole numbers, such as masks and counts. Their sums are the same in any order."""
+        found = set[Value]()
+
+        def is_whole(value: Value) -> bool:
+            if value in found or not is_float(value):
+                return True
+            if value.constant is not None:
+                holds = value.type.size <= _LARGEST_INSPECTED_CONSTANT and _holds_whole_numbers(value.constant)
+            else:
+                holds = value in self._links and value not in self._updates and all(map(is_whole, self._links[value]))
+            found.update([value] if holds else [])
+            return holds
+
+        for op in self.nests:
+            reads_whole = all([is_whole(value) for value in op.operands])
+            keeps_whole = arithmetic_of(op) is not Arithmetic.ROUNDED and name_of(op) != "bitcast_convert_type"
+            if (reads_whole and keeps_whole) or gives_whole_numbers(op):
+                found.update(filter(is_float, op.results))
+        return found
+
+
+def _merged(cancellations: list[Cancellation | None]) -> Cancellation | None:
+    if not (found := list(filter(None, cancellations))):
+        return None
+    meetings, is_zero, fills_rows = zip(*found, strict=True)
+    return Cancellation(frozenset().union(*meetings), any(is_zero), any(fills_rows))
+
+
+def _holds_whole_numbers(constant: np.ndarray) -> bool:
+    numbers = np.asarray(constant)
+    if numbers.dtype.kind != "c" and not numbers.ndim:  # Nearly all are scalars, and NumPy is slow with those.
+        return (number := float(numbers)).is_integer() or math.isinf(number)
+    return numbers.dtype.kind != "c" and bool(np.all(np.floor(wide := numbers.astype(np.float64)) == wide))
