@@ -15,3 +15,21 @@ differently. That also covers `jnp.diff`, `searchsorted`, `cummax` and distances
 
 The fuzzer's tokens were all different, so no two rows ever tied. Its block `rank_equal_sums` now gives two rows the same terms. Our
 first version of it passed on the old code, and the second fails there only on some meshes: the planner must choose the bad split.
+
+## A tie can matter without a comparison
+
+`sqrt(e - e.min())` is 0 for the best example. With microbatches, the minimum came from one pass and `e` from the next, and half of
+the gradients were NaN, with no flag and no test mode. We had defined danger as a result that *jumps*, and an infinite slope is as bad.
+
+Protecting every square root, logarithm and division would put each norm and softmax into a cone. So such an operation counts as a
+decision only if a cancellation reaches it ([decisions.md](decisions.md)). A test holds that no softmax does, and no example's plan changed.
+
+The fuzzer's blocks had been written from the same definition as the analysis, so they shared its blind spot. It now draws
+`distance_from_the_best`, as a block and as a loss.
+
+## Smaller findings
+
+- A cached plan named the lines of the job that had filled the cache. The key rightly ignores them, so a hit now words its rewrites afresh.
+  No other field of a bundle holds a line. The fuzzer has one source file, so it could not see this; `tests/compiler/test_driver.py` has two.
+- With `jax_use_shardy_partitioner` off, the older partitioner rejected our program. That setting is now fixed while we compile. The sweep
+  of settings had changed it, but only for a function without rewrites.

@@ -90,17 +90,22 @@ of our tests wrong too, with a loss of 12.09 for 2.09, because it fuses the two 
 |---|---|
 | Follow all sums and matmuls | The norm of the gradients would tie with everything in the model |
 | Treat each `a - b` with a common source as a decision | It would store the scores of every softmax, for the sake of `x - max(x)` |
-| **Follow zeros forward from a difference of two views of one array** | Views come from moves and masks, so whole rows can cancel. The zero ends where anything else is added |
+| **Follow each cancellation forward** (`passes/float_flow.py`) | A zero survives any product, and a sum if whole rows cancel. Any other number survives only functions of itself, so a softmax's ends at its division |
 
 No example's plan changed. The model fuzzer missed this because each of its ties was between an element and a statistic of its own
 row. It now draws `distances`, which fails on the old code.
 
+The same analysis served an [independent review](compiler-review.md), which found a tie that no comparison reads. We then tried ten
+more ways to write a tie. Three others were lost: a masked sum in two steps, an inner product with labels that arrive as floats, and a
+threshold that bisection finds by counting. The last was among the "two different decisions" that we had thought could disagree only by chance.
+
 ## What the rules do not cover
 
-- A tie that is not a row of zeros is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that
+- A tie that is not a cancellation is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that
   it needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`, which one device does not round alike reliably.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
+  Storing scalars too would add a loop to every step that clips its gradients, for a case that plain `jax.jit` has as well.
 - Quantised activations inside the user's own `jax.checkpoint` are recomputed, as written.
 - A primitive with a rule of the user's own is judged by its dtypes, so a comparison hidden inside it is not seen.
 

@@ -128,6 +128,22 @@ def test_any_setting_may_be_changed_inside_the_function(changes):
     assert_like_jax(under(changes, every_kind_of_rule), {})
 
 
+def test_the_older_partitioner_is_not_given_meshcuts_loops():
+    def layer(h, row):
+        t = jnp.tanh(h @ row[0]) * jax.random.bernoulli(row[1], 0.8, h.shape)
+        t = jax.nn.softmax(t) + jax.nn.relu(t)
+        return h + t / t.max(-1, keepdims=True) + jnp.take_along_axis(t, lax.top_k(t + h, 1)[1], -1), None
+
+    def loss(weights, x):
+        return (lax.scan(jax.checkpoint(layer), x, (weights, jax.random.split(jax.random.key(0), 4)))[0] ** 2).mean()
+
+    rng, mesh = np.random.default_rng(0), jax.sharding.Mesh(jax.devices()[:2], ("a",))
+    arguments = rng.standard_normal((4, 8, 8), np.float32) / 2, rng.standard_normal((12, 200, 8), np.float32)
+    with globally({"jax_use_shardy_partitioner": False}):
+        got = meshcut.jit(jax.grad(loss), mesh, (P(), P("a")), microbatches=5)(*arguments)
+    np.testing.assert_allclose(got, jax.jit(jax.grad(loss))(*arguments), rtol=1e-2, atol=1e-2)
+
+
 def test_a_setting_may_be_changed_back_inside_the_function():
     changes = {"jax_threefry_partitionable": False, "jax_enable_x64": True}
     assert_like_jax(under({name: not value for name, value in changes.items()}, every_kind_of_rule), changes)

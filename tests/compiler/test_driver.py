@@ -86,6 +86,18 @@ def test_the_cache_is_used_and_a_damaged_entry_is_rebuilt(cache_folder, monkeypa
     assert compile_job(layers_job(rate=0.2)).bundle.plan_hash != first.bundle.plan_hash
 
 
+def test_a_cached_plan_names_the_lines_of_the_job_that_asks_for_it(cache_folder):
+    def rewrites_in(file):
+        text = "lambda w, x: (jax.lax.scan(lambda h, w: (jax.numpy.tanh(h @ w), None), x, w)[0].sum() + w, {})"
+        step, batch = eval(compile(text, file, "eval")), np.ones((16, 8), np.float32)
+        job = meshcut.Job({"data": 2}, lambda _: jnp.ones((4, 8, 8)), lambda _: batch, step, {}, {"": P("data")})
+        return " ".join(compile_job(job, Options(stages=2)).bundle.rewrites)
+
+    assert "first.py:1" in rewrites_in("first.py")
+    assert "second.py:1" in rewrites_in("second.py")
+    assert len(list(cache_folder.iterdir())) == 1
+
+
 @pytest.mark.parametrize("other", [{"rate": 0.2}, {"rules": P(None, "model")}, None])
 def test_a_cached_plan_that_fails_is_a_miss(other, monkeypatch):
     """Stands for any gap in the key, by making every key the same."""

@@ -14,6 +14,8 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
+import msgspec
+
 from meshcut.backends import xla_options
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
@@ -140,7 +142,11 @@ def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_
     if plan_hash(planned) != entry.bundle.plan_hash:
         logger.debug("The cached plan is not used, because it gives another program")
         return None
-    return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: planned)
+    # The key ignores where the code was written, so the stored sentences may name other lines, or another job's file.
+    main = planned[main_name(planned)]
+    with own_settings(main.function.settings):
+        bundle = msgspec.structs.replace(entry.bundle, rewrites=tuple(main.describe_rewrites()))
+    return Compiled(bundle, entry.plan_file, cap_bytes, lambda: planned)
 
 
 def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:

@@ -49,8 +49,9 @@ NEUTRAL: Settings = (
     ("jax_default_device", None),
     ("jax_disable_jit", False),
     ("jax_explicit_x64_dtypes", "warn"),
-    # This chooses among JAX's own partitioners, which have nothing left to do.
+    # These choose among JAX's own partitioners, which have nothing left to do.
     ("jax_partitioning", False),
+    ("jax_use_shardy_partitioner", True),
 )
 
 _NEUTRAL = [(name, jax_compat.parse_setting(name, value)) for name, value in NEUTRAL if name in jax_compat.SETTINGS]

@@ -258,7 +258,9 @@ def distance_from_the_best(x, variant, key, w):
     """No comparison reads these ties. A function that is singular there magnifies them."""
     h, axes = lax.stop_gradient(_mixed(x, w)), _pick(variant, 2, 1, (1, 2), (0, 1))
     gap = h - h.min(axes, keepdims=True) if variant % 2 else 1 - jnp.exp(h - h.max(axes, keepdims=True))
-    return jnp.tanh(x @ w) * _pick(variant // 4, jnp.sqrt, lambda gap: gap**0.1, lambda gap: 1e-20 / (gap + 1e-20))(gap)
+    return jnp.tanh(x @ w) * _pick(variant // 4, jnp.sqrt, lambda gap: gap**0.1, lambda gap: 1e-20 / gap.clip(1e-20))(
+        gap
+    )
 
 
 @block(w="dd")
