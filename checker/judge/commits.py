@@ -26,9 +26,11 @@ def check_resumes(record: Record, verdict: Verdict) -> None:
 
 def check_one_history(record: Record, verdict: Verdict) -> None:
     """Commits only go forward. The exception is a late report of the very commit that a successor resumed from."""
-    resumed_from = {event["step"] for event in record.events("resume")}
     latest = -1
     for event in record.events("commit"):
+        # A successor reports the latest commit again just before it resumes. For an older one, it has resumed already.
+        resumes = between(record.events("resume"), 0, math.inf if event["step"] == latest else event["time"])
+        resumed_from = {resume["step"] for resume in resumes}
         detail = f"step {event['step']} was reported as committed after step {latest}"
         verdict.require(event["step"] > latest or event["step"] in resumed_from, "fencing", event["time"], detail)
         latest = max(latest, event["step"])
