@@ -483,7 +483,7 @@ An independent review wrote its own harness and reference. Each fault has a test
 | Fault | Cause | Why the checker and the simulator could not find it |
 |---|---|---|
 | A replaced leader committed its old layout under the record of a run that a standby had changed. Good commits were collected. | Fencing orders generations, but nothing tied a coordinator's *program* to the log's record. A generation is now begun only under the record that its command wrote, and a live run cannot be changed. | Every coordinator there runs the same command. |
-| Resuming a copy of a directory retired the original's commits in etcd. | A copy counted as an old disk. It is refused while the original exists. | Copies were struck only on a shared disk. |
+| Resuming a copy of a directory retired the original's commits in etcd. | A copy counted as an old disk. It is known by its path and inode, and refused. | Copies were struck only on a shared disk. |
 | SIGTERM just after a failed save committed nothing, and exited with 143. | An abandoned save counted as settled. Its files are being deleted, so the next step is saved. | The window is one step long, unless a batch is slow. |
 | Moving a slow machine's ranks left too few machines for the copies, which ended the run. | Free slots on a working machine counted as a spare. Ranks are now spread over enough machines, and a run waits for them. | All machines had the same number of slots. |
 | A spare without the data ended a healthy run. | A batch's error named no suspect. | Batches failed on all machines or on none. |
@@ -498,3 +498,10 @@ An independent review wrote its own harness and reference. Each fault has a test
 | An agent on a fork with a longer log ended the run as damaged. | Before anyone leads, both logs have the entry that was compared. | Copies there are never ahead. |
 | Our first cure for daemons killed the shell's `tee`. | A command inherits children from the shell that it replaces. | Tests start commands without a shell. |
 | Daemons that a job started outlived the command. | The command was no subreaper. | The jobs started no processes. |
+| The cure for the failed save waited for ever for a stuck batch. | It waited for the next step. The run now ends after 6 s with exit code 1, and says that it could not save. | The test's next batch always came. |
+| With the log in etcd, the order in which machines started decided whether the run began. | A large machine could take all ranks before a second one joined. The run waits for as many machines as copies. | All machines had the same number of slots. |
+
+Left as they are: at 2 Mbit/s a lease runs out behind the queue (10 Mbit/s held); a job's daemon survives SIGKILL to the command during `build()`; a standby that
+compiles for over 20 s before it finds that it differs exits with 1, not 2.
+
+The planted bug "unfenced" escaped the judge now and then. The judge excused an older commit by any resume, even a later one. Only an earlier one counts now.

@@ -142,5 +142,5 @@ def test_a_directory_whose_log_is_in_etcd_may_be_moved_but_its_copy_is_known(tmp
     etcd_settings.remember_etcd(original, etcd_settings.Etcd(("http://etcd:2379",), "run"))
     shutil.copytree(original, copy)
     assert (etcd_settings.copied_from(original), etcd_settings.copied_from(copy)) == (None, str(original))
-    shutil.rmtree(original)
-    assert etcd_settings.copied_from(copy) is None
+    original.rename(tmp_path / "archive")
+    assert (etcd_settings.copied_from(tmp_path / "archive"), etcd_settings.copied_from(copy)) == (None, str(original))

@@ -165,3 +165,12 @@ def test_a_stop_just_after_a_failed_save_commits_the_next_step():
     world.run(1)
     assert len(world.events("save_failed")) == 1
     assert reported_steps(world)[-1] == world.outcome(0).committed_step == 6
+
+
+def test_a_stop_just_after_a_failed_save_ends_with_an_error_if_no_batch_comes():
+    world = Scripted(commit_every=5)
+    world.machines["host1"].stuck_batch, world.machines["host1"].disk_errors = 6, 1
+    world.run(3)
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
+    world.run(7)
+    assert "Could not save step 5" in world.outcome(0).error

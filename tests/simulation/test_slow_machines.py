@@ -221,3 +221,12 @@ def test_a_machine_that_waits_for_batches_is_slow_only_if_the_others_make_theirs
     world = training()
     world.run(30)
     assert slow_hosts(world)[:1] == ["host1"] * is_slow
+
+
+def test_a_first_machine_that_could_run_the_whole_mesh_waits_for_one_to_keep_the_copies():
+    world = Scripted(ranks=2, hosts=2, copies=2)
+    world.machines["host1"].power_off()
+    world.run(10)
+    world.machines["host1"].power_on()
+    world.run(3)
+    assert world.commits and hosts_at_work(world) == {"host0", "host1"}

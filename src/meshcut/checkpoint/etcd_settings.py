@@ -77,20 +77,25 @@ def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
     """Stores the settings in the run directory, so that later commands need no --etcd flags."""
     disk = Disk()
     disk.make_directory(Path(run_dir))
-    settings = {
-        **msgspec.to_builtins(etcd),
-        "directory": os.fsencode(os.path.abspath(run_dir)).decode(errors="replace"),
-    }
+    settings = {**msgspec.to_builtins(etcd), **_place_of(run_dir)}
     publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(settings), b"\n"], replace=True)
 
 
 def copied_from(run_dir: str | Path) -> str | None:
-    """Returns the directory that this one is a copy of, if that still exists and names the same log in etcd."""
-    with contextlib.suppress(OSError, ValueError, KeyError, TypeError, Damaged, LogUnavailable):
-        original = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE))["directory"]
-        if not os.path.samefile(original, run_dir) and _remembered_name(original) == _remembered_name(run_dir):
-            return original
+    """Returns where this directory's settings were written, if that was another directory.
+
+    One that was renamed keeps its inode, and one that was restored in place keeps its path. A copy has neither.
+    """
+    with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+        written = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE))
+        if all(written[key] != value for key, value in _place_of(run_dir).items()):
+            return written["directory"]
     return None
+
+
+def _place_of(run_dir: str | Path) -> dict[str, str | int]:
+    path = os.fsencode(os.path.abspath(run_dir)).decode(errors="replace")
+    return {"directory": path, "inode": os.stat(run_dir).st_ino}
 
 
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:

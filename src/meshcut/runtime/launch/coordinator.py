@@ -41,6 +41,7 @@ def coordinator_setup(
         infers_stalls=bundle.target.accelerator is not None,
         stops_on_nan=policy.on_nan == "stop",
         machine=cluster.machine,
+        is_open=bool(cluster.secret_file),
         links=_expected_links(bundle, cluster),
     )
     return CoordinatorSetup(

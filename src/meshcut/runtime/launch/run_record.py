@@ -65,8 +65,8 @@ def check_free(training: Training, cluster: Cluster, log: checkpoint.CommitLog) 
     if cluster.etcd and (original := copied_from(training.run_dir)):
         raise BadInput(
             f"{training.run_dir} is a copy of {original}, and shares its commit log in etcd, so training in either "
-            "would retire the other's commits. To fork the run, export it and give that to --init-from. To move it, "
-            "delete the original."
+            "would retire the other's commits. To fork the run, export it and give that to --init-from. If this is now "
+            f"its only directory, delete its etcd.json, and give --etcd and --etcd-name {cluster.etcd.name}."
         )
     if cluster.etcd:
         identity = log.identity or checkpoint.Identity("new", 0, "", cluster.etcd.name)

@@ -27,8 +27,9 @@ from meshcut.checkpoint import (
     Shards,
     WrongDirectory,
     open_log,
+    ownership,
 )
-from meshcut.errors import MeshcutError
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram, Welcome
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Coordinator
@@ -259,7 +260,12 @@ class CoordinatorService(EventLoop):
         setup = self._setup
         if not setup.etcd:
             self._shards.claim()
-        log = open_log(setup.run_dir, setup.etcd)
+        elif ownership.is_another_runs(setup.run_dir, setup.welcome.identity.run):
+            raise WrongDirectory(f"{setup.run_dir} belongs to another run")
+        try:
+            log = open_log(setup.run_dir, setup.etcd)
+        except BadInput as error:  # The command has opened it with the same settings, so the directory was swapped.
+            raise WrongDirectory(str(error)) from None
         if log.run_id != setup.welcome.identity.run:
             raise WrongDirectory("the commit log is no longer the one in which this command recorded its run")
         return log

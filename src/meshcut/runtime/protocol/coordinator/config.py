@@ -38,4 +38,6 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""
+    is_open: bool = True
+    """Whether other machines can join."""
     links: ExpectedLinks | None = None

@@ -72,7 +72,7 @@ class Coordinator:
         self._effects: list[s.Effect] = []
         self._log_queue = LogWriteQueue(self._effects)
         self._waiting = WaitNotice(self._effects)
-        self._membership = Membership(config.rank_order, config.copies or 1)
+        self._membership = Membership(config.rank_order, config.copies or 1, config.is_open)
         self._election = LeaderElection(now, config.index, config.timing)
         self._retries = RetryPolicy()
         self._stragglers = Stragglers(self._membership, config.stall_limit_s, self._effects)
@@ -89,6 +89,7 @@ class Coordinator:
         self._abandoned: Save | None = None
         self._save_before: int | None = None
         self._stopping = False
+        self._stopped_at = float("inf")
         self._serial = 0
         self._now = self._ticked_at = self._not_before = now
 
@@ -115,7 +116,7 @@ class Coordinator:
             case s.AgentLost(agent) if agent in self._membership.members:
                 self._drop(self._membership.members[agent], "is gone")
             case s.Stop():
-                self._stopping = True
+                self._stopping, self._stopped_at = True, min(self._stopped_at, self._now)
                 if self._state and self.phase is Phase.RUNNING:
                     self._state.window.stop_soon()
                     self._broadcast()
@@ -391,6 +392,10 @@ class Coordinator:
         self._retries.progress(self._committed or 0, window.finished)
         if window.settled >= window.last_step:
             self._finish(None)
+            return
+        lacks_last_batch = window.run_until < window.last_step and state.batches_until <= window.run_until
+        if lacks_last_batch and self._now - self._stopped_at >= self._timing.slow_s:
+            self._finish(f"Could not save step {window.run_until} before stopping, and the next batch does not come.")
             return
         if self._log_queue.idle and (nan := state.nan_to_log()):
             self._log_queue.ask(s.RecordNan(nan))

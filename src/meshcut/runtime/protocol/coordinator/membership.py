@@ -53,12 +53,12 @@ class Member:
 class Membership:
     """The table of live agents, by name."""
 
-    def __init__(self, rank_order: tuple[int, ...], copies: int = 1) -> None:
+    def __init__(self, rank_order: tuple[int, ...], copies: int = 1, is_open: bool = True) -> None:
         """Starts with no agents. Ranks that should share a machine are adjacent in `rank_order`.
 
         Only working machines keep copies of shards, so the ranks are spread over at least `copies` of them.
         """
-        self._least_machines = min(copies, len(rank_order))
+        self._least_machines = min(copies, len(rank_order)) if is_open else 1
         self.members: dict[str, Member] = {}
         self.last_ranks: dict[str, tuple[int, ...]] = {}
         """The ranks that each machine ran last, according to the commit log."""
@@ -78,9 +78,8 @@ class Membership:
 
     @property
     def missing_machines(self) -> int:
-        """How many more machines the copies need. A run that never had enough is ended instead, and counts none."""
-        had_enough = len(self.last_ranks) >= self._least_machines
-        return max(self._least_machines - self._usable_machines, 0) if had_enough else 0
+        """How many more machines the copies need. A run that no other machine can join is ended instead."""
+        return max(self._least_machines - self._usable_machines, 0)
 
     @property
     def _usable_machines(self) -> int:
@@ -212,7 +211,8 @@ class Membership:
         absent = sorted(self.last_ranks.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
         if not self.missing_slots:
-            return f"each shard needs a copy on {self._least_machines} machines; start an agent on {where}"
+            need = f"each shard needs a copy on {self._least_machines} machines"
+            return f"{need}; lower --copies, or start an agent on {where}"
         return f"{self.missing_slots} of {len(self._rank_order)} workers have no machine; start an agent on {where}"
 
     def may_hold_stale_duplicate(self, silence_s: float) -> bool:
