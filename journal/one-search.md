@@ -68,6 +68,8 @@ Moves come in a fixed order, so a forced flag is a subtree. Making a variant of 
   above what its relative promised is now solved afresh: 3.48 s.
 - **Refusals were slow at first**, 45 s and more for toy programs, since a budget of zero asked for two million trips. The search now
   turns greedy after half its moves, or at once if the arguments alone exceed the budget.
+- **The model fuzzer found 3 false refusals in 1,800 models.** In each, about 400 kB that the estimate cannot see went away only with
+  6 to 16 microbatches. Before a refusal, the search now also builds the two largest numbers of microbatches.
 - **Code that grows with the square of the depth is refused**, forced or not, above 4 times the operations. 15 batch norms give 7.4
   times, and `examples/unet.py` 2.0. Our first limit was 8, and XLA had not compiled the result after 150 s.
 

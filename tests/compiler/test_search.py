@@ -109,3 +109,10 @@ def test_one_core_finds_the_same_plan_as_many():
         assert planned() == on_many
     finally:
         os.sched_setaffinity(0, cores)
+
+
+def test_the_most_microbatches_are_built_before_a_refusal_whatever_the_estimate_says(monkeypatch):
+    job = residual_job({"data": 2}, layers=8, rows=64, width=16, layer=lambda x, w: jnp.tanh(x[..., None] * w).sum(1))
+    cap_bytes = compile_job(job, Options(memory=None, microbatches=64)).peak_bytes
+    monkeypatch.setattr("meshcut.compiler.exploration.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
+    assert "microbatches" in compile_job(job, Options(memory=cap_bytes)).bundle.rewrites[0]

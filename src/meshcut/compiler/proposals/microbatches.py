@@ -46,6 +46,15 @@ def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Vari
         yield from _with_more(variant, replace(cut, count=1)) if cut.batch else ()
 
 
+def with_most_microbatches(variant: Variant) -> Iterator[Variant]:
+    """Yields the variant with one example in each microbatch, and then with two, where the step allows that."""
+    batch = batch_of(variant.function) if variant.may_rewrite and variant.may_microbatch else ()
+    examples = min((variant.graph.params[index].shape[dim] for index, dim in batch), default=0)
+    for count in (each for each in (examples, examples // 2) if each > 1):
+        with contextlib.suppress(BadInput):
+            yield with_microbatches(variant, count)
+
+
 def _with_more(variant: Variant, fewer: Microbatch) -> Iterator[Variant]:
     """Yields the variant with at least twice the count. A step that reshapes its batch may allow only some divisors."""
     arrays = arrays_of(variant.graph)
