@@ -108,16 +108,18 @@ class Machine:
         self.address = socket.gethostbyname(args.hosts[0])
 
     def flags(self, folder: Path) -> list[str]:
+        """Returns the flags that every command takes."""
         args = self.args
-        return [
-            *("--coordinators", f"{self.address}:{args.port + 1}", "--secret-file", args.secret_file),
-            *("--run-dir", str(folder / "run"), "--workers", str(args.workers), "--machine", f"machine{args.me}"),
-        ]
+        return ["--secret-file", args.secret_file, "--run-dir", str(folder / "run"), "--machine", f"machine{args.me}"]
+
+    def worker_flags(self) -> list[str]:
+        return ["--coordinators", f"{self.address}:{self.args.port + 1}", "--workers", str(self.args.workers)]
 
     def follow(self, build: runs.Meshcut, folder: Path) -> None:
         args = self.args
         is_spare = args.lose_a_machine and args.me == len(args.hosts) - 1
-        agent = started([build.program, "agent", *self.flags(folder)], stdout=subprocess.DEVNULL)
+        command = [build.program, "agent", *self.flags(folder), *self.worker_flags()]
+        agent = started(command, stdout=subprocess.DEVNULL)
         with contextlib.ExitStack() as running:
             self.barrier.meet()
             if not is_spare:
@@ -132,24 +134,35 @@ class Machine:
                     running.close()
             self.barrier.meet()
 
-    def lead(self, build: runs.Meshcut, folder: Path) -> runs.Run:
-        args, log = self.args, folder / "run" / "events.jsonl"
-        member, last_step = f"{self.address}:{args.port + 2}", args.steps + 1
+    @contextlib.contextmanager
+    def leading(self, build: runs.Meshcut, folder: Path) -> Iterator[list[str]]:
+        """Starts etcd and the other machines' agents, and yields the flags of the command that coordinates them."""
+        member = f"{self.address}:{self.args.port + 2}"
         etcd = [build.program, "etcd", str(folder / "etcd"), "--new", "--members", member]
-        working = len(args.hosts) - args.lose_a_machine
-        command = [*build.command(folder, None, last_step, faulty=False), *shlex.split(args.job), *self.flags(folder)]
-        command += ["--mesh", args.mesh or f"data={working},model={args.workers}", "--steps", str(last_step)]
-        command += ["--workers-per-machine", str(args.workers), "--listen", f"{self.address}:{args.port + 1}"]
-        command += ["--etcd", f"http://{member}"]
-        with started(etcd, stdout=subprocess.DEVNULL), (folder / "output").open("w") as output:
+        with started(etcd, stdout=subprocess.DEVNULL):
             self.barrier.meet()
+            yield [*self.flags(folder), "--listen", f"{self.address}:{self.args.port + 1}", "--etcd", f"http://{member}"]
+        self.barrier.meet()
+
+    def calibrate(self, build: runs.Meshcut, folder: Path, links: Path) -> None:
+        """Leads `meshcut calibrate`, which the other machines follow like any run."""
+        sizes = ["--machines", str(len(self.args.hosts)), "--workers-per-machine", str(self.args.workers)]
+        with self.leading(build, folder) as flags:
+            self.barrier.meet()
+            self.barrier.meet()
+            subprocess.run([build.program, "calibrate", links, *sizes, *flags], check=True, stdout=sys.stderr)
+
+    def lead(self, build: runs.Meshcut, folder: Path, job: list[str]) -> runs.Run:
+        """Trains a job, which is given as its file and flags, with its mesh and target."""
+        args, log, last_step = self.args, folder / "run" / "events.jsonl", self.args.steps + 1
+        command = [*build.command(folder, None, last_step, faulty=False), *job, "--steps", str(last_step)]
+        with self.leading(build, folder) as flags, (folder / "output").open("w") as output:
             run = runs.Run(build, submitted=time.time())
-            with started(command, stdout=output) as train:
+            with started([*command, *flags, *self.worker_flags()], stdout=output) as train:
                 for step in (1, args.steps):
                     await_step(train, run, log, step)
                     self.barrier.meet()
                 runs.watch(train, run, log, last_step, kill_every_s=None)
-        self.barrier.meet()
         if train.returncode:
             raise subprocess.CalledProcessError(train.returncode, command)
         run.summary = runs.last_json_line((folder / "output").read_text())
@@ -195,24 +208,25 @@ def summarize(results: list[dict], builds: list[runs.Meshcut]) -> Iterator[dict]
                 yield {"megabytes_per_s": speed, "phase": phase, "build": name, **figures}
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def parser_of_machines(description: str) -> argparse.ArgumentParser:
+    """Returns a parser of the arguments that describe the machines and their links."""
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("hosts", type=lambda text: text.split(","))
     add("--me", type=int, required=True, help="this machine's place among the hosts")
     add("--secret-file", required=True, help="the same secret on every machine")
-    add("--build", action="append", required=True, metavar="NAME=COMMAND", help="a `meshcut` command on this machine")
-    add("--job", default=MAIN_JOB, help="the job's file and flags; by default the main job, with 8 sequences a machine")
-    add("--mesh", help="by default data=MACHINES,model=WORKERS")
     add("--workers", type=int, default=8, help="on each machine")
     add("--megabytes-per-s", type=float, nargs="+", default=[None], help="by default the links are left as they are")
     add("--interface", help="the network interface to cap")
-    add("--lose-a-machine", action="store_true", help="the second host falls silent, and the last is the spare")
-    add("--repeats", type=int, default=5)
-    add("--steps", type=int, default=6, help="before the loss, and again after it")
+    add("--steps", type=int, default=6, help="in each run; with a loss, before it and again after it")
     add("--port", type=int, default=8200, help="this and the next three")
     add("--scratch", help="a directory on this machine's own disk")
     add("--json", type=Path, help="where the first machine writes the figures")
+    parser.set_defaults(lose_a_machine=False)
+    return parser
+
+
+def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
     args = parser.parse_args()
     if args.megabytes_per_s != [None] and not args.interface:
         parser.error("--megabytes-per-s needs --interface")
@@ -220,7 +234,16 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> None:
-    args = parse_arguments()
+    parser = parser_of_machines(__doc__)
+    add = parser.add_argument
+    add("--build", action="append", required=True, metavar="NAME=COMMAND", help="a `meshcut` command on this machine")
+    add("--job", default=MAIN_JOB, help="the job's file and flags; by default the main job, with 8 sequences a machine")
+    add("--mesh", help="by default data=MACHINES,model=WORKERS")
+    add("--lose-a-machine", action="store_true", help="the second host falls silent, and the last is the spare")
+    add("--repeats", type=int, default=5)
+    args = parse(parser)
+    mesh = args.mesh or f"data={len(args.hosts) - args.lose_a_machine},model={args.workers}"
+    job = [*shlex.split(args.job), "--mesh", mesh, "--workers-per-machine", str(args.workers)]
     builds = [runs.Meshcut(name=name, program=path) for name, path in (each.split("=", 1) for each in args.build)]
     machine, finished, results = Machine(args), [], []
     for speed in args.megabytes_per_s:
@@ -230,7 +253,7 @@ def main() -> None:
                     if args.me:
                         machine.follow(build, Path(folder))
                         continue
-                    finished.append(machine.lead(build, Path(folder)))
+                    finished.append(machine.lead(build, Path(folder), job))
                 runs.check_agreement(finished)
                 measured = measurements(finished[-1], args.steps, args.lose_a_machine)
                 results.append({"megabytes_per_s": speed, "build": build.name, **measured})
