@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer, Window, collective_plan, num_shards
+from meshcut.sharding.machine_traffic import leaving_elements
 from meshcut.target import Target
 from tests.support.transfers import all_shardings
 
@@ -84,6 +85,19 @@ def test_data_crosses_each_slow_link_once():
     assert np.bincount(fetched.receiver[crossing] // 8, fetched.count[crossing]).tolist() == [4096 * 3 // 4] * 4
 
 
+def test_a_machine_fetches_once_what_its_replicas_all_want_and_never_what_it_holds():
+    mesh, target = Mesh.of({"between": 4, "inside": 4}), Target.for_machines(4)
+    between, inside = mesh.sub_axes_of("between"), mesh.sub_axes_of("inside")
+
+    def arrays_crossing(source: Sharding, destination: Sharding) -> float:
+        return leaving_elements(Transfer(SHAPE, source, destination), mesh, target).sum() / ELEMENTS
+
+    assert arrays_crossing(Sharding((between, ())), Sharding(((), ()))) == 3
+    assert arrays_crossing(Sharding((between, ())), Sharding(((), between))) == 3 / 4
+    assert arrays_crossing(Sharding(((), ()), between), Sharding(((), ()))) == 6
+    assert arrays_crossing(Sharding((inside, ())), Sharding((between, inside))) == 0
+
+
 @pytest.mark.parametrize(("devices", "rounds"), [(8, [8]), (16, [4, 4]), (64, [8, 8]), (512, [8, 8, 8]), (26, [13, 2])])
 def test_small_collectives_take_few_even_rounds(devices, rounds):
     mesh = Mesh.of({"x": devices})
@@ -105,5 +119,5 @@ def test_the_parts_that_an_all_to_all_crosses_are_found_without_listing_its_piec
     with monkeypatch.context() as patch:
         patch.setattr(collective_plan, "pieces", None)
         unlisted = crossed()
-    monkeypatch.setattr(collective_plan, "is_even_all_to_all", lambda transfer: False)
+    monkeypatch.setattr(collective_plan, "is_even_all_to_all", lambda transfer, phases: False)
     assert transfers and unlisted == crossed()

@@ -20,7 +20,8 @@ among 8 twice. Rounds change only the path, and add no bytes. Padding belongs to
 A *term* is one device's addend of a partial sum. When replicas along a sub-axis want the same data, each receives a
 different part and then broadcasts it. The sub-axis is *followed* if each piece goes to the replica that has its
 sender's coordinate, as in an all-gather. It is *cut* if each piece is divided equally among the replicas, as in an
-all-reduce. A *window* is the range of a dimension that a device wants: its destination block, with any halo.
+all-reduce. Replicas in one machine also cut what they all want from other machines, even if they held the same data
+before. A *window* is the range of a dimension that a device wants: its destination block, with any halo.
 """
 
 import math
@@ -42,6 +43,8 @@ SMALL_RADIX, LARGE_RADIX = 8, 16
 """The most devices that meet in one round. Small messages use fewer, since each peer has a fixed cost."""
 LARGE_MESSAGE_ELEMENTS = 1 << 14
 """The size from which a message counts as large."""
+LEAST_SHARED_ELEMENTS = 1 << 10
+"""The size from which a block is worth an extra round inside a machine, so that it enters the machine only once."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +59,8 @@ class Phases:
     """The sub-axes of each round of the broadcast phase."""
     cut: frozenset[SubAxis] = frozenset()
     """The broadcast's sub-axes along which each piece is cut into equal parts, one for each replica to receive."""
+    local: SubAxes = ()
+    """If each machine holds all that its devices want, the sub-axes inside it. No piece is then sent from outside."""
 
     @property
     def broadcast_sub_axes(self) -> SubAxes:
@@ -91,16 +96,22 @@ class Pieces:
 def phases_of(transfer: Transfer, mesh: Mesh, target: Target) -> Phases:
     """Reduces inside machines first and broadcasts inside them last, so that data crosses each slow link once."""
     followed, cut = _replica_sub_axes(transfer)
-    inside = target.inside_sub_axes(mesh)
+    inside, local = target.inside_sub_axes(mesh), SubAxes()
+    if target.has_slow_links(mesh) and not target.accelerator and not any(transfer.windows):
+        if set(active_sub_axes(transfer)) <= set(inside):
+            local = inside
+        elif math.prod(transfer.destination_shape) >= LEAST_SHARED_ELEMENTS:
+            taken = {*followed, *cut, *transfer.destination.split_sub_axes, *transfer.source.partial}
+            cut += [sub_axis for sub_axis in inside if sub_axis not in taken]
     message = math.prod(transfer.source_shape) // num_shards(transfer.reduced)
     radix = LARGE_RADIX if message >= LARGE_MESSAGE_ELEMENTS else SMALL_RADIX
     broadcast = _rounds([*followed, *cut], inside, radix)[::-1]
     if transfer.reduced:
         *reduce, exchange_terms = _rounds(list(transfer.reduced), inside, radix)
-        return Phases(tuple(reduce), exchange_terms, broadcast, frozenset(cut))
+        return Phases(tuple(reduce), exchange_terms, broadcast, frozenset(cut), local)
     if not cut and not any(transfer.windows) and all(sub_axis in followed for sub_axis in _moved(transfer)):
         broadcast = broadcast[1:]  # The exchange would be a local copy, so it does the first round's work instead.
-    return Phases((), (), broadcast, frozenset(cut))
+    return Phases((), (), broadcast, frozenset(cut), local)
 
 
 def pieces(transfer: Transfer, mesh: Mesh, phases: Phases) -> Pieces:
@@ -143,19 +154,18 @@ def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]
     part = ceil_div(size, num_shards(dividing))
     first = block_index(dividing, receiver) * part
     count = np.minimum(part, size - first)
-    return Pieces(receiver, _balanced_senders(transfer, receiver, sender), table[..., 2], extent, first, count)[
-        count > 0
-    ]
+    sender = _balanced_senders(transfer, phases, receiver, sender)
+    return Pieces(receiver, sender, table[..., 2], extent, first, count)[count > 0]
 
 
 @lru_cache(maxsize=2048)
 def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> Ints:
     """Returns how many elements each device sends to others. The CPU backend's transport sends exactly this."""
-    if is_even_all_to_all(transfer):
+    phases = phases_of(transfer, mesh, target)
+    if is_even_all_to_all(transfer, phases):
         # A device sends all of its source block, except the part that is also in its destination block.
         kept = math.prod(map(min, transfer.source_shape, transfer.destination_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
-    phases = phases_of(transfer, mesh, target)
     moving = pieces(transfer, mesh, phases)
     devices = np.arange(mesh.size)
     # Whatever the rounds, each device passes on its term of a piece once, unless it is the receiver.
@@ -187,7 +197,7 @@ def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
 
 def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
     """Returns the sub-axes along which the sender of some piece differs from its receiver."""
-    if is_even_all_to_all(transfer):
+    if is_even_all_to_all(transfer, phases):
         return _moved(transfer)
     moving = pieces(transfer, mesh, phases)
     return tuple(
@@ -197,10 +207,10 @@ def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
     )
 
 
-def is_even_all_to_all(transfer: Transfer) -> bool:
+def is_even_all_to_all(transfer: Transfer, phases: Phases) -> bool:
     """Recognises the one common case that has too many pieces to list."""
     ends = (transfer.source, transfer.destination)
-    return transfer.kind is Kind.ALL_TO_ALL and all(sharding.is_even(transfer.shape) for sharding in ends)
+    return transfer.kind is Kind.ALL_TO_ALL and not phases.cut and all(each.is_even(transfer.shape) for each in ends)
 
 
 def active_sub_axes(transfer: Transfer) -> SubAxes:
@@ -312,9 +322,11 @@ def _contended(transfer: Transfer) -> tuple[SubAxes, SubAxes]:
     return deciding, displaced
 
 
-def _balanced_senders(transfer: Transfer, receiver: Ints, sender: Ints) -> Ints:
+def _balanced_senders(transfer: Transfer, phases: Phases, receiver: Ints, sender: Ints) -> Ints:
     """Spreads the devices that want one block over its replicas. A device that holds it keeps its own."""
     deciding, displaced = _contended(transfer)
+    if phases.local:
+        deciding = tuple(sub_axis for sub_axis in deciding if sub_axis in phases.local)
     turn = block_index(displaced, receiver) - block_index(displaced, sender)
     return (
         without(deciding, sender) + offsets(deciding)[(block_index(deciding, receiver) + turn) % num_shards(deciding)]

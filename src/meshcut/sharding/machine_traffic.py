@@ -32,7 +32,7 @@ def leaving_elements(transfer: Transfer, mesh: Mesh, target: Target) -> Ints:
     if target.devices_per_machine == 1:
         return sent_elements(transfer, mesh, target)
     machines, devices, phases = machines_of(mesh, target), np.arange(mesh.size), phases_of(transfer, mesh, target)
-    if is_even_all_to_all(transfer):
+    if is_even_all_to_all(transfer, phases):
         group = crossed_sub_axes(transfer, mesh, phases)
         each = sent_elements(transfer, mesh, target) // (num_shards(group) - 1)
         return each * _sum_over_remote_peers(np.ones(mesh.size, np.int64), group, machines)

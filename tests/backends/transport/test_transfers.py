@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from dataclasses import replace
 
 import jax
 import jax.numpy as jnp
@@ -76,6 +77,17 @@ def test_every_pair_of_shardings(shape):
         check(ranks, in_buckets(moves, 8))
 
 
+@pytest.mark.parametrize("shape", [(96, 72), (97, 71)])
+@pytest.mark.parametrize("inner_axis", ["x", "y"])
+def test_every_pair_of_shardings_when_machines_share_what_they_fetch(shape, inner_axis):
+    mesh = Mesh.of({"x": 3, "y": 2})
+    target = replace(Target.for_machines(mesh.sizes[inner_axis]), inner_axis=inner_axis)
+    pairs = itertools.product(all_shardings(mesh, 2, partial=True), repeat=2)
+    moves = [Move(Transfer(shape, old, new), "int32") for old, new in pairs if set(new.partial) <= set(old.partial)]
+    with Ranks(mesh, 2, target) as ranks:
+        check(ranks, in_buckets(moves, 8))
+
+
 @pytest.mark.parametrize(
     ("sizes", "planned", "placed"),
     [
@@ -90,13 +102,14 @@ def test_every_pair_of_shardings(shape):
 def test_random_transfers(sizes, planned, placed, large, monkeypatch):
     if large:
         monkeypatch.setattr(collective_plan, "LARGE_MESSAGE_ELEMENTS", 1)
+        monkeypatch.setattr(collective_plan, "LEAST_SHARED_ELEMENTS", 1)
         monkeypatch.setattr(
             collective_plan, "sent_elements", collective_plan.sent_elements.__wrapped__
         )  # Past its cache.
     mesh, rng = Mesh.of(sizes), np.random.default_rng(planned + placed)
     dtypes = ["uint8", "int16", "float32", "int64", "complex128"]
     moves = [Move(random_transfer(mesh, [0, 1, 2, 5, 8, 12, 16, 33], rng), str(rng.choice(dtypes))) for _ in range(120)]
-    with Ranks(mesh, placed, Target(devices_per_machine=planned)) as ranks:
+    with Ranks(mesh, placed, Target.for_machines(planned)) as ranks:
         check(ranks, in_buckets(moves, 5))
 
 
