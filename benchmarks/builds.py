@@ -41,7 +41,7 @@ def compare(example: str, builds: list[runs.Meshcut], repeats: int, steps: int) 
     runs.check_agreement(finished)
     steps_s = {each.name: [round(run.median_step_s, 4) for run in finished if run.system == each] for each in builds}
     old_s, new_s = map(statistics.median, steps_s.values())
-    rewrites = {run.system.name: run.summary["rewrites"] for run in finished}
+    rewrites = finished[-1].summary["rewrites"]
     return {"example": example, "ratio": round(new_s / old_s, 3), "steps_s": steps_s, "rewrites": rewrites}
 
 

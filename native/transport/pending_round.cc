@@ -11,10 +11,12 @@ constexpr size_t kLocalSliceBytes = 256 * 1024;
 constexpr size_t kShortRunBytes = 256;
 constexpr size_t kTileBytes = 8 * 1024;
 
+constexpr auto peer_of = [](const auto& message) { return message.channel->peer(); };
+
 // Returns the unfinished message of a peer, or null if there is none.
 template <typename Messages>
 auto* unfinished(Messages& messages, int peer) {
-  auto found = std::ranges::lower_bound(messages, peer, {}, [](auto& message) { return message.channel->peer(); });
+  auto found = std::ranges::lower_bound(messages, peer, {}, peer_of);
   return found != messages.end() && found->channel->peer() == peer && !found->finished ? &*found : nullptr;
 }
 
@@ -69,7 +71,12 @@ bool PendingRound::advance(const IsFree& is_free) {
   };
   blockers_.clear();
   bool moved = false;
-  for (Outgoing& message : outgoing_) moved |= may_move(message, Need::kRoom) && push(message);
+  // Each device begins with the next rank up. If all began with the lowest, they would share that one's link at first,
+  // and the highest one's link would stand idle until the end.
+  const auto next_up = std::ranges::upper_bound(outgoing_, header_.sender, {}, peer_of);
+  for (std::span<Outgoing> part : {std::span(next_up, outgoing_.end()), std::span(outgoing_.begin(), next_up)}) {
+    for (Outgoing& message : part) moved |= may_move(message, Need::kRoom) && push(message);
+  }
   for (Incoming& message : incoming_) moved |= may_move(message, Need::kData) && pull(message);
   // Nobody waits for a local copy, so it fills time in which we would be waiting ourselves.
   return moved || copy_local();
