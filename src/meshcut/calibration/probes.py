@@ -50,11 +50,16 @@ def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
 
 
 def _gather_along(axis: str, other: str) -> Callable[[jax.Array], jax.Array]:
-    """Returns a function that forces one all-gather along `axis`, and then keeps only its own block again."""
+    """Returns a function that forces one all-gather along `axis`, and then keeps only its own block again.
+
+    After a gather between machines, each machine's workers wait for each other, as they do in a real step. Otherwise
+    the next gathers of the early workers would fill the link while the last one finishes, and hide that time.
+    """
 
     def gather(x: jax.Array) -> jax.Array:
         whole = lax.with_sharding_constraint(lax.with_sharding_constraint(-x, P(other, axis)), P(other))
-        return lax.with_sharding_constraint(whole, P(other, axis))
+        own = lax.with_sharding_constraint(whole, P(other, axis))
+        return own + own[..., :1].max(axis=0) if axis == BETWEEN else own
 
     return gather
 

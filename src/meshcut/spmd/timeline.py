@@ -19,9 +19,12 @@ from dataclasses import dataclass, field, replace
 from itertools import takewhile
 from typing import NamedTuple
 
+import numpy as np
+
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Kind, collective_plan, num_shards
+from meshcut.sharding.machine_traffic import leaving_elements, machines_of
 from meshcut.spmd.memory import stored_arrays
 from meshcut.spmd.program import (
     Array,
@@ -122,9 +125,17 @@ class Costs:
                     transfer_seconds(move[0], move[1].itemsize, self.mesh, each)
                     for each in (self.target, self._instant)
                 )
-                self._transfer_s[move] = bulk_s, max(whole_s - bulk_s, 0)
+                self._transfer_s[move] = max(bulk_s, self._leaving_s(move)), max(whole_s - bulk_s, 0)
         found = [self._transfer_s[move] for move in bucket]
         return math.fsum(bulk_s for bulk_s, _ in found), max((rounds_s for _, rounds_s in found), default=0)
+
+    def _leaving_s(self, move: TypedTransfer) -> float:
+        """Returns the time of the bytes that leave the busiest machine. The solver's estimate assumes an even load."""
+        (transfer, dtype), target = move, self.target
+        if target.accelerator or not target.has_slow_links(self.mesh) or self.lane([move]) is Lane.INSIDE:
+            return 0.0
+        elements = np.bincount(machines_of(self.mesh, target), leaving_elements(transfer, self.mesh, target)).max()
+        return float(elements) * dtype.itemsize / (target.devices_per_machine * target.between.bytes_per_s)
 
     def lane(self, bucket: Iterable[TypedTransfer]) -> Lane:
         """Returns the slowest level of link that a collective uses."""
