@@ -137,11 +137,11 @@ class Machine:
     @contextlib.contextmanager
     def leading(self, build: runs.Meshcut, folder: Path) -> Iterator[list[str]]:
         """Starts etcd and the other machines' agents, and yields the flags of the command that coordinates them."""
-        member = f"{self.address}:{self.args.port + 2}"
+        coordinator, member = (f"{self.address}:{self.args.port + offset}" for offset in (1, 2))
         etcd = [build.program, "etcd", str(folder / "etcd"), "--new", "--members", member]
         with started(etcd, stdout=subprocess.DEVNULL):
             self.barrier.meet()
-            yield [*self.flags(folder), "--listen", f"{self.address}:{self.args.port + 1}", "--etcd", f"http://{member}"]
+            yield [*self.flags(folder), "--listen", coordinator, "--etcd", f"http://{member}"]
         self.barrier.meet()
 
     def calibrate(self, build: runs.Meshcut, folder: Path, links: Path) -> None:
