@@ -87,3 +87,36 @@ all-reduces, and combining gathers up to 1 GiB whatever their dimension. An inde
 
 The whole of our lead was waiting that XLA removes when it is asked to. The roofline would have shown it, since the two programs have the
 same arithmetic. The true ratios are 1.20 and 1.38.
+
+## Pipelining collectives
+
+We now compile with those five options too. We took the set as labs use it, and did not search for values that please XLA's model.
+On one module, the decoder's as it was planned without them, neither half helps alone:
+
+| options | XLA's estimate, s | roofline, s | XLA's memory, GB |
+|---|--:|--:|--:|
+| neither | 2.50 | 2.43 | 28.4 |
+| only pipelining | 2.51 | 2.49 | 29.6 |
+| only combining gathers | 3.18 | 2.44 | 28.6 |
+| both (kept) | 2.27 | 2.49 | 26.9 |
+
+The roofline rises by 2.5%, and only hardware can say whether the waiting that is saved is real. Memory moves in either
+direction, so the options must be part of what is certified, and a step that would be refused is built once more without them.
+
+XLA rejects some programs under such options, and it may do so by aborting. That falls back to the pinned options. A compiler that is *killed* does not,
+because a machine that is short of memory must not decide a run's bits. Each executable records its options, so a worker cannot
+use others, and the numerics say which functions were pipelined. The user's options are entries of the numerics too. That gave us the cache's key,
+the comparison on resume and `--allow-change` with no new mechanism. On CPUs they are refused, since the memory bound there depends on our own.
+
+`benchmarks/accelerators.py` now tunes the peer itself. Its rows equal the review's to the last digit shown. **All are estimates.**
+
+| decoder "full", 512 H100s | XLA's estimate, s | roofline, s | peak, GB |
+|---|--:|--:|--:|
+| Meshcut, with its checksums | 2.26 | 2.47 | 31.4 |
+| JAX FSDP | 2.16 | 2.45 | 21.5 |
+| keeping q and k | 2.09 | 2.40 | 29.9 |
+| keeping q, k and v, which is over the cap | 2.03 | 2.38 | 34.0 |
+| with cuDNN's attention, keeping those and the residual | 1.81 | 1.69 | 25.3 |
+
+Meshcut takes 1.08 times as long as JAX at its best by XLA's model, and 1.03 by the roofline. Against cuDNN's attention it is 1.25 and 1.46,
+and no option will close that gap: it needs a rewrite that fuses attention.

@@ -49,7 +49,8 @@ def test_the_exported_module_sends_and_needs_what_the_plan_says(tmp_path, name):
 
 
 def test_a_step_that_does_not_fit_is_refused_with_no_device():
-    done = run("plan", *DECODER, "--target", "a100", "--memory", "1MB", "--as-written", "--json")
+    job = ["examples/quickstart.py", "--mesh", "data=4,model=4"]
+    done = run("plan", *job, "--target", "a100", "--memory", "1KB", "--as-written", "--json")
     assert done.returncode == 3 and json.loads(done.stdout.splitlines()[-1]) == {"fits": False}
 
 
