@@ -120,3 +120,6 @@ the comparison on resume and `--allow-change` with no new mechanism. On CPUs the
 
 Meshcut takes 1.08 times as long as JAX at its best by XLA's model, and 1.03 by the roofline. Against cuDNN's attention it is 1.25 and 1.46,
 and no option will close that gap: it needs a rewrite that fuses attention.
+
+We had taken the three pipelining options to be renamed in JAX 0.11. A test of the names on every release showed that it was 0.11.1.
+Without that test, the fallback would have hidden the mistake behind a warning.

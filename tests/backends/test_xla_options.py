@@ -3,6 +3,7 @@
 import signal
 from types import SimpleNamespace
 
+import jax
 import jax.numpy as jnp
 import pytest
 
@@ -66,6 +67,11 @@ def test_a_worker_compiles_each_function_as_it_was_certified(monkeypatch):
     functions = {name: SimpleNamespace(code=b"module {}", xla_options=each) for name, each in certified.items()}
     loaded.AcceleratorFunctions(SimpleNamespace(functions=functions), SimpleNamespace(pjrt=client), "cuda")
     assert seen == list(certified.values())
+
+
+def test_this_release_of_xla_knows_every_option():
+    """A name that has changed would otherwise only make every program fall back. A CPU's compiler checks the names."""
+    assert jax.jit(abs, compiler_options=xla_options.PINNED | xla_options.overlapping())(-1.0) == 1
 
 
 def test_options_keep_their_types_from_the_flag_to_the_compiler():

@@ -37,10 +37,10 @@ UNPIPELINED = {"pipelined": "nothing"}
 
 
 def overlapping() -> dict[str, Any]:
-    """Returns the options that pipeline collectives and join gathers. JAX 0.11 renamed the first three."""
+    """Returns the options that pipeline collectives and join gathers. JAX 0.11.1 renamed the first three."""
     kinds = ("all_gather", "reduce_scatter", "all_reduce")
     options: dict[str, Any]
-    if metadata.version("jaxlib").startswith("0.10."):
+    if metadata.version("jaxlib").startswith(("0.10.", "0.11.0")):
         options = {f"xla_gpu_enable_pipelined_{kind}": True for kind in kinds}
     else:
         options = {f"xla_gpu_pipeline_{kind}": "COLLECTIVE_PIPELINING_MODE_ON" for kind in kinds}
