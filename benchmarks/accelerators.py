@@ -52,7 +52,8 @@ def all_rows() -> list[Row]:
     decoder, rows = EXAMPLES / "decoder.py", []
     for target in [name for name, each in TARGETS.items() if each.accelerator]:
         rows.append(Row("decoder", target, decoder, is_compared=target in COMPARED_TARGETS))
-        rows.append(Row("decoder, no checkpoint", target, HERE / "without_checkpoints.py", setting="example=decoder"))
+        plain = Row("decoder, no checkpoint", target, HERE / "without_checkpoints.py", setting="example=decoder")
+        rows.append(plain._replace(is_compared=target == "h100"))
     for target in COMPARED_TARGETS:
         rows += [
             Row("gqa_lm", target, EXAMPLES / "gqa_lm.py"),

@@ -113,6 +113,7 @@ the comparison on resume and `--allow-change` with no new mechanism. On CPUs the
 | decoder "full", 512 H100s | XLA's estimate, s | roofline, s | peak, GB |
 |---|--:|--:|--:|
 | Meshcut, with its checksums | 2.26 | 2.47 | 31.4 |
+| the same with no checkpoint in the job, which runs as two microbatches | 2.59 | 2.39 | 31.1 |
 | JAX FSDP | 2.16 | 2.45 | 21.5 |
 | keeping q and k | 2.09 | 2.40 | 29.9 |
 | keeping q, k and v, which is over the cap | 2.03 | 2.38 | 34.0 |
