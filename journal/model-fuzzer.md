@@ -79,5 +79,13 @@ Seed 0 is left to the campaign, since its capped cases took over 150 core-second
 With the repair of decisions switched off, each of three drawn models with a maximum failed in its first case, and CI
 checks the same for microbatches and for recomputed scans.
 
+The first 1,800 models gave three wrong answers, all with disturbed bits, and none was the compiler's:
+
+- In two, the activations had diverged, and one had a loss of 2.7e7. The mode gives a softmax's maximum other bits than its logits, and a last bit
+  of such a logit is larger than 1. Storing the input of every softmax would cure that, but would forbid tiling the logits, for the sake of runs that are lost
+  already. The tolerance now includes 16 roundings of the loss, and inputs for which that is too much are discarded.
+- The third had 16 layers in bfloat16. Undisturbed, its error was 0.03 of the tolerance. With four seeds and two plans it was 0.26 to 1.06,
+  so the mode itself uses half of the tolerance. Disturbed cases in bfloat16 now get twice as much, and all others the same as before.
+
 The 3,168 scatter harnesses had never run on workers. All passed there, in 27,942 splits: `python -m tests.harnesses --only scatter --engine native`.
 That takes about a core-second each.

@@ -18,6 +18,7 @@ from tests.support.partitioned import QUICK_COMPILE
 SAMPLES = 2
 MOST_DRAWS = 6
 MOVEMENTS_ALLOWED = 4
+LOGIT_ROUNDINGS = 16
 UNFUSED = QUICK_COMPILE | {"xla_disable_hlo_passes": "fusion"}
 """Makes XLA compute each value once. With fusion, plain `jax.jit` loses the gradients of some of these maxima too."""
 UNFUSED.pop(
@@ -32,12 +33,14 @@ class Precision(NamedTuple):
     pairs: int
     least_tolerance: float
     most_movement: float
+    disturbed_slack: float = 1
+    """How much more error is allowed when the test mode disturbs every result."""
 
 
 PRECISIONS = {
     "float64": Precision(nudge=1e-12, pairs=1, least_tolerance=1e-11, most_movement=1e-7),
     "float32": Precision(nudge=8e-6, pairs=5, least_tolerance=3e-5, most_movement=1e-3),
-    "bfloat16": Precision(nudge=8e-3, pairs=2, least_tolerance=4e-2, most_movement=1e-1),
+    "bfloat16": Precision(nudge=8e-3, pairs=2, least_tolerance=4e-2, most_movement=1e-1, disturbed_slack=2),
 }
 
 
@@ -48,13 +51,13 @@ class Sample(NamedTuple):
     wanted: dict[str, np.ndarray]
     tolerances: dict[str, float]
 
-    def mismatches(self, leaves: list[Any]) -> list[str]:
+    def mismatches(self, leaves: list[Any], slack: float = 1) -> list[str]:
         """Returns a line for each leaf of the results that is wrong."""
         lines = []
         for (name, wanted), got in zip(self.wanted.items(), map(np.asarray, leaves), strict=True):
             if (got.shape, got.dtype) != (wanted.shape, wanted.dtype):
                 lines.append(f"{name} is {got.dtype}{list(got.shape)}, and not {wanted.dtype}{list(wanted.shape)}")
-            elif not (error := _distance(got, wanted)) <= (allowed := self.tolerances[name]):
+            elif not (error := _distance(got, wanted)) <= (allowed := slack * self.tolerances[name]):
                 lines.append(f"{name} is off by {error:.2g} in {_distance(wanted, 0):.2g}; {allowed:.2g} is allowed")
         return lines
 
@@ -81,7 +84,12 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
 
     wanted = run(arguments)
     sizes = {name: _distance(leaf, 0) * (leaf.dtype.kind == "f") for name, leaf in wanted.items()}
-    tolerances = {name: precision.least_tolerance * size for name, size in sizes.items()}
+    # A softmax may subtract the maximum of another copy of its logits, which errs by their last bits however they are
+    # nudged. That only shows in a model that has diverged, whose loss is as large as its logits.
+    drift = LOGIT_ROUNDINGS * float(np.finfo(wanted["1/loss"].dtype).eps) * sizes["1/loss"]
+    if not drift <= precision.most_movement:
+        return None
+    tolerances = {name: max(precision.least_tolerance, drift) * size for name, size in sizes.items()}
     for _ in range(precision.pairs):
         direction = jax.tree.map(lambda leaf: rng.uniform(-1, 1, leaf.shape), arguments)
         for amount in (precision.nudge, -precision.nudge):
