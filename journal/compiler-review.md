@@ -24,6 +24,11 @@ the gradients were NaN, with no flag and no test mode. We had defined danger as 
 Protecting every square root, logarithm and division would put each norm and softmax into a cone. So such an operation counts as a
 decision only if a cancellation reaches it ([decisions.md](decisions.md)). A test holds that no softmax does, and no example's plan changed.
 
+Our first repair knew a cancellation only as `a - b` or `a / b` of two views of one array, and the review had four other spellings within
+minutes: `exp((min - e) / 1e-8)`, `log(e) - log(min)`, `1 / min - 1 / e` and `e + max(-e)`. Now any of the four basic operations cancels if it joins
+functions of an array and of an element picked from it, and a large or unknown factor magnifies as a singularity does. The review suggested
+storing every small array whose extreme crosses passes. But `check` runs at a size where every array is small, so it would no longer test what runs.
+
 The fuzzer's blocks had been written from the same definition as the analysis, so they shared its blind spot. It now draws
 `distance_from_the_best`, as a block and as a loss.
 

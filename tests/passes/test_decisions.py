@@ -11,6 +11,7 @@ from jax import lax
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.ir.verify import InvalidGraph
 from meshcut.passes import (
+    AddReshardPoints,
     KeepActivations,
     Microbatch,
     PipelineStages,
@@ -26,6 +27,7 @@ from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.tiling.temporaries import Temporary
+from meshcut.rules.rounding import outcomes_of
 from tests.fuzz.models.blocks import BLOCKS, third_largest_by_bisection
 from tests.fuzz.models.reference import UNFUSED
 from tests.passes.support import as_written, assert_unchanged, draw
@@ -173,18 +175,54 @@ def test_a_tie_is_followed_to_wherever_it_matters(tie):
     assert_as_unfused(tied_gradient(DISTANT_TIES[tie], scanned), [recomputing_scans])
 
 
-def test_the_best_example_is_at_no_distance_from_itself_across_microbatches():
+@pytest.mark.parametrize(
+    "weigh",
+    [
+        lambda e: 1e-9 / (e - e.min() + 1e-9),
+        lambda e: jnp.exp((e.min() - e) / 1e-9),
+        lambda e: jnp.tanh((e - e[e.argmin()]) * 1e9),
+        lambda e: (e + (-e).max()) ** 0.1,
+    ],
+)
+def test_the_best_example_is_at_no_distance_from_itself_across_microbatches(weigh):
     def loss(weights, x):
         errors = (scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights) ** 2).mean((1, 2))
-        return (errors * lax.stop_gradient(1e-9 / (errors - errors.min() + 1e-9))).sum()
+        return (errors * lax.stop_gradient(weigh(errors))).sum()
 
     assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
 
 
-@pytest.mark.parametrize("normalize", [jax.nn.softmax, jax.nn.log_softmax, lambda h: jnp.log(jax.nn.softmax(h))])
+@pytest.mark.parametrize("function", [jnp.log, jnp.square, jnp.reciprocal, lambda e: jnp.tanh(e / 3 + 1)])
+def test_a_function_of_an_array_meets_that_function_of_the_same_minimum(function):
+    """The test mode would round the two functions differently, so this looks at the graph."""
+
+    def loss(weights, x):
+        errors = jnp.exp(x @ weights[0]).mean((1, 2)) * 0.3
+        return jnp.sqrt(function(errors) - function(errors.min())).sum()
+
+    graph = rewritten(loss, [in_microbatches]).graph
+    assert sum(op.name == "exp" for op in graph.walk()) == 1
+
+
+def test_both_sides_of_a_cancellation_are_rounded_before_they_meet():
+    graph = as_written(lambda e: jnp.sqrt(e * e - e.min() ** 2), draw(8)).graph
+    stored = (op for op in run_passes(graph, [AddReshardPoints()]).ops if op.name == "materialize")
+    assert sorted(op.operands[0].shape for op in stored) == [(), (8,)]
+
+
+@pytest.mark.parametrize(
+    "normalize",
+    [
+        jax.nn.softmax,
+        jax.nn.log_softmax,
+        lambda h: jnp.log(jax.nn.softmax(h)),
+        lambda h: (h - jax.nn.logsumexp(h, -1, keepdims=True)) * 1e6,
+        lambda h: jnp.exp2((h - lax.stop_gradient(h.max(-1, keepdims=True))) * 1.44),
+    ],
+)
 def test_subtracting_a_maximum_for_stability_is_no_decision(normalize):
     function = jax.grad(lambda weights, x: scanned(lambda x, w: normalize(x @ w) @ w, x, weights).sum())
-    assert not Decisions(as_written(function, WEIGHTS, BATCH).graph).examined
+    assert all(map(outcomes_of, Decisions(as_written(function, WEIGHTS, BATCH).graph).examined))
 
 
 def assert_as_unfused(function, rewrites):

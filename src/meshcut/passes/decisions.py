@@ -34,10 +34,13 @@ from meshcut.rules.rounding import (
     name_of,
     outcomes_of,
     singular_operands,
+    zeros_kept_from,
 )
 
 MOST_ROUNDINGS = 5
 """How many roundings a tie is followed through. `floor((x - min) / (max - min) * bins)` has three."""
+HARMLESS_FACTOR = 16
+"""The most by which a cancellation may be multiplied before its last bits count as a decision."""
 _NEUTRAL = {"add": 0.0, "sub": 0.0, "mul": 1.0}
 """The basic operations, each with the operand that makes it exact."""
 
@@ -90,7 +93,19 @@ class Decisions(FloatFlow):
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
-        return [value for value in singular_operands(op) if self.cancellation_in(value)]
+        singular = [value for value in singular_operands(op) if self.cancellation_in(value)]
+        scaled = zeros_kept_from(op) if name_of(op) in ("div", "mul") else []
+        return singular or [value for value in scaled if self._may_scale_up(op, value)]
+
+    def _may_scale_up(self, op: Op, value: Value) -> bool:
+        """Returns whether an operation multiplies an exact zero by what may be huge, as a low temperature does."""
+        if not ((cancellation := self.cancellation_in(value)) and cancellation.is_zero):
+            return False
+        name, factor = name_of(op), op.operands[1] if op.operands[0] is value else op.operands[0]
+        if factor.constant is not None and not factor.rank:
+            size = abs(complex(factor.constant))
+            return size > HARMLESS_FACTOR if name == "mul" else size < 1 / HARMLESS_FACTOR
+        return factor not in self._whole if name == "div" else not factor.rank
 
     def conflicts(self) -> Iterator[Conflict]:
         """Yields what breaks the first rule, or else the second. Repairing the first often repairs the second too."""
@@ -143,7 +158,7 @@ class Decisions(FloatFlow):
                 continue
             least_roundings[value] = roundings
             if cancellation := self.cancellation_in(value):
-                waiting += [(operand, op, MOST_ROUNDINGS) for op in cancellation.meetings for operand in op.operands]
+                waiting += [(operand, op, 0) for op in cancellation.meetings for operand in op.operands]
             if (op := self.producers.get(value)) is None:
                 waiting += [(source, value, roundings) for source in self._links.get(value, ())]
             elif self.passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:

@@ -21,6 +21,7 @@ from meshcut.rules.rounding import (
     is_inner_product,
     name_of,
     only_moves,
+    picks_elements,
     wraps_code,
     zeros_kept_from,
 )
@@ -142,6 +143,9 @@ class FloatFlow:
         if name in ("sub", "div") and self._meet(op, self._selects):
             met = Cancellation(frozenset([op]), is_zero=name == "sub", fills_rows=self._meet(op, self._moves))
             return _merged([met, *map(self.cancellation_in, op.operands)])
+        if name in ("add", "div", "mul", "sub") and self._meets_own_element(op):
+            met = Cancellation(frozenset([op]), is_zero=name in ("add", "sub"), fills_rows=False)
+            return _merged([met, *map(self.cancellation_in, op.operands)])
         if not (known := _merged(list(map(self.cancellation_in, op.operands)))):
             return None
         kept = _merged(list(map(self.cancellation_in, zeros_kept_from(op))))
@@ -160,6 +164,41 @@ class FloatFlow:
         """Returns whether both operands may hold the same element."""
         first, second = op.operands
         return bool(views := self.views_of(second, passes)) and not views.isdisjoint(self.views_of(first, passes))
+
+    def _meets_own_element(self, op: Op) -> bool:
+        """Returns whether an array meets an element that was picked from it, as in `log(e) - log(min(e))`."""
+        return any(
+            not self.views_of(array, self._maps).isdisjoint(self.views_of(other, self._maps))
+            for value, other in (op.operands, op.operands[::-1])
+            for array in self._picked_from.get(value, ())
+            if other is not value
+        )
+
+    def _maps(self, op: Op) -> bool:
+        """Returns whether each element of an operation's result is a function of one element of one array."""
+        arrays = {value for value in op.operands if value.rank and value.constant is None and is_float(value)}
+        return (is_elementwise(op) and len(arrays - self._whole) <= 1) or self._selects(op)
+
+    @cached_property
+    def _picked_from(self) -> dict[Value, set[Value]]:
+        """For each value that is a function of some elements picked from an array, such as its maximum, that array."""
+        found: dict[Value, set[Value]] = {}
+
+        def add_links(value: Value) -> None:
+            if value not in found and value in self._links:
+                for source in self._links[value]:
+                    add_links(source)
+                found[value] = set().union(*(found.get(source, ()) for source in self._links[value]))
+
+        for op in self.nests:
+            for value in op.operands:
+                add_links(value)
+            arrays = set().union(*(found.get(value, ()) for value in op.operands))
+            if picks_elements(op):
+                arrays.update(filter(is_float, op.operands))
+            if arrays and self._maps(op):
+                found.update(dict.fromkeys(filter(is_float, op.results), arrays))
+        return found
 
     @cached_property
     def _whole(self) -> set[Value]:

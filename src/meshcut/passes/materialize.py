@@ -40,7 +40,12 @@ def materialize_decided_values(graph: Region) -> None:
 def _needed_by(decision: Op, decisions: Decisions, users: Users) -> Iterator[Value]:
     """Yields the values to store for the sake of one decision."""
     examined = decisions.examined[decision]
-    forks = [value for value, on_the_way in decisions.cone(decision).items() if len(on_the_way) > 1]
+    cone = decisions.cone(decision)
+    forks = [value for value, on_the_way in cone.items() if len(on_the_way) > 1]
+    # In `e * e - min(e) ** 2`, a fused multiply-add would round one square and not the other.
+    meetings = {op for known in filter(None, map(decisions.cancellation_in, cone)) for op in known.meetings}
+    terms = decisions.sources_of(value for op in meetings for value in op.operands)
+    forks += [value for value in terms if decisions.is_rounded(value) and is_elementwise(decisions.producers[value])]
     # Other code reads these from memory, and may repeat the decision.
     saved = [
         value

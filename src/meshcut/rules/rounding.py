@@ -45,6 +45,7 @@ _ARITHMETIC = {
     **dict.fromkeys(["bitcast_convert_type", MATERIALIZE], Arithmetic.EXACT),
     **dict.fromkeys(_POLYNOMIALS.split(), Arithmetic.POLYNOMIAL),
 }
+_PICKS = {name for name in _SELECTIONS.split() if name not in ("abs", "clamp", "max", "min", "neg")}
 _COPIES = {*_MOVES.split(), "convert_element_type", MATERIALIZE}
 _ZERO_AT_ZERO = (
     "abs asin atan cbrt conv_general_dilated cumprod cumsum dot_general erf expm1 integer_pow "
@@ -103,6 +104,11 @@ def gives_whole_numbers(op: Op) -> bool:
 def only_moves(op: Op) -> bool:
     """Returns whether an operation copies elements to places that do not depend on their own values."""
     return name_of(op) in _COPIES and arithmetic_of(op) is Arithmetic.EXACT
+
+
+def picks_elements(op: Op) -> bool:
+    """Returns whether an operation takes elements from an array by their order, or by indices that are computed."""
+    return name_of(op) in _PICKS or name_of(op) in ("dynamic_slice", "gather")
 
 
 def zeros_kept_from(op: Op) -> list[Value]:

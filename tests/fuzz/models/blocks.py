@@ -257,10 +257,10 @@ def search_for_threshold(x, variant, key, w):
 def distance_from_the_best(x, variant, key, w):
     """No comparison reads these ties. A function that is singular there magnifies them."""
     h, axes = lax.stop_gradient(_mixed(x, w)), _pick(variant, 2, 1, (1, 2), (0, 1))
-    gap = h - h.min(axes, keepdims=True) if variant % 2 else 1 - jnp.exp(h - h.max(axes, keepdims=True))
-    return jnp.tanh(x @ w) * _pick(variant // 4, jnp.sqrt, lambda gap: gap**0.1, lambda gap: 1e-20 / gap.clip(1e-20))(
-        gap
-    )
+    low, high = h.min(axes, keepdims=True), h.max(axes, keepdims=True)
+    gap = _pick(variant // 4, h - low, 1 - jnp.exp(h - high), h + (-h).max(axes, keepdims=True))
+    weight = _pick(variant, gap**0.1, 1e-20 / gap.clip(1e-20), jnp.exp(-gap * 1e20))
+    return jnp.tanh(x @ w) * weight
 
 
 @block(w="dd")
