@@ -279,8 +279,8 @@ def rank_equal_sums(x, variant, key, w):
     h = _mixed(x, w)
     rows = jnp.arange(len(x) * x.shape[1]).reshape(x.shape[:2]) % 3
     z = jnp.zeros_like(x, shape=(6, x.shape[-1])).at[jnp.concatenate([rows, rows + 3])].add(jnp.concatenate([h, h]))
-    ranks = _pick(variant, lambda: (z[:, None] > z).mean(1), lambda: z >= jnp.sort(z, 0)[3], lambda: z == z.max(0))
-    return jnp.tanh(h) * ranks().mean(0).astype(x.dtype)
+    ranks = _pick(variant, lambda: (z[:, None] > z).sum(1), lambda: z >= jnp.sort(z, 0)[3], lambda: z == z.max(0))
+    return jnp.tanh(h) * ranks().astype(x.dtype).mean(0) / 2
 
 
 # Branches and loops.
