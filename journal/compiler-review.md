@@ -26,7 +26,7 @@ decision only if a cancellation reaches it ([decisions.md](decisions.md)). A tes
 
 Our first repair knew a cancellation only as `a - b` or `a / b` of two views of one array, and the review had four other spellings within
 minutes: `exp((min - e) / 1e-8)`, `log(e) - log(min)`, `1 / min - 1 / e` and `e + max(-e)`. Now any of the four basic operations cancels if it joins
-functions of an array and of an element picked from it, and a large or unknown factor magnifies as a singularity does. The review suggested
+functions of an array and of an element picked from it, and a large or unknown factor magnifies as a singularity does, also in `softmax(e / 1e-8)`, where it comes first. The review suggested
 storing every small array whose extreme crosses passes. But `check` runs at a size where every array is small, so it would no longer test what runs.
 
 The fuzzer's blocks had been written from the same definition as the analysis, so they shared its blind spot. It now draws
@@ -34,6 +34,9 @@ The fuzzer's blocks had been written from the same definition as the analysis, s
 
 ## Smaller findings
 
+- With microbatches, two passes kept different carries of one `while`, and the repair of decisions paired their results by position. One
+  accumulator silently became another. A copy's origin now includes which carries it has.
+- Stages refused a decision that does not depend on the batch, such as stochastic depth, and `meshcut.jit` could take the weights for the batch.
 - A cached plan named the lines of the job that had filled the cache. The key rightly ignores them, so a hit now words its rewrites afresh.
   No other field of a bundle holds a line. The fuzzer has one source file, so it could not see this; `tests/compiler/test_driver.py` has two.
 - With `jax_use_shardy_partitioner` off, the older partitioner rejected our program. That setting is now fixed while we compile. The sweep

@@ -87,5 +87,8 @@ The first 1,800 models gave three wrong answers, all with disturbed bits, and no
 - The third had 16 layers in bfloat16. Undisturbed, its error was 0.03 of the tolerance. With four seeds and two plans it was 0.26 to 1.06,
   so the mode itself uses half of the tolerance. Disturbed cases in bfloat16 now get twice as much, and all others the same as before.
 
+One more case outlasted the watchdog on workers, and was right when we let it finish. To save 3 kB of a 6 MB cap, the search had tiled a step
+with 42 collectives into one with 9,497. That is a fault of the planner's, and is still open.
+
 The 3,168 scatter harnesses had never run on workers. All passed there, in 27,942 splits: `python -m tests.harnesses --only scatter --engine native`.
 That takes about a core-second each.

@@ -181,6 +181,7 @@ def test_a_tie_is_followed_to_wherever_it_matters(tie):
         lambda e: 1e-9 / (e - e.min() + 1e-9),
         lambda e: jnp.exp((e.min() - e) / 1e-9),
         lambda e: jnp.tanh((e - e[e.argmin()]) * 1e9),
+        lambda e: jax.nn.softmax(e / 1e-9),
         lambda e: (e + (-e).max()) ** 0.1,
     ],
 )
@@ -215,6 +216,7 @@ def test_both_sides_of_a_cancellation_are_rounded_before_they_meet():
     [
         jax.nn.softmax,
         jax.nn.log_softmax,
+        lambda h: jax.nn.softmax(h / 0.07 + jnp.tri(TOKENS, WIDTH) * -1e9),
         lambda h: jnp.log(jax.nn.softmax(h)),
         lambda h: (h - jax.nn.logsumexp(h, -1, keepdims=True)) * 1e6,
         lambda h: jnp.exp2((h - lax.stop_gradient(h.max(-1, keepdims=True))) * 1.44),

@@ -40,7 +40,8 @@ from meshcut.rules.rounding import (
 MOST_ROUNDINGS = 5
 """How many roundings a tie is followed through. `floor((x - min) / (max - min) * bins)` has three."""
 HARMLESS_FACTOR = 16
-"""The most by which a cancellation may be multiplied before its last bits count as a decision."""
+"""The most by which a cancellation may be multiplied before its last bits count as a decision. The input of a softmax
+may be multiplied by the square of this."""
 _NEUTRAL = {"add": 0.0, "sub": 0.0, "mul": 1.0}
 """The basic operations, each with the operand that makes it exact."""
 
@@ -93,19 +94,29 @@ class Decisions(FloatFlow):
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
-        singular = [value for value in singular_operands(op) if self.cancellation_in(value)]
-        scaled = zeros_kept_from(op) if name_of(op) in ("div", "mul") else []
-        return singular or [value for value in scaled if self._may_scale_up(op, value)]
+        if not (found := {value: known for value in op.operands if (known := self.cancellation_in(value))}):
+            return []
+        if singular := [value for value in singular_operands(op) if value in found]:
+            return singular
+        zeros = {value: known for value, known in found.items() if known.is_zero}
+        if name_of(op) in ("exp", "exp2"):
+            return [value for value, known in zeros.items() if any(map(self._is_scaled_up, known.meetings))]
+        return [value for value in zeros if self._may_scale_up(op, value)]
 
     def _may_scale_up(self, op: Op, value: Value) -> bool:
-        """Returns whether an operation multiplies an exact zero by what may be huge, as a low temperature does."""
-        if not ((cancellation := self.cancellation_in(value)) and cancellation.is_zero):
+        """Returns whether an operation multiplies a value by what may be huge, as a low temperature does."""
+        if name_of(op) not in ("div", "mul") or value not in zeros_kept_from(op):
             return False
-        name, factor = name_of(op), op.operands[1] if op.operands[0] is value else op.operands[0]
-        if factor.constant is not None and not factor.rank:
-            size = abs(complex(factor.constant))
-            return size > HARMLESS_FACTOR if name == "mul" else size < 1 / HARMLESS_FACTOR
-        return factor not in self._whole if name == "div" else not factor.rank
+        if (gain := _constant_gain(op)) is not None:
+            return gain > HARMLESS_FACTOR
+        factor = op.operands[1] if op.operands[0] is value else op.operands[0]
+        return factor not in self._whole if name_of(op) == "div" else not factor.rank
+
+    def _is_scaled_up(self, meeting: Op) -> bool:
+        """In `softmax(e / 1e-8)` the temperature comes before the cancellation, and makes each last bit large."""
+        parts = {part for value in meeting.operands for part in self._made_from(value, self._maps)}
+        makers = filter(None, map(self.producers.get, parts))
+        return any((_constant_gain(op) or 1) > HARMLESS_FACTOR**2 for op in makers)
 
     def conflicts(self) -> Iterator[Conflict]:
         """Yields what breaks the first rule, or else the second. Repairing the first often repairs the second too."""
@@ -288,3 +299,11 @@ class Decisions(FloatFlow):
 def _least_size(views: set[Hashable]) -> int:
     """Tells an array from a threshold that is broadcast to its shape."""
     return min((view.type.size for view in views if isinstance(view, Value)), default=0)
+
+
+def _constant_gain(op: Op) -> float | None:
+    """Returns the size of the constant that an operation multiplies by, if that is what it does."""
+    factors = {"mul": op.operands, "div": op.operands[1:]}.get(name_of(op), [])
+    for size in (abs(complex(each.constant)) for each in factors if each.constant is not None and not each.rank):
+        return size if name_of(op) == "mul" else 1 / size if size else np.inf
+    return None
