@@ -30,7 +30,7 @@ designed: a small price led out of a local optimum of the unpriced solution, and
 The ladder started all its solves from the unpriced one. The difference was six light nodes. Each round now starts from the fastest
 solution so far, which restores 76.5 GB. Our first guess, that the greedy filling was at fault, changed nothing.
 
-## Where it stands
+## Where it stood before the search was rewritten
 
 On an idle machine, from an empty cache, in three runs:
 
@@ -41,6 +41,50 @@ On an idle machine, from an empty cache, in three runs:
 
 What is left is spread over importing JAX, tracing, the search and XLA's compile, which gives the certified memory. Merging
 elementwise nodes is what we would try next.
+
+## With one search and a relaxation
+
+The [new search](one-search.md) solves more variants at more prices, and first made planning slower. We profiled nine jobs on an idle
+machine. The golden plans did not change.
+
+| Change | Effect | |
+|---|---|---|
+| Microbatching finds a cycle of live-outs after each sweep, and not when a level passes its limit | that took 4 to 18 s on large models, and is now gone from the profile | kept |
+| The solver remembers each move's candidates, and keeps reshard costs in a flat hash table | 26% fewer samples in the solver on Llama 8B, with the same plan | kept |
+| Filling a budget prices each mixture of two solutions from two measurements | it had asked the solver twice for each group of nodes | kept |
+| A larger budget gets no second search if unlimited memory would save under 1% | about 2 s on Llama 8B | kept |
+| All rows of a stack look alike when repeated nodes are merged | T5 has 4,072 nodes in place of 4,952 | kept |
+| XLA's process no longer has a single malloc arena, for which its code generators queued | the step's compile went from 1.7 to 0.7-1.1 s for the decoder, and from 2.8 to 1.5-2.0 s for Llama 8B | kept |
+| `plan` never collects garbage, and screens annotations for warnings with a rough search | not timed by itself | kept |
+| Rerolling from 5,000 operations in place of 8,000 | see below | not kept |
+
+We guessed that the solver's time was in hash lookups again, and that caching would halve it. Variable elimination is now its largest
+part, and one local search uses one core.
+
+Seconds from an empty cache, on 32 otherwise idle cores. The decoder ran alone, and the others up to six at a time. The first five rows
+are medians and ranges of three alternating runs, and the rest are single runs. `benchmarks/results/planning.json` has them all.
+
+| 64x8, 32 GB | Old search | New search | Target | Predicted step, new over old |
+|---|--:|--:|--:|--:|
+| decoder | 9.4 (8.9 to 9.9) | 9.3 (8.9 to 10.0) | 6, **missed** | 0.95 |
+| the same without its checkpoint | 10.8 (10.4 to 10.8) | 18.7 (18.4 to 22.6) | 6, **missed** | 0.82 |
+| the same, unrolled | 19.4 (18.1 to 19.4) | 31.7 (29.7 to 32.2) | 15, **missed** | 0.82 |
+| Transformers' Llama 8B | 23.5 (22.7 to 25.0) | 26.7 (24.4 to 30.1) | 15, **missed** | 0.82 |
+| its 70B | 42.8 (41.5 to 44.0) | 52.1 (49.7 to 54.3) | 45, **missed** | 0.82 |
+| ViT, Gemma | | 21, 26 | 30 | |
+| GPT-2, BERT | | 35, 39 | 30, **missed** | |
+| Whisper, T5 | | 108, 134 | 30, **missed** | |
+| ResNet-50 on 8 devices of 4 GB | | 71 | 60, **missed** | |
+
+The two searches have different models of time, so the last column is approximate. The gain is the recomputation that microbatches avoid.
+
+So the new search still plans more slowly than the old, and finds faster plans. What is left is mostly the series of solves at rising
+prices of memory, each of which waits for the last: T5 makes 12 of them in one search, at 1 to 4 s each. We would next spread one local
+search over several cores, and merge elementwise nodes. On Llama 8B, importing and tracing the user's model take 5 s or more.
+
+A fuzzed model of 48 unrolled layers with Pallas kernels, sorts and branches took 133 CPU seconds to build. The search was 3 s of that.
+Its 6,367 operations are too few to be rerolled, and plain `jax.jit` takes 109 s to compile them too. Rerolled, it builds in 6 s, and holds
+6% more memory. We left the threshold alone, because [rerolling costs smaller models traffic](rolling-up.md).
 
 ## A mesh of 63x8
 

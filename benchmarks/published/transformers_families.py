@@ -1,6 +1,6 @@
 """Other families from Hugging Face Transformers, in Flax linen: unrolled layers, dropout, and no checkpoints.
 
-model: gpt2, gemma, bert, t5, whisper, vit or resnet. size: tiny, or full, which is ResNet-50 or 6B to 11B parameters.
+model: gpt2, gemma, bert, t5, whisper, vit or resnet. size: tiny, or full, which is ResNet-50, or a width of 4,096.
 """
 
 from typing import Any, NamedTuple
