@@ -60,10 +60,12 @@ class Link:
     """The rate at which one device can send while all of them are sending."""
     latency_s: float = 1e-5
     """The time that one round of small messages takes."""
+    tail_s: float = 0.0
+    """How long a large collective goes on after its bytes should have passed, because flows share a link unevenly."""
 
     def __post_init__(self) -> None:
-        if not (self.bytes_per_s > 0 and self.latency_s >= 0):
-            raise ValueError("bytes_per_s must be above 0, and latency_s at least 0")
+        if not (self.bytes_per_s > 0 and self.latency_s >= 0 and 0 <= self.tail_s <= 1e9):
+            raise ValueError("bytes_per_s must be above 0, and latency_s and tail_s at least 0")
 
 
 @dataclass(frozen=True)

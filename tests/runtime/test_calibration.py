@@ -13,7 +13,7 @@ from meshcut.target import Link, Target
 
 
 def test_the_fit_recovers_the_links_behind_the_times():
-    mesh, true = Mesh.of({"between": 4, "inside": 8}), Target(8, Link(5e9, 3e-6), Link(4e7, 7e-4), 9e10, 3e10)
+    mesh, true = Mesh.of({"between": 4, "inside": 8}), Target(8, Link(5e9, 3e-6), Link(4e7, 7e-4, 0.03), 9e10, 3e10)
     between, inside = mesh.sub_axes_of("between"), mesh.sub_axes_of("inside")
     each_s = {
         "matmul": 2 * probes.WIDTH**3 / true.flops_per_s,
@@ -24,6 +24,7 @@ def test_the_fit_recovers_the_links_behind_the_times():
             shape = probes.probes(mesh.sizes)[name].shape
             gather = Transfer(shape, Sharding((other, gathered, ())), Sharding((other, (), ())))
             each_s[name] = transfer_seconds(gather, 4, mesh, true)
+    each_s["between in step"] = each_s["between large"] + true.between.tail_s
     assert fit(each_s, mesh, Target(8, inner_axis="inside")) == true
 
 

@@ -54,6 +54,16 @@ def test_a_link_that_is_slower_than_the_arithmetic_sets_the_pace():
     assert sending_s <= layers(overlaps=True, target=slower).seconds < sending_s + ARITHMETIC_S / 4
 
 
+def test_a_collective_that_is_waited_for_has_a_tail_and_a_stream_has_none():
+    def added_s(overlaps: bool, tail_s: float) -> float:
+        uneven = dataclasses.replace(SLOW, between=dataclasses.replace(SLOW.between, tail_s=tail_s))
+        return layers(overlaps, uneven).seconds - layers(overlaps).seconds
+
+    assert added_s(overlaps=False, tail_s=0.01) == pytest.approx(LAYERS * 0.01)
+    assert added_s(overlaps=False, tail_s=100) == pytest.approx(CROSSING_BYTES / SLOW.between.bytes_per_s / 2)
+    assert added_s(overlaps=True, tail_s=0.01) == 0
+
+
 def test_the_intervals_lie_within_the_call_and_arithmetic_does_one_thing_at_a_time():
     found = layers(overlaps=True)
     assert all(0 <= each.start_s <= each.stop_s <= found.seconds for each in found.intervals)

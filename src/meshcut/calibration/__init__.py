@@ -66,7 +66,7 @@ def _fit_link(axis: str, each_s: Mapping[str, float], mesh: Mesh, target: Target
     """Returns the bandwidth and latency with which the planner's cost model gives the measured times along an axis.
 
     The model is linear in both. So a link with a latency of 1 s and endless bandwidth makes it count the rounds, and
-    one of 1 byte a second with no latency makes it count the bytes.
+    one of 1 byte a second with no latency makes it count the bytes. The tail is what waiting for each gather adds.
     """
     if mesh.sizes[axis] == 1:
         return None
@@ -79,8 +79,9 @@ def _fit_link(axis: str, each_s: Mapping[str, float], mesh: Mesh, target: Target
 
     small_s, large_s = each_s[f"{axis} small"], each_s[f"{axis} large"]
     rounds, sent_bytes = modelled_s("small", Link(1e30, 1.0)), modelled_s("large", Link(1.0, 0.0))
-    return Link(_rounded(sent_bytes / max(large_s - small_s, large_s / 2)), _rounded(small_s / rounds))
+    tail_s = max(each_s.get(f"{axis} in step", large_s) - large_s, 0)
+    return Link(*map(_rounded, (sent_bytes / max(large_s - small_s, large_s / 2), small_s / rounds, tail_s)))
 
 
 def _rounded(figure: float) -> float:
-    return float(f"{figure:.2g}")
+    return float(f"{figure:.3g}")

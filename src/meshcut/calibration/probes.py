@@ -46,22 +46,33 @@ def probes(mesh: Mapping[str, int]) -> dict[str, Probe]:
             for name, (repeats, elements) in sizes.items():
                 shape = (mesh[other], mesh[axis], elements)
                 found[f"{axis} {name}"] = Probe(repeats, shape, P(other, axis), _gather_along(axis, other))
+    if mesh[BETWEEN] > 1:
+        for name, like in (("between small", "between small"), ("between in step", "between large")):
+            found[name] = found[like]._replace(work=_in_step(found[like].work))
     return found
 
 
 def _gather_along(axis: str, other: str) -> Callable[[jax.Array], jax.Array]:
-    """Returns a function that forces one all-gather along `axis`, and then keeps only its own block again.
-
-    After a gather between machines, each machine's workers wait for each other, as they do in a real step. Otherwise
-    the next gathers of the early workers would fill the link while the last one finishes, and hide that time.
-    """
+    """Returns a function that forces one all-gather along `axis`, and then keeps only its own block again."""
 
     def gather(x: jax.Array) -> jax.Array:
         whole = lax.with_sharding_constraint(lax.with_sharding_constraint(-x, P(other, axis)), P(other))
-        own = lax.with_sharding_constraint(whole, P(other, axis))
-        return own + own[..., :1].max(axis=0) if axis == BETWEEN else own
+        return lax.with_sharding_constraint(whole, P(other, axis))
 
     return gather
+
+
+def _in_step(gather: Callable[[jax.Array], jax.Array]) -> Callable[[jax.Array], jax.Array]:
+    """Returns a gather between machines after which each machine's workers wait for each other, as in a real step.
+
+    Otherwise the early workers' next gathers fill the link while the last one finishes, and hide that time.
+    """
+
+    def gather_and_meet(x: jax.Array) -> jax.Array:
+        own = gather(x)
+        return own + own[..., :1].max(axis=0)
+
+    return gather_and_meet
 
 
 def build(mesh: dict[str, int]) -> Job:

@@ -48,6 +48,8 @@ KERNEL_S = 2e-6
 """The time that starting one kernel takes. It is what a larger program costs, beyond its arithmetic."""
 TRAFFIC_S_PER_BYTE = 7e-9
 """The processor time that a byte between machines takes on CPUs, in the kernel and the transport. It was measured."""
+MOST_TAIL_FRACTION = 0.5
+"""A small collective's tail is at most this part of the time of its bytes, since it fills no queue. It was measured."""
 
 
 class Lane(enum.StrEnum):
@@ -128,6 +130,11 @@ class Costs:
                 self._transfer_s[move] = max(bulk_s, self._leaving_s(move)), max(whole_s - bulk_s, 0)
         found = [self._transfer_s[move] for move in bucket]
         return math.fsum(bulk_s for bulk_s, _ in found), max((rounds_s for _, rounds_s in found), default=0)
+
+    def tail_s(self, bucket: Sequence[TypedTransfer]) -> float:
+        """Returns how long a collective's slowest flow goes on alone. In the background, others fill that time."""
+        link = self.target.between if self.lane(bucket) is Lane.BETWEEN else self.target.inside
+        return min(link.tail_s, MOST_TAIL_FRACTION * self.travel_s(bucket)[0])
 
     def _leaving_s(self, move: TypedTransfer) -> float:
         """Returns the time of the bytes that leave the busiest machine. The solver's estimate assumes an even load."""
@@ -265,6 +272,7 @@ class _Simulation:
             lane = self.costs.lane(bucket)
             for flight in takewhile(lambda each: each.stop_s > self.now_s, reversed(self.queues[lane])):
                 flight.stop_s += seconds
+            seconds += trips * self.costs.tail_s(bucket)
             self.intervals.append(Interval(lane, self.now_s, self.now_s + seconds, instruction))
             self.now_s += seconds
 
