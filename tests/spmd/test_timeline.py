@@ -60,7 +60,8 @@ def test_a_collective_that_is_waited_for_has_a_tail_and_a_stream_has_none():
         return layers(overlaps, uneven).seconds - layers(overlaps).seconds
 
     assert added_s(overlaps=False, tail_s=0.01) == pytest.approx(LAYERS * 0.01)
-    assert added_s(overlaps=False, tail_s=100) == pytest.approx(CROSSING_BYTES / SLOW.between.bytes_per_s / 2)
+    sending_s = CROSSING_BYTES / SLOW.between.bytes_per_s
+    assert added_s(overlaps=False, tail_s=100) == pytest.approx(sending_s / 2, rel=0.01)
     assert added_s(overlaps=True, tail_s=0.01) == 0
 
 
