@@ -104,11 +104,12 @@ double Costs::own_traffic_seconds(const Node& node, const CostedStrategy& costed
   const SubAxisSet sub_axes = costed.strategy.sub_axes_in(slot);
   const double fraction = node.slots[slot].comm_fraction.at(network.num_shards(sub_axes));
   const Link& link = sub_axes & ~network.inside_sub_axes ? network.between : network.inside;
+  const int rounds = node.slots[slot].is_overlapped ? 0 : std::popcount(sub_axes);
   double seconds = 0;
   for (std::size_t port = 0; fraction > 0 && port < node.ports.size(); ++port) {
     const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
     if (node.ports[port].is_operand && std::ranges::any_of(node.ports[port].dims, has_slot))
-      seconds += fraction * costed.block_bytes[port] / link.bytes_per_s + std::popcount(sub_axes) * link.latency_s;
+      seconds += fraction * costed.block_bytes[port] / link.bytes_per_s + rounds * link.latency_s;
   }
   return seconds;
 }

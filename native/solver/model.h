@@ -18,6 +18,7 @@ struct Slot {
   // For each number of shards, the fraction of its operands that the operation itself sends. Infinity forbids the
   // split.
   std::map<std::int64_t, double> comm_fraction;
+  bool is_overlapped;  // Whether that travels beside arithmetic, so that it costs no rounds.
 
   auto operator<=>(const Slot&) const = default;
 };

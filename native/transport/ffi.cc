@@ -73,6 +73,13 @@ ffi::Error finish(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, 
   return on_generation(token, [&](Generation& generation) { return generation.finish(buffers(operands, 0, results)); });
 }
 
+ffi::Error rejoin(Token token, ffi::RemainingArgs, ffi::Result<Token>, ffi::RemainingRets) {
+  return on_generation(token, [](Generation& generation) {
+    generation.rejoin();
+    return true;
+  });
+}
+
 // Opens a stream. The results are as for begin(), and `table` holds the five fields of each Slab.
 ffi::Error open_stream(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                        uint32_t site, ffi::Span<const int64_t> table, bool is_outgoing) {
@@ -119,6 +126,7 @@ auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Toke
 XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
 XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
+XLA_FFI_DEFINE_HANDLER(kRejoin, rejoin, signature());
 XLA_FFI_DEFINE_HANDLER(
     kOpenStream, open_stream,
     signature().Attr<uint32_t>("site").Attr<ffi::Span<const int64_t>>("table").Attr<bool>("is_outgoing"));
@@ -141,6 +149,7 @@ std::map<std::string, void*> ffi_targets() {
   return {{"meshcut_transfer", reinterpret_cast<void*>(kTransfer)},
           {"meshcut_begin", reinterpret_cast<void*>(kBegin)},
           {"meshcut_finish", reinterpret_cast<void*>(kFinish)},
+          {"meshcut_rejoin", reinterpret_cast<void*>(kRejoin)},
           {"meshcut_open_stream", reinterpret_cast<void*>(kOpenStream)},
           {"meshcut_take", reinterpret_cast<void*>(kTake)},
           {"meshcut_give", reinterpret_cast<void*>(kGive)},

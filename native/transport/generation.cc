@@ -34,6 +34,8 @@ void Generation::next_invocation() {
   background_.next_invocation();
 }
 
+void Generation::rejoin() { foreground_.next_invocation(); }
+
 bool Generation::transfer(Call call, Buffers buffers) {
   const MessagePlan* plan = find(call, buffers);
   return (plan && foreground_.run(*plan, call, buffers)) || stop();

@@ -37,6 +37,8 @@ class Generation {
   // Marks the start of a call of a function, such as the step. Without it, a worker that left a loop one trip early
   // would find that trip's collective again in its next step, and the two would match.
   void next_invocation();
+  // Numbers the foreground's collectives afresh, after a loop that the workers of idle pipeline stages have skipped.
+  void rejoin();
 
   // transfer() runs a collective on the calling thread. begin() starts one in the background, and finish() waits for
   // the one that has these buffers. Each returns false after a fault. By then no thread uses the buffers of any

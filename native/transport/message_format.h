@@ -38,7 +38,8 @@ struct Header {
   Identity identity;
   // The number of collectives that the queue has begun in this invocation, including this one.
   uint32_t sequence;
-  // The number of times that a function, such as the step, has been called in this generation.
+  // The number of times that a function, such as the step, has been called in this generation. In the foreground,
+  // each Generation::rejoin() counts as a call too.
   uint32_t invocation;
   uint64_t key;
   uint32_t site;

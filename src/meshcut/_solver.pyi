@@ -32,7 +32,9 @@ class Sharding:
     def __init__(self, slots: _Slots, reduce_op: int) -> None: ...
 
 class Slot:
-    def __init__(self, size: int, required: Sequence[int] | None, comm_fraction: Mapping[int, float]) -> None: ...
+    def __init__(
+        self, size: int, required: Sequence[int] | None, comm_fraction: Mapping[int, float], is_overlapped: bool = False
+    ) -> None: ...
 
 class Port:
     def __init__(

@@ -89,10 +89,10 @@ def test_microbatches_are_refused_if_their_passes_would_multiply_the_code():
 
 @pytest.mark.parametrize("bytes_per_s", [1e6, 1e11])
 def test_stages_that_the_search_may_try_are_taken_only_where_they_are_faster(bytes_per_s):
-    link = meshcut.Link(bytes_per_s, 0)
+    inside, link = meshcut.Link(1e12, 0), meshcut.Link(bytes_per_s, 0)
     job = residual_job({"data": 2}, 16, 256, 1024, lambda x, w: jnp.tanh(jnp.einsum("bi,oi->bo", x, w)))
-    root = variant_of(job, Target(1, link, link, 1e9, 1e12))
-    best = best_candidate(dataclasses.replace(root, stage_counts=(2,)), None)
+    root = variant_of(job, Target(1, inside, link, 1e9, 1e12))
+    best = best_candidate(dataclasses.replace(root, may_pipeline=True), None)
     assert any(isinstance(each, PipelineStages) for each in best.rewrites) == (bytes_per_s == 1e6)
 
 

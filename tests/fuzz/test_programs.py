@@ -17,7 +17,7 @@ from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
-MADE_BY_PIPELINES = {"first_stage", "hop", "read_row", "update_row"}
+MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle", "update_row"}
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""

@@ -22,6 +22,8 @@ from meshcut.passes.stages.schedule import Schedule
 from meshcut.planner import Problem
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
+from meshcut.sharding.collective_plan import sent_elements
+from meshcut.spmd import Compute
 from meshcut.spmd.lowering import lower
 from tests.passes.support import SLOW_DEVICES, assert_unchanged, draw
 from tests.support.partitioned import assert_all_close
@@ -153,6 +155,15 @@ def test_any_strategy_gives_the_same_results_even_if_it_splits_the_stages_otherw
     assert_all_close(VirtualMesh(program)(*arguments), list(map(np.asarray, function(*arguments))), 1e-4, "")
 
 
+@pytest.mark.parametrize(("laps", "wraps"), [(1, False), (2, True)])
+def test_only_a_schedule_of_several_laps_sends_from_the_last_stage_to_the_first(laps, wraps):
+    variant = variant_of(plain, draw(8, 4, 4), draw(8, 4), mesh={"x": 4})
+    program = variant.pipelined(PipelineStages(4, laps, 4, BATCH)).candidate(None).lower().program
+    (hop,) = (each for each in program.main.walk() if isinstance(each, Compute) and each.op.name == "hop")
+    senders = sent_elements(hop.transfers[0][0], program.mesh) > 0
+    assert senders.tolist() == [True, True, True, wraps]
+
+
 def test_unrolled_layers_are_rolled_up_for_a_pipeline():
     function, arguments = training(unrolled), ([draw(4, 4) * (1 + n) / 4 for n in range(6)], draw(8, 4))
     staged = with_stages(variant_of(function, *arguments), 2, None)
@@ -189,8 +200,7 @@ def test_each_microbatch_meets_each_layer_once_and_in_order(layers, stages, laps
     for tick, position, stage in zip(*np.nonzero(schedule.is_real), strict=True):
         met[schedule.microbatch[tick, stage]].append(dealt[stage, schedule.row[tick, position, stage]])
     assert met == [list(range(layers))] * microbatches
-    is_there, microbatch = schedule.at_end(is_last)
-    assert microbatch[is_there].tolist() == list(range(microbatches))
+    assert schedule.microbatch[schedule.at_end(is_last)].tolist() == list(range(microbatches))
 
 
 def batch_norm(w, x):

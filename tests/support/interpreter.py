@@ -56,9 +56,14 @@ def _apply(op: Op, operands: list[Any]) -> list[Any]:
         case Op(name="update_row"):
             return [jnp.stack([_updated(*each, op.params["reduce_op"]) for each in zip(*operands, strict=True)])]
         case Op(name="hop"):
-            return [jnp.concatenate([operands[0][-op.params["step"] :], operands[0][: -op.params["step"]]])]
-        case Op(name="first_stage"):
-            return [jnp.broadcast_to(operands[0][:1], op.results[0].shape)]
+            senders = jnp.arange(len(operands[0])) - op.params["step"]
+            return [operands[0][senders % len(senders) if op.params["is_ring"] else senders.clip(0, len(senders) - 1)]]
+        case Op(name="unless_idle"):
+            return operands[:1]
+        case Op(name="to_stage"):
+            return [jnp.broadcast_to(operands[0], op.results[0].shape)]
+        case Op(name="from_stage"):
+            return [operands[0][op.params["stage"]]]
     results = op.primitive.bind(*operands, **op.primitive.get_bind_params(op.params))
     return results if op.primitive.multiple_results else [results]
 

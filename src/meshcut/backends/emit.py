@@ -9,8 +9,8 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends import disturb
-from meshcut.backends.emit_loops import emit_pipelined_scan
-from meshcut.backends.emit_streams import Streamed, emit_streaming_scan
+from meshcut.backends.emit_loops import emit_pipelined_scan, emit_skippable_scan
+from meshcut.backends.emit_streams import Streamed, StreamedQueue, emit_streaming_scan
 from meshcut.backends.interface import Collectives
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType
@@ -105,6 +105,9 @@ class _Emitter:
         if instruction in self.points:
             self.report(instruction, blocks)
         operands = [blocks[operand] for operand in instruction.operands]
+        if isinstance(instruction, Compute) and (result := self.on_queue(instruction, operands)) is not None:
+            blocks[instruction.results[0]] = result
+            return
         if self.disturbance:
             operands = self.disturbance.read(instruction, operands)
         if isinstance(instruction, Stream):
@@ -119,7 +122,8 @@ class _Emitter:
         if self.disturbance:
             results = self.disturbance.written(instruction, operands, results)
         for array, block in zip(instruction.results, results, strict=True):
-            blocks[array] = self.observe(array, block) if self.observe and not isinstance(block, Streamed) else block
+            is_held = isinstance(block, Streamed | StreamedQueue)
+            blocks[array] = self.observe(array, block) if self.observe and not is_held else block
 
     def report(self, instruction: Instruction, blocks: dict[Array, Any]) -> None:
         """Reports between an instruction and the one that made the latest of its operands."""
@@ -138,6 +142,20 @@ class _Emitter:
             return blocks  # Its scan has opened it.
         self.token, opened = streams.open_stream(self.token, stream, blocks)
         return [Streamed(opened, position) for position in range(len(blocks))]
+
+    def on_queue(self, instruction: Compute, blocks: list[Any]) -> Any:
+        """Emits an operation on a pipeline's streamed queue, and returns its result. It returns None for any other."""
+        queue, result = blocks[0] if blocks else None, None
+        match instruction.op.name:
+            case "to_stage" if instruction.stream and (streams := self.collectives.streams):
+                self.token, result = StreamedQueue.to_stage(self.token, instruction, blocks[0], streams)
+            case "read_row" if isinstance(queue, StreamedQueue):
+                self.token, result = queue.read_row(self.token, instruction, blocks[1])
+            case "update_row" if isinstance(queue, StreamedQueue):
+                self.token, result = queue.update_row(self.token, *blocks[1:]), queue
+            case "from_stage" if isinstance(queue, StreamedQueue):
+                self.token, result = queue.from_stage(self.token, instruction, self.rank)
+        return result
 
     def nested(self, body: Body, token: Any, operands: Sequence[Block]) -> tuple[Any, list[Block]]:
         """Emits the body of a loop or a branch, with an emitter of its own."""
@@ -235,7 +253,13 @@ class _Emitter:
             case OptimizationBarrier():
                 return lax.optimization_barrier(blocks)
             case ScanLoop():
-                return self.scan(control, blocks)
+                queues = [each for each in blocks if isinstance(each, StreamedQueue)]
+                for queue in queues:
+                    queue.is_in_loop = True
+                results = self.scan(control, blocks)
+                for queue in queues:
+                    self.token = queue.leave_loop(self.token)
+                return results
             case PipelinedScan():
                 return self.pipelined_scan(control, blocks)
             case WhileLoop():
@@ -248,6 +272,10 @@ class _Emitter:
         ):
             iteration = partial(self.nested, loop.bodies[0])
             self.token, results = emit_streaming_scan(loop, blocks, self.token, streams, iteration)
+            return results
+        if loop.only_if and (rejoin := self.collectives.rejoin):
+            token, results = emit_skippable_scan(loop, blocks, self.token, partial(self.nested, loop.bodies[0]))
+            self.token = rejoin(token) if communicates(loop) else token
             return results
         consts, initial, inputs = loop.op.split_operands(blocks)
 

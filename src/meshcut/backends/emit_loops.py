@@ -1,4 +1,6 @@
-"""Emits a software-pipelined scan (spmd/overlap/loop_pipelining.py), whose three bodies run one iteration apart.
+"""Emits the scans that `lax.scan` cannot express: one that idle pipeline stages skip, and a software-pipelined one.
+
+The three bodies of the latter (spmd/overlap/loop_pipelining.py) run one iteration apart.
 
     before the loop   prefetch(0)
     iteration i       prefetch(i + 1) and drain(i - 1) communicate while main(i) computes
@@ -8,15 +10,36 @@ No transfer is in flight between iterations, because XLA may copy what a loop ca
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, Protocol
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan
+from meshcut.backends.emit_streams import Iteration
+from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
 Block = jax.Array
+
+
+def emit_skippable_scan(loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration) -> tuple[Any, list[Any]]:
+    """Emits a scan that makes no trips unless its stage is busy. Under a `cond`, XLA would copy its carries."""
+    assert loop.only_if
+    length, (consts, carries, stacks) = loop.op.length, loop.op.split_operands(blocks)
+
+    def one_iteration(number: Block, state: Any) -> Any:
+        (token, carried, outputs), row = state, length - 1 - number if loop.op.reverse else number
+        rows = [lax.dynamic_index_in_dim(each, row, keepdims=False, allow_negative_indices=False) for each in stacks]
+        token, results = iteration(token, [*consts, *carried, *rows])
+        carried, made = loop.op.split_results(results)
+        write = partial(lax.dynamic_update_index_in_dim, index=row, axis=0, allow_negative_indices=False)
+        return token, carried, list(map(write, outputs, made))
+
+    trips = jnp.where(blocks[loop.only_if.position][0], jnp.int32(length), jnp.int32(0))
+    start = token, carries, _zeros(loop.op.split_results(loop.results)[1])
+    token, carried, outputs = lax.fori_loop(jnp.int32(0), trips, one_iteration, start)
+    return token, [*carried, *outputs]
 
 
 class Emitter(Protocol):

@@ -89,6 +89,13 @@ class Collectives(Protocol):
     def reports(self) -> Reporting | None:
         """The backend's way of reporting to the worker during a call, if the program has to do that itself."""
 
+    @property
+    def rejoin(self) -> Callable[[Any], Any] | None:
+        """Takes a token to the next, after a loop that some devices have skipped together with its collectives.
+
+        It is None if the backend needs every device to issue every collective. Idle pipeline stages then compute too.
+        """
+
     def start(self) -> Any:
         """Returns the first token."""
 

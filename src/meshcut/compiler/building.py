@@ -63,7 +63,8 @@ class Builder:
             functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
             building[name] = self.start(name, functions[name])
         # The figures are worked out while XLA compiles.
-        mesh, target, sent = main.problem.mesh, main.target, traffic(main.program, main.target)
+        mesh, target = main.problem.mesh, main.target
+        sent = traffic(main.program, target, skips_idle=self.engine == "native")
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes

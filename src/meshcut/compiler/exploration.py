@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer, propose_stages
+from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
 from meshcut.compiler.proposals.keep_activations import keepable_s, propose_keeping_activations
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
@@ -70,7 +70,7 @@ class _Task(NamedTuple):
 class Exploration:
     """The best-first search for one budget. It adds the variants that it solves to `solved`."""
 
-    def __init__(self, root: Variant, solved: list[Variant], budget_bytes: float | None, variants: int):
+    def __init__(self, starts: list[Variant], solved: list[Variant], budget_bytes: float | None, variants: int):
         self.solved, self.budget_bytes = solved, budget_bytes
         self.limit_bytes = math.inf if budget_bytes is None else budget_bytes
         self.variants_left = variants
@@ -81,7 +81,7 @@ class Exploration:
         """The least time that a move has added. It will add about as much with another number of microbatches."""
         self.entries = [
             _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite)
-            for each in (root, *propose_stages(root))
+            for each in starts
         ]
 
     def run(self) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from meshcut.compiler.exploration import LEAST_PROGRESS, Exploration, add_solved
 from meshcut.compiler.planned_function import Candidate
+from meshcut.compiler.proposals.stages import proposed_pipeline
 from meshcut.compiler.variant import Variant
 from meshcut.planner.memory_budget import TIE
 from meshcut.planner.solver import Solution
@@ -29,6 +30,8 @@ class Frontier:
 
     def __init__(self, root: Variant):
         self.root = root
+        staged = proposed_pipeline(root) if root.may_rewrite and root.may_pipeline else None
+        self._starts = [root, staged] if staged else [root]
         self._solved: list[Variant] = [root] if root.is_solved else []
         self._last_limit_bytes: float | None = None
         """The budget of the latest search, if there has been one."""
@@ -51,7 +54,7 @@ class Frontier:
         earlier_bytes, limit_bytes = self._last_limit_bytes, math.inf if budget_bytes is None else budget_bytes
         variants = self.root.effort.variants if earlier_bytes is None else self.root.effort.variants // 2 + 1
         self._last_limit_bytes = limit_bytes
-        Exploration(self.root, self._solved, budget_bytes, variants).run()
+        Exploration(self._starts, self._solved, budget_bytes, variants).run()
 
         # Only the winner gets a thorough search. The variants started from each other, so they were compared fairly.
         def rank(each: Variant) -> tuple[float, float]:

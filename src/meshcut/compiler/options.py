@@ -27,7 +27,7 @@ class Options:
     microbatches: int | None = None
     """The number of microbatches to force. None leaves it to the search."""
     stages: int | None = None
-    """The number of pipeline stages, which then take `microbatches` as theirs. None or 1 means no pipeline."""
+    """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()
     """The user's own options for an accelerator's compiler, by name."""
 

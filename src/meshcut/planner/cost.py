@@ -4,6 +4,7 @@ from functools import cache
 
 from meshcut import _solver
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, SubAxes, Transfer
+from meshcut.sharding.machine_traffic import busiest_elements
 from meshcut.target import Link, Target
 
 REDUCE_OPS = list(ReduceOp)
@@ -39,6 +40,9 @@ def transfer_seconds(transfer: Transfer, item_bytes: int, mesh: Mesh, target: Ta
         slots = [numbered(sub_axes, mesh) for sub_axes in (*sharding.dims, sharding.partial)]
         return _solver.Sharding(slots=slots, reduce_op=REDUCE_OPS.index(sharding.reduce_op))
 
+    if any(transfer.windows):  # The solver knows only shardings, and prices these by their rule's `comm_fraction`.
+        loads = zip(busiest_elements(transfer, mesh, target), (target.inside, target.between), strict=True)
+        return sum(count * item_bytes / link.bytes_per_s + link.latency_s for count, link in loads if count)
     kind = transfer.kind
     if kind is Kind.SLICE:
         return 0.0

@@ -34,7 +34,11 @@ def problem_digest(problem: Problem, target: Target) -> str:
 
 def _describe_rule(rule: Rule, mesh: Mesh) -> str:
     factors = [
-        (factor.size, factor.comm_fraction and list(map(factor.comm_fraction, divisors(mesh.size))))
+        (
+            factor.size,
+            factor.is_overlapped,
+            factor.comm_fraction and list(map(factor.comm_fraction, divisors(mesh.size))),
+        )
         for factor in rule.factors
     ]
     touched = (sorted(rule.touched.items()), rule.is_in_place)

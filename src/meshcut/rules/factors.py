@@ -39,6 +39,8 @@ class Factor:
     device's blocks of the operands that have this factor. Infinity forbids the split. None means that there is no such
     communication. A rule may communicate only when a factor that has this function is split.
     """
+    is_overlapped: bool = False
+    """Whether that communication travels beside arithmetic, so that the planner should charge no latency for it."""
 
 
 class StageFactor(Factor):

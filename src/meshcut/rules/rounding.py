@@ -31,8 +31,8 @@ class Arithmetic(enum.Enum):
 
 
 _MOVES = (
-    "broadcast_in_dim complex concatenate conj dynamic_slice dynamic_update_slice first_stage gather hop imag iota pad "
-    "read_row real reshape rev scatter select_n slice split squeeze stack transpose unstack"
+    "broadcast_in_dim complex concatenate conj dynamic_slice dynamic_update_slice from_stage gather hop imag iota pad "
+    "read_row real reshape rev scatter select_n slice split squeeze stack to_stage transpose unless_idle unstack"
 )
 _SELECTIONS = (
     "abs clamp cummax cummin max min neg reduce_max reduce_min reduce_window_max reduce_window_min scatter-max "

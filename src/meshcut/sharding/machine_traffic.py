@@ -54,6 +54,19 @@ def leaving_elements(transfer: Transfer, mesh: Mesh, target: Target) -> Ints:
     return leaving
 
 
+@lru_cache(maxsize=2048)
+def busiest_elements(transfer: Transfer, mesh: Mesh, target: Target) -> tuple[int, int]:
+    """Returns the most elements that any device sends or receives in the exchange: inside its machine, and outside."""
+    moving, machines = pieces(transfer, mesh, phases_of(transfer, mesh, target)), machines_of(mesh, target)
+    crosses = machines[moving.sender] != machines[moving.receiver]
+
+    def most(is_counted: np.ndarray) -> int:
+        ends = moving.sender, moving.receiver
+        return max(int(totals_by_device(end, moving.count * is_counted, mesh).max()) for end in ends)
+
+    return most(~crosses & (moving.sender != moving.receiver)), most(crosses)
+
+
 def _sum_over_remote_peers(amounts: Ints, sub_axes: SubAxes, machines: Ints) -> Ints:
     """Returns, for each device, the total amount of those members of its group that are on other machines."""
     groups = without(sub_axes, np.arange(len(machines)))

@@ -2,6 +2,7 @@
 
 from meshcut.planner import ShardedGraph
 from meshcut.spmd.bucketing import bucket_reshards
+from meshcut.spmd.idle_stages import mark_idle_loops
 from meshcut.spmd.overlap import overlap
 from meshcut.spmd.partitioner import partition
 from meshcut.spmd.program import Program
@@ -15,5 +16,6 @@ def lower(sharded: ShardedGraph, overlaps: bool) -> Program:
         verify(program)
         overlap(program, sharded.target)
     bucket_reshards(program)
+    mark_idle_loops(program)
     verify(program, whole_paths=not overlaps)
     return program

@@ -13,14 +13,15 @@ Since all devices run the same list, they all issue the same collectives in the 
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from fractions import Fraction
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.rules import Rule, Strategy
-from meshcut.sharding import Kind, Mesh, Sharding, Transfer
+from meshcut.sharding import Kind, Mesh, Sharding, Transfer, Window
 
 TypedTransfer = tuple[Transfer, Any]
 """A transfer, and the dtype of the array that it moves."""
@@ -70,10 +71,11 @@ class Compute:
     """The predicted time of the arithmetic, if it is divided evenly over the mesh."""
     transfers: list[TypedTransfer] = field(default_factory=list)
     """The communication that the rule does itself, such as halo exchanges, in order."""
+    stream: "QueueStream | None" = None
+    """Another way to do that communication, which a backend with streams takes (overlap/queues.py)."""
 
     @property
     def buckets(self) -> list[list[TypedTransfer]]:
-        """The transfers of each slab, which travel as one collective."""
         """The transfers, grouped into the collectives that carry them."""
         return [[transfer] for transfer in self.transfers]
 
@@ -134,6 +136,28 @@ class Stream(AsyncStart):
 
 
 @dataclass(eq=False, slots=True)
+class QueueStream(Stream):
+    """Moves a pipeline's microbatches, shaped [microbatches, stages, ...], to or from one end of it while it runs.
+
+    It is no instruction of its own, but belongs to a `Compute`. Each slab goes from one stage to one other.
+    """
+
+    routes: tuple[Window, ...]
+    """For each slab, the position that each stage wants along the stage dimension."""
+    exit: "QueueStream | None" = None
+    """For a stream into the pipeline, the one that takes the same queue out again, if it is wanted."""
+
+    @property
+    def buckets(self) -> list[list[TypedTransfer]]:
+        ((whole, dtype),) = self.transfers
+        rest = [None] * (len(whole.shape) - 2)
+        return [
+            [(replace(whole, shape=(len(slab), *whole.shape[1:]), windows=(None, route, *rest)), dtype)]
+            for slab, route in zip(self.slabs, self.routes, strict=True)
+        ]
+
+
+@dataclass(eq=False, slots=True)
 class AsyncDone:
     """Waits for all the results of one AsyncStart, and passes them on."""
 
@@ -177,6 +201,16 @@ class ScanLoop(Control):
     op: Scan
     outflow: Stream | None = None
     """The outgoing stream that takes some of the outputs away as they are written."""
+    only_if: "BusyFlag | None" = None
+    """Set if the devices of an idle pipeline stage may skip the whole loop (idle_stages.py)."""
+
+
+class BusyFlag(NamedTuple):
+    """The operand of a loop that says whether this device's stage has any use for the loop's results."""
+
+    position: int
+    busy_fraction: Fraction
+    """The part of the ticks in which it does, which is the same for all stages."""
 
 
 @dataclass(eq=False, slots=True)
@@ -268,6 +302,8 @@ def program_hash(program: Program) -> str:
         match instruction:
             case Constant():
                 return instruction.results[0].value.constant
+            case Compute(stream=QueueStream(slabs=slabs)):
+                return instruction.op, hash_of(instruction.strategy), slabs
             case Compute():
                 return instruction.op, hash_of(instruction.strategy)
             case Control():

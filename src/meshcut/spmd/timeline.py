@@ -16,14 +16,14 @@ import enum
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import takewhile
+from itertools import compress, takewhile
 from typing import NamedTuple
 
 import numpy as np
 
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
-from meshcut.sharding import Kind, collective_plan, num_shards
+from meshcut.sharding import Kind, Transfer, collective_plan, num_shards
 from meshcut.sharding.machine_traffic import leaving_elements, machines_of
 from meshcut.spmd.memory import stored_arrays
 from meshcut.spmd.program import (
@@ -146,9 +146,12 @@ class Costs:
 
     def lane(self, bucket: Iterable[TypedTransfer]) -> Lane:
         """Returns the slowest level of link that a collective uses."""
-        moves = (transfer for transfer, _ in bucket if transfer.kind is not Kind.SLICE)
-        crosses = any(each not in self._inside for move in moves for each in collective_plan.active_sub_axes(move))
-        return Lane.BETWEEN if crosses else Lane.INSIDE
+        return Lane.BETWEEN if any(self._crosses(transfer) for transfer, _ in bucket) else Lane.INSIDE
+
+    def _crosses(self, transfer: Transfer) -> bool:
+        windowed = (each for dim in compress(transfer.source.dims, transfer.windows) for each in dim)
+        active = (*collective_plan.active_sub_axes(transfer), *windowed)
+        return transfer.kind is not Kind.SLICE and any(each not in self._inside for each in active)
 
     def displaced_s(self, bulk_s: float) -> float:
         """Returns the device's own time that a transfer takes although it runs in the background."""
@@ -176,6 +179,8 @@ class _Simulation:
         self.queues = {Lane.INSIDE: [_Flight(0)], Lane.BETWEEN: [_Flight(0)]}
         """The transfers that each link has been given, in order."""
         self.made_s: dict[Array, float] = {}
+        self.scans = [(1, 0.0)]
+        """The length of each scan that is running, and when it began."""
         self.schedules_itself = costs.target.exposed_fraction < 1
         """Whether the platform's compiler starts every collective as soon as its operands exist, as on GPUs."""
 
@@ -197,7 +202,7 @@ class _Simulation:
     def _execute(self, instruction: Instruction, trips: float) -> None:
         if isinstance(instruction, Compute):
             for bucket in instruction.buckets:
-                self._send_now(instruction, bucket, trips)
+                self._send_now(instruction, bucket, trips, self._hidden_s(instruction, bucket, trips))
             self._work(instruction, trips * self.costs.compute_s(instruction))
         elif isinstance(instruction, PipelinedScan):
             self._pipelined_scan(instruction, trips)
@@ -206,6 +211,18 @@ class _Simulation:
         elif isinstance(instruction, Control):
             for body in instruction.bodies:
                 self.run(body, trips * instruction.trips)
+
+    def _hidden_s(self, compute: Compute, bucket: Sequence[TypedTransfer], trips: float) -> float:
+        """Returns how much of a pipeline's own traffic travels beside its arithmetic."""
+        bulk_s, rounds_s = (trips * seconds for seconds in self.costs.travel_s(bucket))
+        free_s = bulk_s - self.costs.displaced_s(bulk_s)
+        if compute.stream:
+            return free_s + rounds_s
+        if compute.op.name != "hop" or compute.op.params["is_ring"]:
+            return 0
+        # In an open chain, only the hops of the first microbatch are waited for, unless the link is the slower part.
+        (ticks, start_s), stages = self.scans[-1], compute.results[0].type.shape[0]
+        return max(1 - (stages - 1) / ticks, 0) * (min(free_s, self.now_s - start_s) + rounds_s)
 
     def _seconds_alone(self, body: Body) -> float:
         alone = _Simulation(self.costs)
@@ -237,7 +254,9 @@ class _Simulation:
         for each in arriving:
             self.now_s = max(self.now_s, each.stop_s - each.seconds * (1 - 1 / each.slabs))
         start_s = self.now_s
+        self.scans.append((scan.trips, start_s))
         self.run(scan.bodies[0], trips * scan.trips)
+        self.scans.pop()
         scan_s = self.now_s - start_s
         for each in (each for each in arriving if each.slabs > 1):
             self.now_s = max(self.now_s, each.stop_s + scan_s / each.slabs)
@@ -266,9 +285,11 @@ class _Simulation:
             self.intervals.append(Interval(Lane.ARITHMETIC, self.now_s, self.now_s + seconds, instruction))
             self.now_s += seconds
 
-    def _send_now(self, instruction: Instruction, bucket: Sequence[TypedTransfer], trips: float) -> None:
+    def _send_now(
+        self, instruction: Instruction, bucket: Sequence[TypedTransfer], trips: float, hidden_s: float = 0
+    ) -> None:
         """Holds the arithmetic up for a collective. It goes ahead of those in the background, which it delays."""
-        if seconds := trips * sum(self.costs.travel_s(bucket)):
+        if seconds := trips * sum(self.costs.travel_s(bucket)) - hidden_s:
             lane = self.costs.lane(bucket)
             for flight in takewhile(lambda each: each.stop_s > self.now_s, reversed(self.queues[lane])):
                 flight.stop_s += seconds

@@ -9,7 +9,7 @@ from meshcut.ir import Source
 from meshcut.sharding import Kind, Transfer
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.sharding.machine_traffic import leaving_elements, machines_of
-from meshcut.spmd.program import Body, Branch, Compute, Control, Program, Reshard
+from meshcut.spmd.program import Body, Branch, Compute, Control, Program, Reshard, ScanLoop
 from meshcut.target import Target
 
 
@@ -44,28 +44,28 @@ class Sending:
         )
 
 
-def traffic(program: Program, target: Target) -> Traffic:
-    """Returns the program's totals."""
+def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffic:
+    """Returns the program's totals. `skips_idle` says whether the backend lets idle pipeline stages skip loops."""
     mesh = program.mesh
 
-    def total(body: Body) -> np.ndarray:
+    def total(body: Body, trips: int) -> np.ndarray:
         """Returns three rows: the bytes that each device sends, the bytes that leave each machine, and collectives."""
         sums = np.zeros((3, mesh.size), np.int64)
         for instruction in body.instructions:
             if isinstance(instruction, Control) and instruction.bodies:
-                inner = [total(each) for each in instruction.bodies]
-                sums += np.max(inner, 0) if isinstance(instruction, Branch) else instruction.trips * sum(inner)
+                inner = [total(each, _runs(instruction, trips, skips_idle)) for each in instruction.bodies]
+                sums += np.max(inner, 0) if isinstance(instruction, Branch) else sum(inner)
             elif isinstance(instruction, Compute | Reshard):
                 for bucket in instruction.buckets:
                     moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
                     for transfer, dtype in moves:
-                        sums[0] += sent_elements(transfer, mesh, target) * dtype.itemsize
-                        leaving = leaving_elements(transfer, mesh, target) * dtype.itemsize
+                        sums[0] += trips * sent_elements(transfer, mesh, target) * dtype.itemsize
+                        leaving = trips * leaving_elements(transfer, mesh, target) * dtype.itemsize
                         np.add.at(sums[1], machines_of(mesh, target), leaving)
-                    sums[2] += bool(moves)
+                    sums[2] += trips * bool(moves)
         return sums
 
-    sent_bytes, machine_sent_bytes, collectives = total(program.main).max(axis=1).tolist()
+    sent_bytes, machine_sent_bytes, collectives = total(program.main, 1).max(axis=1).tolist()
     return Traffic(sent_bytes, collectives, machine_sent_bytes)
 
 
@@ -76,7 +76,7 @@ def sendings(program: Program, target: Target) -> Iterator[Sending]:
         for instruction in body.instructions:
             if isinstance(instruction, Control):
                 for inner in instruction.bodies:
-                    yield from visit(inner, trips * instruction.trips)
+                    yield from visit(inner, _runs(instruction, trips, target.accelerator is None))
             elif isinstance(instruction, Compute | Reshard):
                 for position, (transfer, dtype) in enumerate(instruction.transfers):
                     if transfer.kind is not Kind.SLICE:
@@ -84,3 +84,9 @@ def sendings(program: Program, target: Target) -> Iterator[Sending]:
                         yield Sending(instruction, position, transfer, sent, trips)
 
     return visit(program.main, 1)
+
+
+def _runs(control: Control, trips: int, skips_idle: bool) -> int:
+    """Returns how often a device runs the bodies of an instruction that it reaches `trips` times."""
+    flag = control.only_if if skips_idle and isinstance(control, ScanLoop) else None
+    return int(trips * control.trips * (flag.busy_fraction if flag else 1))

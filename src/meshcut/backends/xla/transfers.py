@@ -42,6 +42,7 @@ class ShardMapCollectives:
     """Traces transfers as JAX collectives. It must be used inside `axes.on_stacks`."""
 
     streams = None
+    rejoin = None
     reports: Reporting | None = None
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", checksums: bool = False) -> None:

@@ -4,8 +4,8 @@ A proposer is one move of the search (exploration.py). It takes a variant and a 
 alternatives that are worth a look. Those that save memory never run the solver: the search ranks and combines them.
 """
 
-import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals.loops import propose_loops
@@ -14,7 +14,6 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
-from meshcut.errors import BadInput
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
@@ -34,11 +33,6 @@ def starting_point(
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:
         start = with_microbatches(start, options.microbatches)
+    if options.stages is None and options.microbatches is None:
+        start = replace(start, may_pipeline=True, _children={})
     return start.frozen() if options.as_written else start
-
-
-def propose_stages(variant: Variant) -> Iterator[Variant]:
-    """Yields the pipelines that the search may take unasked. They save traffic, and so need no budget."""
-    for stages in variant.stage_counts if variant.may_rewrite and not variant.pipeline else ():
-        with contextlib.suppress(BadInput):
-            yield with_stages(variant, stages, None)

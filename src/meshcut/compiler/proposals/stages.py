@@ -1,4 +1,4 @@
-"""Chooses the schedule of a pipeline, by a formula that costs no run of the solver."""
+"""Chooses whether to try a pipeline, and its stages and schedule, by a formula that costs no run of the solver."""
 
 import math
 from collections.abc import Iterator
@@ -14,17 +14,54 @@ from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
 from meshcut.rules import rule_for
-from meshcut.sharding.mesh import divisors
+from meshcut.sharding.mesh import divisors, num_shards
+from meshcut.spmd.timeline import KERNEL_S
 from meshcut.target import Target
 
 CLOSE_ENOUGH = 1.1
 """Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
 MOST_TRIED = 3
 """How many numbers of microbatches to try. One may fail where the step reshapes its batch into groups."""
+CLEAR_GAIN = 1.25
+"""A pipeline is proposed unasked only if the formula makes it this many times as fast. The search has the last word."""
 ROUNDS_PER_TICK = 2
-"""The latencies that a hop costs. One is the message's own, and one is for waiting on the slower neighbour."""
+"""The latencies of a hop in a ring. One is the message's own, and one is the wait for the slower neighbour."""
 PASSES_OVER_WEIGHTS = 3
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
+COLLECTIVES_PER_LAYER = 4
+"""How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
+
+
+def proposed_pipeline(variant: Variant) -> Variant | None:
+    """Returns the variant in the number of stages that suits it best, if slow links make that worth a search.
+
+    Accelerators get none, because no pipeline has been timed on them.
+    """
+    target, mesh = variant.target, variant.mesh
+    if target.accelerator or not target.has_slow_links(mesh) or not batch_of(variant.function):
+        return None
+    # Stages can save no more than fetching every argument and returning its gradient would take.
+    most_saved_s = 2 * sum(param.type.bytes for param in variant.graph.params) / _machine_bytes_per_s(variant)
+    if most_saved_s < (CLEAR_GAIN - 1) * variant.work_s:
+        return None
+    try:
+        formula = _best_layers(variant, 2, None)
+        machines, layers = mesh.size // _sharing_a_machine(variant), min(scan.layers for scan in formula.scans)
+        choices = [formula.ranked(stages, None) for stages in divisors(machines) if 2 <= stages <= layers]
+        ranked = min(choices, key=lambda each: formula.seconds(each[0]), default=[])
+        enough_s = formula.seconds_without_stages() / CLEAR_GAIN
+        ranked = [each for each in ranked if formula.seconds(each) <= enough_s]
+        return _pipelined(formula.variant, ranked) if ranked else None
+    except PassDoesNotApply:
+        return None
+
+
+def _sharing_a_machine(variant: Variant) -> int:
+    return num_shards(variant.target.inside_sub_axes(variant.mesh))
+
+
+def _machine_bytes_per_s(variant: Variant) -> float:
+    return variant.target.between.bytes_per_s * _sharing_a_machine(variant)
 
 
 def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Variant:
@@ -88,14 +125,19 @@ class _Scan:
     work_s: float
     flowing_bytes: int
     """The size of the carries."""
-    weight_bytes: int
+    stacked_bytes: int
+    """The size of the weights that each layer has for itself."""
+    shared_bytes: int
+    """The size of those that all layers read."""
+    kernels: int
+    """About how many kernels one layer starts."""
     has_weights: bool
     """Whether each trip has weights of its own."""
 
 
 @dataclass(frozen=True)
 class _Formula:
-    """Estimates the part of a step's time that depends on the schedule, if a stage's devices split each microbatch."""
+    """Estimates the part of a step's time that depends on its pipeline, if a stage's devices split each microbatch."""
 
     variant: Variant
     scans: list[_Scan]
@@ -110,11 +152,13 @@ class _Formula:
         split, found = PipelineStages(stages, 1, count, batch).find(variant.graph)
         scans = []
         for scan, _ in found:
-            weights = [each for each in (*scan.consts, *scan.inputs) if each[1] not in split.made]
-            weight_bytes = scan.length * sum(param.type.bytes for _, param in weights)
-            flowing_bytes = sum(value.type.bytes for value in flowing(scan, split))
-            work_s, has_weights = scan.length * _work_s(scan.body, variant.target), bool(stacked_weights(scan, split))
-            scans.append(_Scan(scan.length, work_s, flowing_bytes, weight_bytes, has_weights))
+            stacked_bytes, shared_bytes = (
+                sum(outer.type.bytes for outer, param in group if param not in split.made)
+                for group in (scan.inputs, scan.consts)
+            )
+            sizes = sum(value.type.bytes for value in flowing(scan, split)), stacked_bytes, shared_bytes
+            work_s, kernels = scan.length * _work_s(scan.body, variant.target), len(list(scan.body.walk())) // 3
+            scans.append(_Scan(scan.length, work_s, *sizes, kernels, bool(stacked_weights(scan, split))))
         return _Formula(variant, scans, batch, examples)
 
     def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:
@@ -126,18 +170,46 @@ class _Formula:
         return [next(each for each in ordered if each.microbatches == count) for count in counts]
 
     def seconds(self, pipeline: PipelineStages) -> float:
-        target, devices, total_s = self.variant.target, self.variant.mesh.size / pipeline.stages, 0.0
+        """Estimates the time of the pipelines, with that of moving the batch and the weights in and out of them."""
+        link, stages, total_s = self.variant.target.between, pipeline.stages, 0.0
+        devices, examples = self.variant.mesh.size / stages, math.ceil(self.examples / pipeline.microbatches)
         for scan in self.scans:
-            schedule, examples = pipeline.schedule(scan.layers), math.ceil(self.examples / pipeline.microbatches)
-            share = examples / self.examples / devices
-            layer_s = share * scan.work_s + PASSES_OVER_WEIGHTS * scan.weight_bytes / target.memory_bytes_per_s
-            hop_s = share * scan.flowing_bytes / target.between.bytes_per_s + ROUNDS_PER_TICK * target.between.latency_s
-            total_s += schedule.ticks * (schedule.depth * layer_s / scan.layers + hop_s)
+            schedule, batch_s = pipeline.schedule(scan.layers), scan.flowing_bytes / devices / link.bytes_per_s
+            slot_s, hop_s = schedule.depth * self._layer_s(scan, examples, devices), batch_s * examples / self.examples
+            if schedule.is_ring:
+                total_s += schedule.ticks * (slot_s + hop_s + ROUNDS_PER_TICK * link.latency_s) + 2 * batch_s
+            else:
+                filling_s = stages * (slot_s + hop_s + link.latency_s)
+                total_s += filling_s + (pipeline.microbatches - 1) * max(slot_s, hop_s)
+            weight_bytes = scan.stacked_bytes * schedule.rows / scan.layers + scan.shared_bytes
+            total_s += weight_bytes / _machine_bytes_per_s(self.variant)
         return total_s
 
+    def seconds_without_stages(self) -> float:
+        """Estimates the same for plain scans, in each of which a machine moves all the weights while it computes."""
+        devices, bytes_per_s = self.variant.mesh.size, _machine_bytes_per_s(self.variant)
+        return sum(
+            max(
+                scan.layers * self._layer_s(scan, self.examples, devices),
+                (scan.stacked_bytes + scan.shared_bytes) / bytes_per_s,
+            )
+            for scan in self.scans
+        )
+
+    def _layer_s(self, scan: _Scan, examples: int, devices: float) -> float:
+        """Estimates one layer's time for some examples. Devices that must share an example split the weights."""
+        target, share, sharing = self.variant.target, examples / self.examples / devices, max(devices / examples, 1)
+        weight_bytes = (scan.stacked_bytes / scan.layers + scan.shared_bytes) / sharing
+        seconds = share * scan.work_s / scan.layers + PASSES_OVER_WEIGHTS * weight_bytes / target.memory_bytes_per_s
+        if sharing > 1:
+            gathered_bytes = (sharing - 1) * share * scan.flowing_bytes
+            seconds += COLLECTIVES_PER_LAYER * (gathered_bytes / target.inside.bytes_per_s + target.inside.latency_s)
+        return seconds + scan.kernels * KERNEL_S
+
     def _schedules(self, stages: int, microbatches: int | None) -> Iterator[PipelineStages]:
-        """Unless the user says otherwise, each device has whole examples of a microbatch, if there are enough."""
-        most = min(max(self.examples * stages // self.variant.mesh.size, stages), self.examples)
+        """Unless the user says otherwise, each machine has whole examples of a microbatch, if there are enough."""
+        machines = self.variant.mesh.size // _sharing_a_machine(self.variant)
+        most = min(max(self.examples * stages // machines, stages), self.examples)
         counts = {1, *divisors(self.examples), *(stages << power for power in range(most.bit_length()))}
         for count in [microbatches] if microbatches else sorted(count for count in counts if count <= most):
             most_laps = 1 if count % stages else min(scan.layers for scan in self.scans) // stages

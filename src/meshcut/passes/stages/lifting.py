@@ -20,7 +20,9 @@ from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.tracing import call
 from meshcut.rules.ops.stages import PerStage
 
-_OWN_PRIMITIVES = {name: Primitive(name) for name in ("read_row", "update_row", "hop", "first_stage")}
+_OWN_PRIMITIVES = {
+    name: Primitive(name) for name in ("read_row", "update_row", "unless_idle", "hop", "to_stage", "from_stage")
+}
 
 
 def stage_op(

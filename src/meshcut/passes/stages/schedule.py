@@ -68,19 +68,33 @@ class Schedule:
         return self._lap[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
 
     @property
+    def is_busy(self) -> np.ndarray:
+        """Whether each slot has a microbatch."""
+        return self._done == self._since_start
+
+    @property
     def is_real(self) -> np.ndarray:
         """For each tick, and each layer of a slot, whether the stage has a microbatch and the layer exists."""
         first_layer = (self._lap * self.stages + np.arange(self.stages)) * self.depth
-        return self._is_busy[:, None] & (first_layer[:, None] + np.arange(self.depth)[:, None] < self.layers)
+        return self.is_busy[:, None] & (first_layer[:, None] + np.arange(self.depth)[:, None] < self.layers)
 
-    def at_end(self, is_last: bool) -> tuple[np.ndarray, np.ndarray]:
-        """Returns where a microbatch is at the first layer, or at the last, and which microbatch that is.
+    @property
+    def is_ring(self) -> bool:
+        """Whether the last stage hands microbatches back to the first.
 
-        The first stage keeps all microbatches, so both are marked there. One hop separates it from the last layer.
+        A ring keeps all stages in step, so every tick waits for its hop and for the slowest stage. In an open chain a
+        stage can run ahead of the next one, and its hops travel while both compute.
         """
-        stage, lap = (self.stages - 1, self.laps - 1) if is_last else (0, 0)
-        is_there = self._is_busy[:, stage] & (self._lap[:, stage] == lap)
-        return is_there[:, None] & (np.arange(self.stages) == 0), self.microbatch[:, [stage] * self.stages]
+        return self.laps > 1
+
+    def stage_at(self, is_last: bool) -> int:
+        """Returns the stage that has the first layer, or the last."""
+        return self.stages - 1 if is_last else 0
+
+    def at_end(self, is_last: bool) -> np.ndarray:
+        """Returns whether each slot has its microbatch at the first layer, or at the last."""
+        is_in_lap = self._lap == (self.laps - 1 if is_last else 0)
+        return self.is_busy & is_in_lap & (np.arange(self.stages) == self.stage_at(is_last))
 
     def by_stage(self, stack: jax.Array) -> jax.Array:
         """Rearranges [layers, ...] as [stages, rows, ...]."""
@@ -113,10 +127,6 @@ class Schedule:
     def _done(self) -> np.ndarray:
         """The number of slots that the stage has worked on before. An idle slot copies its nearest busy one."""
         return np.clip(self._since_start, 0, self.busy_ticks - 1)
-
-    @property
-    def _is_busy(self) -> np.ndarray:
-        return self._done == self._since_start
 
     @property
     def _lap(self) -> np.ndarray:

@@ -1,15 +1,15 @@
 """Writes the pipeline that replaces a scan over layers. Each stage runs
 
     for tick in ticks:
-        x = queue[microbatch] if one starts here else x          only the first stage uses its queue
+        x = queue[microbatch] if one starts here else x          only the first stage's queue is filled
         for layer in the slot's layers:
             x, saved[tick, layer], term = body(x, weights[row])
             totals[row] += term, unless the slot is idle         such as gradients, which are sums over the batch
+        queue[microbatch] = x, unless the slot is idle           only the last stage's queue is kept
         x = hop(x)
-        queue[microbatch] = x if one has ended
 
-A reversed scan hops the other way, and before its layers. Idle slots compute like any other, on whatever they hold, and
-their results are dropped. What comes before and after the scan still sees whole arrays, spread over the whole mesh.
+A reversed scan hops the other way. An idle slot may compute on whatever it holds, or not at all, because its results
+are dropped. What comes before and after the scan still sees whole arrays, spread over the whole mesh.
 """
 
 from collections.abc import Callable
@@ -70,7 +70,9 @@ class PipelineWriter:
         self.layers = ScanBuilder(schedule.depth, scan.source, scan.reverse)
         self.body = Writer(split, split.sites_for(self.live_outs, level), self.live_outs, self._completed_earlier)
         self.layers.ops = self.body.ops
-        self.layers.const(self._per_tick(schedule.microbatch), self.body.trip)
+        self.microbatch = self._per_tick(schedule.microbatch)
+        self.layers.const(self.microbatch, self.body.trip)
+        self.is_busy = self._per_tick(schedule.is_busy)
         self.row, self.is_real = self._per_layer(schedule.row), self._per_layer(schedule.is_real)
 
     def write(self) -> list[Op]:
@@ -81,7 +83,7 @@ class PipelineWriter:
         finishers = [
             self._collect(value) for value in self.live_outs if all(value not in f.link.results[1:] for f in flows)
         ]
-        queues = self._add_flows(flows, updates)
+        queues = self._write_tick(flows, updates)
         loop = self.ticks.build()
         self.before += self.shared.lifter.lift([loop])
         for flow, queue in zip(flows, queues, strict=True):
@@ -138,27 +140,32 @@ class PipelineWriter:
             if self.split.is_term(param := link.results[0]):  # Each stage adds up its own terms, in `_collect`.
                 body.tiles[param] = self._call(partial(lax.full, param.shape, 0, param.dtype), [], body.ops)
             else:
-                flows.append(_Flow(link, self._fill_queue(link.operands[0], made.get(param)), body.define(param)))
+                flows.append(self._add_flow(link))
         return flows
 
-    def _fill_queue(self, initial: Value, tiling: Tiling | None) -> Value:
-        def tiles(whole: jax.Array) -> jax.Array:
-            return lax.broadcast(
-                tiling.stack(whole) if tiling else lax.broadcast(whole, (self.schedule.microbatches,)), (1,)
-            )
+    def _add_flow(self, link: Site) -> _Flow:
+        initial, param = link.operands[0], link.results[0]
+        tiling, count = self.split.made.get(param), self.schedule.microbatches
+        tiles = self._call(tiling.stack if tiling else partial(lax.broadcast, sizes=(count,)), [initial], self.before)
+        staged, first = tiles.type.stacked(self.schedule.stages), self._end(is_last=self.scan.reverse)
+        queue = self._stage_op("to_stage", [tiles], staged, self.before, **first)
+        inside = self.body.define(param)
+        flow = _Flow(link, self.shared.lifter.declare(queue), Value(inside.type))
+        ticks = self.schedule.busy_ticks, self.schedule.ticks
+        operands = [flow.in_layer, self.layers.const(self.is_busy)]
+        self._stage_op("unless_idle", operands, inside.type, self.body.ops, busy_ticks_of=ticks)
+        self.body.ops[-1].results = [inside]
+        return flow
 
-        on_first = self._call(tiles, [initial], self.before)
-        staged = on_first.type._replace(shape=(self.schedule.stages, *on_first.shape[1:]))
-        return self.shared.lifter.declare(self._stage_op("first_stage", [on_first], staged, self.before))
+    def _end(self, is_last: bool) -> dict[str, Any]:
+        return {"stage": self.schedule.stage_at(is_last), "is_ring": self.schedule.is_ring}
 
     def _empty_queue(self, final: Value, queue: Value) -> None:
         if final in self.live_outs and (tiling := self.split.made[final]):
-            on_first = queue.type._replace(shape=(1, *queue.shape[1:]))
-            tiles = self._stage_op("first_stage", [queue], on_first, self.after)
-            whole = self._call(
-                lambda each: tiling.join(lax.squeeze(each, (0,)), final.shape[tiling.dim]), [tiles], self.after
-            )
-            self.shared.wholes[final] = whole
+            last = self._end(is_last=not self.scan.reverse)
+            tiles = self._stage_op("from_stage", [queue], _without_dim(queue.type, 0), self.after, **last)
+            join = partial(tiling.join, size=final.shape[tiling.dim])
+            self.shared.wholes[final] = self._call(join, [tiles], self.after)
 
     def _update_of(self, flow: _Flow) -> Value:
         update = self.body.operand(flow.link, 1)
@@ -166,20 +173,19 @@ class PipelineWriter:
             return update
         return self._call(lax.select, [self.is_real, update, flow.in_layer], self.body.ops)
 
-    def _add_flows(self, flows: list[_Flow], updates: list[Value]) -> list[Value]:
+    def _write_tick(self, flows: list[_Flow], updates: list[Value]) -> list[Value]:
         """Writes the body of the scan over ticks around the scan over a slot's layers. Returns the final queues."""
-        ops, is_reversed, after_layers = self.ticks.ops, self.scan.reverse, list[Op]()
-        enters, entering = map(self._per_tick, self.schedule.at_end(is_last=is_reversed))
-        leaves, leaving = map(self._per_tick, self.schedule.at_end(is_last=not is_reversed))
-        queues = []
+        ops, is_reversed, after_layers, queues = self.ticks.ops, self.scan.reverse, list[Op](), []
+        enters = self._per_tick(self.schedule.at_end(is_last=is_reversed))
+        direction = {"step": -1 if is_reversed else 1, "is_ring": self.schedule.is_ring}
         for flow, update in zip(flows, updates, strict=True):
             tile, tiling = flow.in_layer.type, self.split.made.get(flow.link.results[0])
-            hop = partial(self._stage_op, "hop", result=tile, examples_dim=tiling and tiling.dim + 1)
             held, queue = Value(tile), Value(tile.stacked(self.schedule.microbatches))
-            x = self._call(lax.select, [enters, self._stage_op("read_row", [queue, entering], tile, ops), held], ops)
-            x = self.layers.carry(hop([x], ops=ops, step=-1) if is_reversed else x, flow.in_layer, update)
-            x = x if is_reversed else hop([x], ops=after_layers, step=1)
-            filled = self._stage_op("update_row", [queue, leaving, leaves, x], queue.type, after_layers, reduce_op=None)
+            waiting = self._stage_op("read_row", [queue, self.microbatch], tile, ops)
+            x = self.layers.carry(self._call(lax.select, [enters, waiting, held], ops), flow.in_layer, update)
+            operands = [queue, self.microbatch, self.is_busy, x]
+            filled = self._stage_op("update_row", operands, queue.type, after_layers, reduce_op=None)
+            x = self._stage_op("hop", [x], tile, after_layers, examples_dim=tiling and tiling.dim + 1, **direction)
             # What a stage holds at first is never used, but not every dtype has a zero to put there.
             first_rows = constant(np.zeros(self.schedule.stages, np.int32))
             anything = self._stage_op(

@@ -22,6 +22,9 @@ from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import fallback_rule, rule, rule_for
 from meshcut.sharding import ReduceOp, Sharding, Transfer, Window, num_shards
 
+EXPOSED_FRACTION = 0.4
+"""The part of its bytes' time that an open chain's traffic costs. It is hidden, but takes the devices' own time."""
+
 
 class PerStage(NamedTuple):
     """What a "per_stage" operation stores under that key, beside the parameters of the operation that it wraps."""
@@ -152,38 +155,85 @@ def _row(stack: jax.Array, stage: int, row: jax.Array) -> jax.Array:
     return lax.dynamic_slice(stack, _corner(stack, stage, row), (1, 1, *stack.shape[2:]), allow_negative_indices=False)
 
 
+@rule("unless_idle")
+def unless_idle(op: Op) -> Rule:
+    """Splits `unless_idle(x, is_busy)`, which is `x` in the stages that are busy, and may hold anything in the others.
+
+    It marks a loop over layers that an idle stage need not run at all (spmd/idle_stages.py).
+    """
+    stages, *shape = op.results[0].shape
+    dims = [stage := StageFactor(stages), *parallel(shape)]
+    return Rule([dims, [stage]], [dims], lower=lambda _context, block, _is_busy: block, touched={0: 0, 2: 0})
+
+
 @rule("hop")
 def hop(op: Op) -> Rule:
-    """Splits the operation that hands each stage's array to the next stage in a ring, or the previous if `step` is -1.
+    """Splits the operation that hands each stage's array to the next stage, or to the previous if `step` is -1.
 
+    Unless `is_ring` is set, nothing goes round from one end to the other, and the stage there is left with anything.
     As slices and a concatenation, it would become two all-to-alls.
     """
     (stages, *shape), step = op.results[0].shape, op.params["step"]
-    dims = [StageFactor(stages, lambda shards: math.inf if stages % shards else shards / stages), *parallel(shape)]
+    dims = [_sending(op, stages, lambda shards: math.inf if stages % shards else shards / stages), *parallel(shape)]
 
     def lower(context: ShardContext, block: jax.Array) -> jax.Array:
         size = len(block)
         if size == stages:
             arrived = block[-1:] if step > 0 else block[:1]
         else:
-            starts = tuple((first + (-1 if step > 0 else size)) % stages for first in range(0, stages, size))
-            arrived = context.fetch(context.operand(), block, {0: Window(starts, 1)})
+            starts = np.arange(0, stages, size) + (-1 if step > 0 else size)
+            window = Window(tuple(starts % stages if op.params["is_ring"] else starts), 1)
+            arrived = context.fetch(context.operand(), block, {0: window})
         return lax.concatenate([arrived, block[:-1]] if step > 0 else [block[1:], arrived], 0)
 
     return Rule([dims], [dims], lower=lower)
 
 
-@rule("first_stage")
-def first_stage(op: Op) -> Rule:
-    """Splits the operation that grows a stage dimension from 1, or shrinks it to 1, and keeps only its first position.
+@rule("to_stage")
+def to_stage(op: Op) -> Rule:
+    """Splits the operation that gives all the microbatches to one stage. The other stages get anything.
 
-    Split over the stages, a dimension of size 1 lies on the first of them. So the reshard next to this operation is
-    what brings microbatches to the first stage or takes them away, and the other stages send and receive nothing.
+    The microbatches start out dealt to the stages, so it is a gather to one receiver.
     """
-    (old, *shape), new = op.operands[0].shape, op.results[0].shape[0]
-    dims = [StageFactor(max(old, new)), *parallel(shape)]
+    stages, _, *shape = op.results[0].shape
+    stage, dims = _sending(op, stages, lambda shards: shards - 1), parallel(shape)
 
     def lower(context: ShardContext, block: jax.Array) -> jax.Array:
-        return lax.broadcast(_at(block, 0), context.result().block_shape[:1])
+        spread, staged, block = context.operand(), context.result(), _stacked([block])
+        if staged.num_shards(0) > 1:
+            receiver = op.params["stage"] // staged.block_shape[0]
+            window = Window(tuple(each - receiver for each in range(staged.num_shards(0))), 1)
+            source = replace(spread.sharding, dims=((), *spread.sharding.dims))
+            block = context.transfer(_with_window((1, *spread.shape), source, staged.sharding, window), block)
+        return lax.broadcast(_at(block, 0), staged.block_shape[:1])
 
-    return Rule([dims], [dims], lower=lower)
+    return Rule([[stage, *dims]], [[stage, None, *dims]], lower=lower)
+
+
+@rule("from_stage")
+def from_stage(op: Op) -> Rule:
+    """Splits the operation that takes one stage's microbatches, and deals them to all the stages: a scatter."""
+    stages, _, *shape = op.operands[0].shape
+    stage, dims = _sending(op, stages, lambda shards: 1 - 1 / shards), parallel(shape)
+
+    def lower(context: ShardContext, block: jax.Array) -> jax.Array:
+        staged, spread = context.operand(), context.result()
+        sender, position = divmod(op.params["stage"], len(block))
+        block = block[position : position + 1]
+        if (senders := staged.num_shards(0)) > 1:
+            destination = replace(spread.sharding, dims=((), *spread.sharding.dims))
+            transfer = _with_window((senders, *spread.shape), staged.sharding, destination, Window((sender,), 1))
+            block = context.transfer(transfer, block)
+        return _at(block, 0)
+
+    return Rule([[stage, None, *dims]], [[stage, *dims]], lower=lower)
+
+
+def _sending(op: Op, stages: int, comm_fraction: Callable[[int], float]) -> StageFactor:
+    if op.params["is_ring"]:
+        return StageFactor(stages, comm_fraction)
+    return StageFactor(stages, lambda shards: EXPOSED_FRACTION * comm_fraction(shards), is_overlapped=True)
+
+
+def _with_window(shape: tuple[int, ...], source: Sharding, destination: Sharding, stages: Window) -> Transfer:
+    return Transfer(shape, source, destination, (stages, *[None] * (len(shape) - 1)))

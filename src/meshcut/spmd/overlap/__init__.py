@@ -2,6 +2,7 @@
 
     loop_pipelining.py  across a scan's trips: the next layer's weights arrive while the last one's gradients leave
     streams.py          beside a scan: the stacks that it reads and writes travel in slabs, at their own pace
+    queues.py           beside a pipeline: microbatches reach its first stage and leave its last one as it runs
     async_reshards.py   in straight-line code: a reshard starts as soon as it can, and is awaited when it is needed
 
 Overlap holds arrays for longer, so it may add only a fraction of the memory that the program needs anyway.
@@ -11,6 +12,7 @@ from meshcut.spmd.memory import peak_bytes
 from meshcut.spmd.overlap.async_reshards import make_reshards_async, skip_barriers
 from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.overlap.loop_pipelining import pipeline_scan, suits_pipelining
+from meshcut.spmd.overlap.queues import stream_queues
 from meshcut.spmd.overlap.streams import start_streams_early, stream_stacks
 from meshcut.spmd.program import Body, Control, PipelinedScan, Program, ScanLoop
 from meshcut.spmd.timeline import Costs
@@ -35,3 +37,4 @@ def _overlap(body: Body, estimates: Estimates) -> None:
             _overlap(inner, estimates)
     make_reshards_async(body, estimates)
     start_streams_early(body)
+    stream_queues(body, estimates)

@@ -13,6 +13,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _transport
+from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.backends.cpu.transport.message_plan import bucket_key, scratch_bytes
 from meshcut.backends.executable import Bucket, Move
 from meshcut.errors import BadInput
@@ -77,6 +78,10 @@ class Collectives:
         """Waits for a collective that `begin` started, and returns the new token and the destination blocks."""
         token, *buffers = token_call("meshcut_finish", [token, *pending.buffers], after, [], {})
         return token, buffers[len(buffers) // 2 : -1]
+
+    def rejoin(self, token: jax.Array) -> jax.Array:
+        """Numbers the foreground's collectives afresh, so that devices which skipped some agree with the others."""
+        return token_call("meshcut_rejoin", [token], [placeholder()], [], {})[0]
 
     def _record(self, moves: Moves, background: bool) -> tuple[list[jax.ShapeDtypeStruct], dict[str, np.generic]]:
         """Adds the moves as a bucket. Returns the types of the call's new buffers, and the attributes that name it."""
