@@ -276,11 +276,12 @@ double Labels::own_traffic_seconds(const Node& node, const Counts& label, int sl
     crosses |= label[slot * classes_.size() + each] && !classes_[each].is_inside;
   }
   const Link& link = crosses ? model_.network.between : model_.network.inside;
+  const int rounds = node.slots[slot].is_overlapped ? 0 : sub_axes;
   double total = 0;
   for (const Port& port : node.ports) {
     const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
     if (fraction > 0 && port.is_operand && std::ranges::any_of(port.dims, has_slot))
-      total += fraction * block_bytes(port.type, port_counts(port, label)) / link.bytes_per_s + sub_axes * link.latency_s;
+      total += fraction * block_bytes(port.type, port_counts(port, label)) / link.bytes_per_s + rounds * link.latency_s;
   }
   return total;
 }

@@ -8,7 +8,8 @@ over "model", becomes
     %2 : f32[8, 32] partial(model) = dot_general(%0, %1)
     %3 : f32[8/model, 32] = reduce_scatter(%2)
 
-Since all devices run the same list, they all issue the same collectives in the same order.
+Since all devices run the same list, they all issue the same collectives in the same order. An idle pipeline stage may
+skip a loop, but only one whose collectives involve nobody else (idle_stages.py).
 """
 
 from collections.abc import Iterator
