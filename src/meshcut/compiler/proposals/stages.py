@@ -30,6 +30,8 @@ PASSES_OVER_WEIGHTS = 3
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
 COLLECTIVES_PER_LAYER = 4
 """How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
+STRAGGLE_S = 1e-4
+"""How long each of those waits for the last of its devices, on machines that also carry traffic. It was measured."""
 
 
 def proposed_pipeline(variant: Variant) -> Variant | None:
@@ -203,7 +205,8 @@ class _Formula:
         seconds = share * scan.work_s / scan.layers + PASSES_OVER_WEIGHTS * weight_bytes / target.memory_bytes_per_s
         if sharing > 1:
             gathered_bytes = (sharing - 1) * share * scan.flowing_bytes
-            seconds += COLLECTIVES_PER_LAYER * (gathered_bytes / target.inside.bytes_per_s + target.inside.latency_s)
+            each_s = gathered_bytes / target.inside.bytes_per_s + target.inside.latency_s + STRAGGLE_S
+            seconds += COLLECTIVES_PER_LAYER * each_s
         return seconds + scan.kernels * KERNEL_S
 
     def _schedules(self, stages: int, microbatches: int | None) -> Iterator[PipelineStages]:
