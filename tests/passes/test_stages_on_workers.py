@@ -56,7 +56,7 @@ def test_a_mixture_of_experts_in_stages_matches_one_device_and_resumes_with_the_
     ("model", "layers", "laps"), [(models.nested, 4, 1), (models.checkpointed, 5, 2), (models.dropout_and_masks, 3, 1)]
 )
 def test_idle_stages_skip_their_layers_only_where_no_other_stage_depends_on_it(model, layers, laps):
-    """The random plans send arrays across the stages inside a layer, and would hang or go wrong if any stage skipped."""
+    """The random plans send arrays across stages inside a layer, and would hang or go wrong if a stage skipped."""
     function, arguments = models.training(model), (draw(layers, 4, 4), draw(8, 4))
     staged = models.variant_of(function, *arguments).pipelined(PipelineStages(2, laps, 2, models.BATCH)).frozen()
     plans = [

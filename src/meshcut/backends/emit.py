@@ -145,7 +145,8 @@ class _Emitter:
 
     def on_queue(self, instruction: Compute, blocks: list[Any]) -> Any:
         """Emits an operation on a pipeline's streamed queue, and returns its result. It returns None for any other."""
-        queue, result = blocks[0] if blocks else None, None
+        queue = blocks[0] if blocks else None
+        result: Any = None
         match instruction.op.name:
             case "to_stage" if instruction.stream and (streams := self.collectives.streams):
                 self.token, result = StreamedQueue.to_stage(self.token, instruction, blocks[0], streams)

@@ -92,7 +92,7 @@ class StreamedQueue:
         return token, taken
 
     def update_row(self, token: Any, row: Block, is_wanted: Block, new: Block) -> Any:
-        """Every stage gives every microbatch, which starts its part in the slab's collective. Only the last one sends."""
+        """Every stage gives every microbatch, to start its part in the collective. Only the last one sends."""
         return lax.cond(
             is_wanted[0], lambda it: self.streams.give(it, self.leaving, row[0], [new]), lambda it: it, token
         )

@@ -80,8 +80,7 @@ class Exploration:
         self.added_s: dict[Hashable, float] = {}
         """The least time that a move has added. It will add about as much with another number of microbatches."""
         self.entries = [
-            _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite)
-            for each in starts
+            _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite) for each in starts
         ]
 
     def run(self) -> None:

@@ -50,10 +50,13 @@ def proposed_pipeline(variant: Variant) -> Variant | None:
         formula = _best_layers(variant, 2, None)
         machines, layers = mesh.size // _sharing_a_machine(variant), min(scan.layers for scan in formula.scans)
         choices = [formula.ranked(stages, None) for stages in divisors(machines) if 2 <= stages <= layers]
-        ranked = min(choices, key=lambda each: formula.seconds(each[0]), default=[])
-        enough_s = formula.seconds_without_stages() / CLEAR_GAIN
-        ranked = [each for each in ranked if formula.seconds(each) <= enough_s]
-        return _pipelined(formula.variant, ranked) if ranked else None
+        best_s = min((formula.seconds(each[0]) for each in choices), default=math.inf)
+        if CLEAR_GAIN * best_s > formula.seconds_without_stages():
+            return None
+        # More stages send less, so they suffer less if the links are slower than they were said to be.
+        return _pipelined(
+            formula.variant, [each for each in choices if formula.seconds(each[0]) <= CLOSE_ENOUGH * best_s][-1]
+        )
     except PassDoesNotApply:
         return None
 
@@ -188,15 +191,13 @@ class _Formula:
         return total_s
 
     def seconds_without_stages(self) -> float:
-        """Estimates the same for plain scans, in each of which a machine moves all the weights while it computes."""
+        """Estimates the same for plain scans, in each of which a machine moves all the weights.
+
+        Streams hide those only in part, because so much traffic takes the cores away from the arithmetic.
+        """
         devices, bytes_per_s = self.variant.mesh.size, _machine_bytes_per_s(self.variant)
-        return sum(
-            max(
-                scan.layers * self._layer_s(scan, self.examples, devices),
-                (scan.stacked_bytes + scan.shared_bytes) / bytes_per_s,
-            )
-            for scan in self.scans
-        )
+        work_s = sum(scan.layers * self._layer_s(scan, self.examples, devices) for scan in self.scans)
+        return work_s + sum(scan.stacked_bytes + scan.shared_bytes for scan in self.scans) / bytes_per_s
 
     def _layer_s(self, scan: _Scan, examples: int, devices: float) -> float:
         """Estimates one layer's time for some examples. Devices that must share an example split the weights."""
