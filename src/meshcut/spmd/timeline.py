@@ -23,6 +23,7 @@ import numpy as np
 
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
+from meshcut.planner.exposure import straggling
 from meshcut.sharding import Kind, Transfer, collective_plan, num_shards
 from meshcut.sharding.machine_traffic import leaving_elements, machines_of
 from meshcut.spmd.memory import stored_arrays
@@ -181,6 +182,7 @@ class _Simulation:
         self.made_s: dict[Array, float] = {}
         self.scans = [(1, 0.0)]
         """The length of each scan that is running, and when it began."""
+        self.straggling = 1.0
         self.schedules_itself = costs.target.exposed_fraction < 1
         """Whether the platform's compiler starts every collective as soon as its operands exist, as on GPUs."""
 
@@ -255,7 +257,11 @@ class _Simulation:
             self.now_s = max(self.now_s, each.stop_s - each.seconds * (1 - 1 / each.slabs))
         start_s = self.now_s
         self.scans.append((scan.trips, start_s))
+        outside = self.straggling
+        if any(isinstance(each, Compute) and each.op.name == "unless_idle" for each in scan.bodies[0].instructions):
+            self.straggling = straggling(self.costs.target, self.costs.mesh)
         self.run(scan.bodies[0], trips * scan.trips)
+        self.straggling = outside
         self.scans.pop()
         scan_s = self.now_s - start_s
         for each in (each for each in arriving if each.slabs > 1):
@@ -289,7 +295,7 @@ class _Simulation:
         self, instruction: Instruction, bucket: Sequence[TypedTransfer], trips: float, hidden_s: float = 0
     ) -> None:
         """Holds the arithmetic up for a collective. It goes ahead of those in the background, which it delays."""
-        if seconds := trips * sum(self.costs.travel_s(bucket)) - hidden_s:
+        if seconds := self.straggling * trips * sum(self.costs.travel_s(bucket)) - hidden_s:
             lane = self.costs.lane(bucket)
             for flight in takewhile(lambda each: each.stop_s > self.now_s, reversed(self.queues[lane])):
                 flight.stop_s += seconds

@@ -13,6 +13,7 @@ from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
+from meshcut.planner.exposure import straggling
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
 from meshcut.spmd.timeline import KERNEL_S
@@ -30,8 +31,6 @@ PASSES_OVER_WEIGHTS = 3
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
 COLLECTIVES_PER_LAYER = 4
 """How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
-STRAGGLE_S = 1e-4
-"""How long each of those waits for the last of its devices, on machines that also carry traffic. It was measured."""
 
 
 def proposed_pipeline(variant: Variant) -> Variant | None:
@@ -206,8 +205,8 @@ class _Formula:
         seconds = share * scan.work_s / scan.layers + PASSES_OVER_WEIGHTS * weight_bytes / target.memory_bytes_per_s
         if sharing > 1:
             gathered_bytes = (sharing - 1) * share * scan.flowing_bytes
-            each_s = gathered_bytes / target.inside.bytes_per_s + target.inside.latency_s + STRAGGLE_S
-            seconds += COLLECTIVES_PER_LAYER * each_s
+            each_s = gathered_bytes / target.inside.bytes_per_s + target.inside.latency_s
+            seconds += COLLECTIVES_PER_LAYER * straggling(target, self.variant.mesh) * each_s
         return seconds + scan.kernels * KERNEL_S
 
     def _schedules(self, stages: int, microbatches: int | None) -> Iterator[PipelineStages]:
