@@ -1,10 +1,10 @@
 # Pipeline stages
 
 On 64 machines, decoder "deep" spent most of a step waiting while each machine fetched all the weights and returned all the
-gradients ([streams.md](streams.md)). Stages cut that traffic to under a third. **But their time was not predictable, so the
-planner does not take them unasked.** `--stages S` forces them.
+gradients ([streams.md](streams.md)). Stages cut that traffic to a fifth. The first version's time was not predictable, so it had to be asked
+for. [The second](#the-second-version-an-open-chain) is taken unasked.
 
-## Traffic
+## Traffic of the first version
 
 | | without stages | with 8 stages | peak memory with stages |
 |---|--:|--:|--:|
@@ -14,7 +14,7 @@ planner does not take them unasked.** `--stages S` forces them.
 
 We have not looked into why the unrolled step sends more.
 
-## Time
+## Time of the first version
 
 "Deep" on 64 machines of 8 cores with their links capped, planned for those links. The figures are median seconds a step, over 5
 or 7 steps, in alternating runs. The machines shared no disk, and the copy that ran there had its check for that turned off.
@@ -44,6 +44,7 @@ We had built the automatic choice (2c4b8f0). It ranked schedules by formula, sol
 tenth even against a plan that hid all its arithmetic. It chose as we wanted: stages for "deep" at 100 MB/s, and none for "full"
 or for "small" at 184 MB/s. But it also chose them at 400 MB/s, from predictions that were 1.5 to 4.5 times too low, so 44f411d
 removed it. It should return once the cost model prices the wait for the slowest machine, and steadier machines confirm that.
+The variation turned out to be mostly our own pacing ([slow-links.md](slow-links.md)).
 
 ## The design
 
@@ -57,15 +58,62 @@ would have run anyway. It also gives the planner one factor to pin to the stages
 **The pass comes last.** Recomputation, loops over pieces and kept activations work on the plain scans, and each variant is
 pipelined before it is priced. None of them had to learn about nested scans over ticks.
 
-**Microbatches enter and leave at the first stage, in both passes.** The ring's hop from the last stage to the first is sent
-anyway. An array whose stage dimension has size 1 lies on the first stage, so an ordinary reshard brings the batch there.
-
 **Seeds.** With the stage factor pinned, the solver starts from plans that split a microbatch over a stage's devices and keep
 gradients partial until the loop ends. For "deep", the seeds cost 6.5 and 7.3 s, and local search took both to 1.58. We did not
 try it without them, so their share of the result is unknown. Reading or updating a row is now priced as that row and not as its stack.
 
 **The schedule comes from a formula**, and among those within a tenth of the fastest, the one with fewest laps wins. For "full",
 8 microbatches in 6 laps and 16 in 3 are idle equally long, but the first sent 30.9 GB and the second 15.8.
+
+## The second version: an open chain
+
+Without pacing, 8 stages took 1.25 s on the machines' own links and 2.2 to 2.5 s at 100 MB/s, where 3c9765a took 1.53 and 3.25. Of
+83 MB out of a machine, 45 were weights and gradients, 17 brought the batch to and from the first stage, and 16 were hops. None of it overlapped.
+
+On 64 machines at 100 MB/s, the plan that is now chosen with no flag but the links took 1.48 s.
+
+The steps below were tried on 16 machines with a quarter of the batch, so that each did the work of one of 64. Figures are median seconds
+of 9 to 12 steps on their own links, one for each run. 3c9765a took 1.43 there. The hosts stole up to 1.8 cores at times, so single runs show little.
+
+| | 8 stages, 8 microbatches | 8, 16 | 8, 32 | 16, 16 | 16, 32 | 16, 64 |
+|---|---|---|---|---|---|---|
+| An open chain, and idle slots skipped | 1.29 | 1.31 | 1.14 | | 1.07 | 3.42 |
+| And the microbatches streamed | | 1.17 | 1.95 | 1.08, 1.12 | 1.50, 0.99, 1.15, 1.14 | 1.02 |
+| And layers with no collective | | | | 0.98, 0.95, 0.95 | | |
+| And collectives among 2 or 4 workers, in place of 8 | | | | | **0.87, 0.86** | |
+
+**The ring was the first cost.** Microbatches used to leave by the hop from the last stage to the first, which was sent anyway. But
+that hop closes a cycle, so each tick waited for a hop and for the slowest of 64 machines. With one lap nothing now returns, and the sockets'
+buffers let each stage run ahead of the next. It took no asynchronous code. Several laps still need the ring, and the formula now seldom picks them.
+
+**Smaller microbatches shorten the bubble**, to 32% of the ticks for 16 stages. The formula used to stop at one example for each device. Now it stops at one for each machine.
+
+**Streamed microbatches make many stages affordable.** Twice the stages halve a machine's weights, but double the batch that the first and
+last stage must take in and give out, to 34 MB for 16 stages. In a chain those two links are free while it runs, so the streams of
+[streams.md](streams.md) carry the batch, with a route for each slab. It needed no new C++, and holds three more copies of the queue, about 3 MB.
+Its gain did not show on the own links, where it can be 0.07 s at most. At 100 MB/s it hides a predicted 0.34 s; we did not time it alone there.
+
+**Then the network was a tenth of the step, and the collectives inside a machine were the rest of the trouble.** The planner split each layer over all 8 workers,
+since calibration says that such a collective takes 15 to 50 us. In the traces they took 0.1 to 0.5 ms, and steps varied from 0.9 to 10 s. A core that
+is interrupted stops all 8 workers at the next collective, whereas independent workers catch up in the chain's slack. A plan with no collective in its layers never
+took more than 1.10 s in 60 steps. So these collectives now count 6 times (`planner/exposure.py`), and the planner then finds the last row by itself. Charging each a fixed
+0.3 ms instead gave a plan that took 1.18 and 1.34 s: it had fewer collectives, but among more workers.
+
+**Skipping idle slots** gained nothing where layers have no collectives (0.98 and 0.95 with, 0.95 and 0.94 without). With collectives, one pair of runs gave 0.99
+against 1.24. It is a loop of no trips, since XLA would copy the gradients' totals into a `cond`. Devices then count different numbers of collectives, so the
+transport starts a new numbering after each tick. The hops of idle slots are still sent, because they use links that nothing else needs then.
+
+**Matmuls now read a stage's weights in place.** A slice of a dimension of size 1 had hidden them from the kernel, so each layer's weights were copied for each microbatch.
+
+| Not built, or not kept | Why |
+|---|---|
+| The state in the stages' layout | Of the 23 MB that 16 stages move, it would save 6. The other 17 go among a stage's own machines, since the optimizer's state must be split. It would also spare two exchanges among all 64 machines, which lose packets on capped links, so it is the next thing to try |
+| Weights streamed lap by lap | The first stage needs its weights first and has its gradients last, so only later laps can hide. Each lap adds as many bytes of hops as 16 stages have of weights, and needs the ring |
+| Fewer bytes in flight at 100 MB/s | On 64 machines, windows of 16 kB took 2.16 s and of 40 kB 1.62, against 1.66 as they are |
+| Gradients accumulated by the matmul kernel | It would save one of three passes over them. We ran out of time |
+
+**The choice.** A formula prices each number of stages that divides the machines, and proposes the best if it beats plain scans by a quarter. That variant then competes in
+the search like any other. The timeline had priced every halo and hop at nothing, and now prices them by their busiest device.
 
 ## Faults found on the way
 
