@@ -31,7 +31,7 @@ H100 = TARGETS["h100"]
 @pytest.fixture(autouse=True)
 def without_compiler(monkeypatch):
     monkeypatch.setattr(compiler, "compiler_version", lambda target: "none 0")
-    monkeypatch.setattr(compiler, "compile_module", lambda *_: compiler.Report(device_bytes=1 << 20))
+    monkeypatch.setattr(compiler, "compile_module", lambda *_, **__: compiler.Report(device_bytes=1 << 20))
 
 
 def compiled_for(target, function, *arguments, specs=None):

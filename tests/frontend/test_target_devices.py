@@ -64,7 +64,7 @@ def test_a_trace_for_one_platform_is_not_reused_for_another():
 @pytest.mark.parametrize(("target", "platform"), [("h100", "gpu"), ("tpu-v4", "tpu")])
 def test_a_job_is_imported_built_traced_and_checked_as_the_target(tmp_path, monkeypatch, target, platform):
     monkeypatch.setattr(compiler, "compiler_version", lambda target: "none 0")
-    monkeypatch.setattr(compiler, "compile_module", lambda *_: compiler.Report(device_bytes=1 << 20))
+    monkeypatch.setattr(compiler, "compile_module", lambda *_, **__: compiler.Report(device_bytes=1 << 20))
     (job := tmp_path / "job.py").write_text(JOB.format(platform=platform))
     with pytest.raises(meshcut.BadInput, match="AssertionError"):
         meshcut.plan(job, {"x": 2})

@@ -142,7 +142,7 @@ def test_slurm_is_asked_for_a_gpu_for_each_worker(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(
         "from meshcut.backends.accelerator import compiler\n"
         "compiler.compiler_version = lambda target: 'none 0'\n"
-        "compiler.compile_module = lambda *_: compiler.Report(device_bytes=1 << 20)\n"
+        "compiler.compile_module = lambda *_, **__: compiler.Report(device_bytes=1 << 20)\n"
     )
     command = [sys.executable, "-m", "meshcut.cli", "submit", JOB, "--mesh", "data=8,model=2", "--steps", "5"]
     command += ["--target", "h100", "--run-dir", tmp_path / "run", "--dry-run"]

@@ -13,6 +13,6 @@ PREFIX = (sys.executable, __file__)
 
 if __name__ == "__main__":
     compiler.compiler_version = lambda target: "none 0"
-    compiler.compile_module = lambda *_: compiler.Report(device_bytes=1 << 20)
+    compiler.compile_module = lambda *_, **__: compiler.Report(device_bytes=1 << 20)
     sys.argv = sys.argv[3:]
     main()

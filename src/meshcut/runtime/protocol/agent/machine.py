@@ -257,10 +257,11 @@ class Agent:
         if report is None:
             return False
         first_failed_at = self._failed_saves[0] if self._failed_saves else self._now
+        is_disk_shared = progress.start.placement is None
         # A shared disk that is full is no fault of this machine's, even if it happens to be the only one that writes.
-        is_own_fault = report.error and not (report.is_disk_full and progress.start.placement is None)
+        is_own_fault = report.error and not (report.is_disk_full and is_disk_shared)
         self._failed_saves = (first_failed_at, self._now) if is_own_fault else None
-        if report.error or progress.start.placement is None:
+        if report.error or is_disk_shared:
             progress.saves[report.step] = report
             return True
         progress.copying[report.step] = report

@@ -159,12 +159,17 @@ class Membership:
         A rank goes to the agent that still has a worker for it, or else to the machine that ran it last and so has its
         shard, or else to any with a free slot. The last two wait until there are enough machines for the whole mesh.
         """
+        members = sorted(self.members.values(), key=_preference)
+        trusted = [member for member in members if not member.deprioritized and not member.is_stuck]
+        # After a coordinator has restarted, a spare that is still fetching the program may have been heard first.
+        loaded = {rank for one in trusted if one.status.program and one.free_slots for rank in one.status.ranks}
+        for member in self.working:
+            if member.status.program is None:
+                member.ranks = tuple(rank for rank in member.ranks if rank not in loaded)
         taken = {rank for member in self.working for rank in member.ranks}
         if len(taken) == len(self._rank_order):
             return []
         free = dict.fromkeys(rank for rank in self._rank_order if rank not in taken)
-        members = sorted(self.members.values(), key=_preference)
-        trusted = [member for member in members if not member.deprioritized and not member.is_stuck]
         candidates = [(member, member.status.ranks) for member in trusted]
         if not self.missing_slots and not self.missing_machines:
             candidates += [(member, self.last_ranks.get(member.status.machine, ())) for member in trusted]
