@@ -116,7 +116,10 @@ def test_a_kernel_that_reads_its_program_id_gets_no_table_on_gpus():
         blocks = pl.BlockSpec((16, 64), lambda i: (i, 0))
         return pl.pallas_call(kernel, x, grid=(4,), in_specs=[blocks], out_specs=blocks)(x)
 
-    assert compile_function(function, [jnp.zeros((64, 64))], {"x": 2}, P("x"), P("x"), Options(target=TARGETS["h100"]))
+    options = Options(target=TARGETS["h100"], cache=False)
+    module = compile_function(function, [jnp.zeros((64, 64))], {"x": 2}, P("x"), P("x"), options).stablehlo()
+    # Lowering the kernel has set this variable here. A worker, or a compiler that started earlier, does not inherit it.
+    assert compiler.compile_module(module, TARGETS["h100"], 2, environment={"MOSAIC_GPU_RUNTIME_LIB_PATH": ""})
 
 
 def test_the_users_options_reach_the_compiler_and_the_cache():

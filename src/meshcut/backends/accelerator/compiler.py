@@ -1,5 +1,6 @@
 """Runs an accelerator's compiler in a child process (child_compiler.py), and reads how much memory the result needs."""
 
+import importlib
 import re
 import signal
 from collections.abc import Mapping, Sequence
@@ -124,6 +125,13 @@ def compile_options(devices: Sequence[Any], options: Mapping[str, Any]) -> tuple
     return xla_client.DeviceList(tuple(devices)), settings
 
 
+def parse_module(text: str) -> ir.Module:
+    """Parses a module, and prepares this process to compile it, although another process has lowered it."""
+    if "@mosaic_gpu" in text:  # This import tells XLA, through the environment, where those kernels' runtime is.
+        importlib.import_module("jax.experimental.mosaic.gpu")
+    return ir.Module.parse(text)
+
+
 # The rest runs in the child.
 
 
@@ -147,7 +155,7 @@ def compile_in_child(
     """Returns the fields of a `Report`, and no code."""
     devices = described_devices(cluster, num_devices)
     with mlir.make_ir_context():
-        executable = devices[0].client.compile(ir.Module.parse(text.decode()), *compile_options(devices, options))
+        executable = devices[0].client.compile(parse_module(text.decode()), *compile_options(devices, options))
     memory = executable.get_compiled_memory_stats()
     device_bytes = array_bytes(memory) + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes
     return {"device_bytes": device_bytes, "hlo": executable.hlo_modules()[0].to_string() if with_hlo else ""}, b""

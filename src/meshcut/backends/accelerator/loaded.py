@@ -6,11 +6,10 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
-from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
 from meshcut.backends import lowering
-from meshcut.backends.accelerator.compiler import compile_options
+from meshcut.backends.accelerator.compiler import compile_options, parse_module
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex
@@ -60,5 +59,5 @@ class AcceleratorFunctions:
 
     def _compile(self, text: str, devices: Sequence[Any], options: XlaOptions) -> Any:
         with mlir.make_ir_context():
-            module = ir.Module.parse(text)
+            module = parse_module(text)
             return self._device.pjrt.compile_and_load(module, *compile_options(devices, options))
