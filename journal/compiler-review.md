@@ -28,6 +28,7 @@ Our first repair knew a cancellation only as `a - b` or `a / b` of two views of 
 minutes: `exp((min - e) / 1e-8)`, `log(e) - log(min)`, `1 / min - 1 / e` and `e + max(-e)`. Now any of the four basic operations cancels if it joins
 functions of an array and of an element picked from it, and a large or unknown factor magnifies as a singularity does, also in `softmax(e / 1e-8)`, where it comes first. The review suggested
 storing every small array whose extreme crosses passes. But `check` runs at a size where every array is small, so it would no longer test what runs.
+We took the idea by rank instead: a cancellation in a vector, such as one number for each example, is always protected.
 
 The fuzzer's blocks had been written from the same definition as the analysis, so they shared its blind spot. It now draws
 `distance_from_the_best`, as a block and as a loss.
@@ -35,7 +36,8 @@ The fuzzer's blocks had been written from the same definition as the analysis, s
 ## Smaller findings
 
 - With microbatches, two passes kept different carries of one `while`, and the repair of decisions paired their results by position. One
-  accumulator silently became another. A copy's origin now includes which carries it has.
+  accumulator silently became another. A copy's origin now includes which carries it has. The fuzzer's only `while` had one carry,
+  and it now draws the loss `iterated`, whose loop has two that different passes need.
 - Stages refused a decision that does not depend on the batch, such as stochastic depth, and `meshcut.jit` could take the weights for the batch.
 - A cached plan named the lines of the job that had filled the cache. The key rightly ignores them, so a hit now words its rewrites afresh.
   No other field of a bundle holds a line. The fuzzer has one source file, so it could not see this; `tests/compiler/test_driver.py` has two.

@@ -103,7 +103,7 @@ threshold that bisection finds by counting. The last was among the "two differen
 
 - A tie that is not a cancellation is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that
   it needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`, which one device does not round alike reliably.
-- A softmax may subtract the maximum of another copy of its input. The error is a last bit of the logits, as in flash attention, unless they are
+- A softmax of a matrix may subtract the maximum of another copy of its input. The error is a last bit of the logits, as in flash attention, unless they are
   huge for a reason that the graph does not show, such as a temperature that is an argument.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.

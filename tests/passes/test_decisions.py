@@ -179,9 +179,10 @@ def test_a_tie_is_followed_to_wherever_it_matters(tie):
     "weigh",
     [
         lambda e: 1e-9 / (e - e.min() + 1e-9),
-        lambda e: jnp.exp((e.min() - e) / 1e-9),
         lambda e: jnp.tanh((e - e[e.argmin()]) * 1e9),
-        lambda e: jax.nn.softmax(e / 1e-9),
+        lambda e: jax.nn.softmax(e / jnp.exp(e.mean() - 20)),
+        lambda e: jax.nn.softmax(e[:, None] / 1e-9, 0)[:, 0],
+        lambda e: jnp.exp((e.min() - e[:, None]) / 1e-9)[:, 0],
         lambda e: (e + (-e).max()) ** 0.1,
     ],
 )
@@ -198,7 +199,7 @@ def test_a_function_of_an_array_meets_that_function_of_the_same_minimum(function
     """The test mode would round the two functions differently, so this looks at the graph."""
 
     def loss(weights, x):
-        errors = jnp.exp(x @ weights[0]).mean((1, 2)) * 0.3
+        errors = jnp.exp(x @ weights[0]).mean(2) * 0.3
         return jnp.sqrt(function(errors) - function(errors.min())).sum()
 
     graph = rewritten(loss, [in_microbatches]).graph

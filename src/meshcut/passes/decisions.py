@@ -94,6 +94,9 @@ class Decisions(FloatFlow):
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
+        vectors = (self.cancellation_in(result) for result in op.results if result.rank <= 1)
+        if any(known and op in known.meetings for known in vectors):
+            return op.operands  # One number for each example is cheap to store, whatever is done with it afterwards.
         if not (found := {value: known for value in op.operands if (known := self.cancellation_in(value))}):
             return []
         if singular := [value for value in singular_operands(op) if value in found]:

@@ -29,7 +29,7 @@ OPTIMIZERS = {
     "adamax": optax.adamax(0.1, eps=0.01),
 }
 SMOOTH_LOSSES = ("cross_entropy", "squared_error", "contrastive")
-LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "distance_from_best", "hinge")
+LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "distance_from_best", "iterated", "hinge")
 DEEP = 48
 """A depth at which unrolled layers are so many operations that the compiler rerolls them unasked."""
 
@@ -129,6 +129,9 @@ class Model:
                 loss = errors.mean(where=errors >= lax.top_k(errors, 2)[0][-1])
             case "distance_from_best":
                 loss = (errors * lax.stop_gradient((errors - errors.min()) ** 0.1)).mean()
+            case "iterated":
+                above, below = _parts_over_time(lax.stop_gradient(x), trips=2 + key[0] % 2)
+                loss = (errors * (below * above.mean(0)).mean((1, 2))).mean()
             case "hinge":
                 is_label = labels[..., None] == jnp.arange(self.classes)
                 loss = jax.nn.relu(1 + jnp.where(is_label, -1e4, logits).max(-1) - (logits * is_label).sum(-1)).mean()
@@ -175,6 +178,19 @@ class Model:
         simplest: dict[str, Any] = {"accumulates": False, "optimizer": "none", "checkpoint": "none", "depth": 2}
         simplest |= {"stack": "scanned", "loss": "squared_error", "examples": 4, "length": 8, "width": 8}
         yield from (replace(self, **{name: value}) for name, value in simplest.items() if getattr(self, name) != value)
+
+
+def _parts_over_time(h: jax.Array, trips: jax.Array) -> tuple[jax.Array, jax.Array]:
+    """Adds up the positive and the negative parts of a sequence, in a loop of which a pass may need only one result."""
+
+    def body(carry: Any) -> Any:
+        trip, h, above, below = carry
+        h = jnp.sin(2 * h + 1)
+        is_above = h > 0
+        return trip + 1, h, above + jnp.where(is_above, h, 0), below - jnp.where(is_above, 0, h)
+
+    zeros = jnp.zeros_like(h)
+    return lax.while_loop(lambda carry: carry[0] < trips, body, (jnp.zeros_like(trips), h, zeros, zeros))[2:]
 
 
 def draw_model(rng: Random) -> Model:
