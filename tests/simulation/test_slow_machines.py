@@ -4,8 +4,9 @@ import pytest
 
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
-from meshcut.runtime.protocol.coordinator.slow_machines import REST_S
-from meshcut.runtime.protocol.messages import Cost
+from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, _link_mismatch
+from meshcut.runtime.protocol.messages import Cost, Status
 from tests.simulation.children import WorkerProcess
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
@@ -230,3 +231,18 @@ def test_a_first_machine_that_could_run_the_whole_mesh_waits_for_one_to_keep_the
     world.machines["host1"].power_on()
     world.run(3)
     assert world.commits and hosts_at_work(world) == {"host0", "host1"}
+
+
+def test_waiting_for_the_slowest_loader_is_not_blamed_on_the_links():
+    links, idle = ExpectedLinks(1000, 1e9, 0.001, "Measure them."), dict.fromkeys(Cost, 0.0) | {Cost.ONE_WORKER: 0.001}
+    assert "for the network" in _link_mismatch(links, 0.052, idle)
+    assert _link_mismatch(links, 0.052, idle | {Cost.LOADING: 0.05}) is None
+
+
+def test_a_spare_that_is_still_fetching_the_program_yields_to_the_machine_that_has_the_worker():
+    membership = Membership(rank_order=(0,))
+    spare = membership.hear(0, Status("spare", "c", slots=1))
+    assert membership.assign() == [spare]
+    loaded = membership.hear(0, Status("loaded", "b", slots=1, program="program", ranks=(0,)))
+    assert membership.assign() == [loaded]
+    assert (spare.ranks, loaded.ranks) == ((), (0,))

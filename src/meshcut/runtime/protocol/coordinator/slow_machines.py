@@ -89,7 +89,9 @@ def _link_mismatch(links: ExpectedLinks, step_s: float, usual_s: dict[Cost, floa
     sending_s = links.machine_bytes / links.bytes_per_s
     if sending_s > FAR_FACTOR * step_s:
         return f"{described}, but it sends at least {describe_bytes(int(links.machine_bytes / step_s))}"
-    waiting_s = step_s - sum(usual_s[cost] for cost in (Cost.ONE_WORKER, Cost.DISK, Cost.BATCHES))
+    # Where all loaders are slow, only one machine waits for its own batches, and the others wait for that machine.
+    input_s = max(usual_s[Cost.BATCHES], usual_s[Cost.LOADING])
+    waiting_s = step_s - usual_s[Cost.ONE_WORKER] - usual_s[Cost.DISK] - input_s
     if usual_s[Cost.ONE_WORKER] and waiting_s > max(FAR_FACTOR * sending_s, links.step_s, step_s / 2):
         return f"{described}, and a step to take {links.step_s:.3g} s, but each waits {waiting_s:.3g} s for the network"
     return None
