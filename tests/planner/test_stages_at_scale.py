@@ -13,6 +13,7 @@ def test_the_full_model_in_eight_stages_fits_and_sends_a_third_as_much():
     assert "8-way pipeline parallelism" in plan.parallelism[0]
 
 
-def test_the_deep_model_in_eight_stages_fits_and_keeps_its_weights_off_the_links():
-    plan = meshcut.plan(JOB, MESH, settings={"size": "deep"}, stages=8, workers_per_machine=8)
-    assert plan.peak_bytes <= 64 << 20 and plan.machine_sent_bytes <= 160e6
+def test_the_deep_model_gets_stages_unasked_and_keeps_its_weights_off_the_links():
+    plan = meshcut.plan(JOB, MESH, settings={"size": "deep"}, workers_per_machine=8)
+    assert "pipeline the layers" in plan.compiled.bundle.rewrites[-1]
+    assert plan.peak_bytes <= 64 << 20 and plan.machine_sent_bytes <= 80e6

@@ -299,7 +299,7 @@ class _Simulation:
             lane = self.costs.lane(bucket)
             for flight in takewhile(lambda each: each.stop_s > self.now_s, reversed(self.queues[lane])):
                 flight.stop_s += seconds
-            seconds += trips * self.costs.tail_s(bucket)
+            seconds += 0 if hidden_s else trips * self.costs.tail_s(bucket)
             self.intervals.append(Interval(lane, self.now_s, self.now_s + seconds, instruction))
             self.now_s += seconds
 
