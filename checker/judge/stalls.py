@@ -60,3 +60,8 @@ def _check_nothing_is_lost(record: Record, moved: Line, verdict: Verdict) -> Non
     committed = latest_commit(record, moved["time"])
     detail = f"{moved['host']} gave way at step {moved['step']}, with {reached} finished and {committed} committed"
     verdict.require(reached == committed == moved["step"], "slow-machine", moved["time"], detail)
+    # The check of aborts excuses every worker from a move until the next resume, so it relies on this.
+    resumed = min((event["time"] for event in between(record.events("resume"), moved["time"])), default=math.inf)
+    steps = [event["step"] for event in between(record.events("step"), moved["time"], resumed)]
+    detail = f"steps {steps} ran between the move at step {moved['step']} and the next resume"
+    verdict.require(max(steps, default=0) <= moved["step"], "slow-machine", moved["time"], detail)

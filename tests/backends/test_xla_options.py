@@ -85,3 +85,7 @@ def test_options_that_would_break_a_promise_are_refused():
         xla_options.as_numerics({"xla_gpu_exclude_nondeterministic_ops": False})
     with pytest.raises(meshcut.BadInput, match="cannot be set for CPU workers"):
         meshcut.jit(jnp.sin, {"x": 2}, compiler_options={"xla_cpu_enable_fast_math": True}).plan(jnp.zeros(8))
+
+
+def test_gpus_are_always_compiled_without_nondeterministic_operations():
+    assert xla_options.PINNED["xla_gpu_exclude_nondeterministic_ops"] is True

@@ -110,6 +110,14 @@ SPOILED = {
     "other digest": ("same-bits", {"commit4": commit(121, 4, "other")}),
     "commit by a replaced leader": ("fencing", {"zombie": commit(131, 3)}),
     "two leaders": ("fencing", {n: event(t, "leading", host=n, generation=2) for n, t in (("a", 117), ("b", 118))}),
+    "a late commit that only a later resume matches": (
+        "fencing",
+        {"zombie": commit(131, 3), "later": event(150, "resume", step=3, generation=3)},
+    ),
+    "a move that loses a step": ("slow-machine", {"move": event(120.5, "moved", host="a", step=2)}),
+    "a step after a move": ("slow-machine", {"move": event(140, "moved", host="a", step=4), "on": step(141, 5)}),
+    "another run is changed": ("own-directory", {"other": saw(140, "other-directory", changed=["log"], refused=True)}),
+    "another run is joined": ("own-directory", {"other": saw(140, "other-directory", changed=[], refused=False)}),
     "over process_bytes": ("memory", {"usage": usage(140, 201)}),
     "over peak_bytes": ("memory", {"idle": saw(0, "idle", bytes=99)}),
     "commit without a sync": ("synced-first", {"disk": {"fault": "failing-disk", "time": 105, "until": 125}}),
@@ -140,6 +148,15 @@ def test_a_spoiled_history_breaks_its_promise(case):
 def test_a_worker_that_a_second_fault_killed_need_not_report_the_first():
     second = {"fault": "kill-worker", "time": 115.5, "ranks": [1]}
     assert judge(history(abort1=None, second=second), UNDISTURBED).violations == []
+
+
+def test_a_move_excuses_the_reports_of_a_fault_only_if_it_comes_in_time():
+    def late(moved_at: float) -> bool:
+        move = {"abort0": None, "abort1": None, "step3": None, "step4": None, "commit4": None, "new_worker": None}
+        move |= {"move": event(moved_at, "moved", host="a", step=2), "resume": event(125, "resume", step=2)}
+        return any(each.promise == "abort" for each in judge(history(**move), UNDISTURBED).violations)
+
+    assert not late(115) and late(121)
 
 
 def test_reports_are_timed_on_the_true_clock():

@@ -35,7 +35,7 @@ def lowered(attention):
 def test_the_batch_and_the_groups_of_heads_are_split_with_no_communication():
     module = lowered(lambda *arrays: jax.nn.dot_product_attention(*arrays, is_causal=True, implementation="cudnn"))
     calls = [each for each in mlir.operations(module, "stablehlo.custom_call") if "cudnn" in mlir.call_target(each)]
-    assert len(calls) == 2 and sent_bytes(module, MESH) <= 16  # The two words that compare checksums.
+    assert len(calls) == 2 and sent_bytes(module, MESH) == 14  # An all-reduce of two words, for the checksums.
     for call in calls:
         assert [mlir.shape(each) for each in call.operands[:3]] == [(2, 512, 4, 64), (2, 512, 1, 64), (2, 512, 1, 64)]
 
