@@ -77,7 +77,7 @@ Moves come in a fixed order, so a forced flag is a subtree. Making a variant of 
 
 `spmd/timeline.py` (2d48e16) simulates the per-device program on three lanes. It replaced the three formulas by which overlap
 reported its savings. It ranks up to six finalists, and it matters: for "small" on slow links, it prefers a plan whose sum is
-2.20 s to one of 2.07 s, because the first overlaps down to 1.69 s. It has not yet been compared with runs on slow links.
+2.20 s to one of 2.07 s, because the first overlaps down to 1.69 s. [prediction.md](prediction.md) compares it with runs on slow links.
 
 - **Solving again with three times the weight on the busier lane** (e6cbdab) gained 0.6% on one job of seven and nothing on the
   others, for up to 40% more planning. We removed it.
