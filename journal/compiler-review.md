@@ -43,3 +43,15 @@ The fuzzer's blocks had been written from the same definition as the analysis, s
   No other field of a bundle holds a line. The fuzzer has one source file, so it could not see this; `tests/compiler/test_driver.py` has two.
 - With `jax_use_shardy_partitioner` off, the older partitioner rejected our program. That setting is now fixed while we compile. The sweep
   of settings had changed it, but only for a function without rewrites.
+
+## `meshcut.jit` against `jax.jit`
+
+A second review compared the two as a caller sees them. Our own test had compared their signatures and attributes, and the fuzzer their
+values, so neither looked at what happens to the *arrays*. `tests/api/test_jit_like_jax.py` now runs each such observation under both.
+
+| Finding | Cause, and the repair |
+|---|---|
+| A donated argument that is never read was deleted, and `f(a, a)` crashed the process | We always passed `keep_unused=True`. JAX now prunes such arguments as it does its own |
+| Under `jax.grad`, `x /= 255` overwrote the caller's NumPy batch, and `~True` was -2 | We called the function directly. It now goes through a plain `jax.jit`, which makes tracers |
+| With no mesh, results were committed to the first device | Any concrete mesh commits. Dropping the `shard_map` failed, since the code needs its axis, so it gets an abstract mesh |
+| `out_shardings` on a second mesh was read on the first | Only the spec was kept. The planner now leaves such a leaf open, and XLA converts it |

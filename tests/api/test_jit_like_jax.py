@@ -87,3 +87,89 @@ def test_an_argument_on_the_same_devices_in_another_order_is_planned_once():
     for _ in range(3):
         np.testing.assert_array_equal(negate(x), -X)
     assert negate._cache_size() == 1
+
+
+def split(x=X):
+    return jax.device_put(x, NamedSharding(MESH, P("data")))
+
+
+def deleted_after(function, jit, **options):
+    arguments = split(), split()
+    jit(function, **options)(*arguments)
+    return [each.is_deleted() for each in arguments]
+
+
+def with_one_array_twice(jit, donated):
+    function = jit(lambda read, unread: read * 2, donate_argnums=donated)
+    return [function(*[split()] * 2).tolist() for _ in range(2)]  # The second call takes the dispatcher's shortcut.
+
+
+def placement(jit, function, *arguments, device=None):
+    with jax.default_device(device):
+        results = [jitted(*arguments) for jitted in [jit(function)] * 2]
+    return [(each.committed, each.devices(), each.tolist()) for each in results]
+
+
+def on(shape, *names):
+    return NamedSharding(Mesh(np.reshape(jax.devices()[:4], shape), names), P("data"))
+
+
+def blocks_of(jit, in_shardings, out_shardings):
+    function = jit(lambda x: x * 2, in_shardings=in_shardings, out_shardings=out_shardings)
+    return [[shard.data.tolist() for shard in function(X).addressable_shards] for _ in range(2)]
+
+
+def scaling_in_place(jit):
+    def scaled(w, x):
+        x /= 4
+        return (w * x).sum()
+
+    batch = X.copy()
+    return [float(jax.grad(jit(scaled))(1.0, batch)) for _ in range(2)], batch.tolist()
+
+
+def traces_of_repeated_gradients(jit):
+    traces = []
+    function = jit(lambda x, power: traces.append(power) or x**power, static_argnames="power")
+    return [float(jax.grad(function)(2.0, power)) for power in (2, 2, 3)], traces
+
+
+BEHAVIOURS = {
+    "an unread argument": lambda jit: deleted_after(lambda a, b: a * 2, jit, donate_argnums=1),
+    "an unread argument that is kept": lambda jit: deleted_after(
+        lambda a, b: a * 2, jit, donate_argnums=1, keep_unused=True
+    ),
+    "an argument that only dead code reads": lambda jit: deleted_after(
+        lambda a, b: jax.lax.scan(lambda c, _: ((c[0] * 2, c[1] + 1), None), (a, b), length=2)[0][0],
+        jit,
+        donate_argnums=1,
+    ),
+    "a negative position": lambda jit: deleted_after(jnp.multiply, jit, donate_argnums=-1),
+    "one array, donated where it is unread": lambda jit: with_one_array_twice(jit, 1),
+    "one array, donated where it is read": lambda jit: with_one_array_twice(jit, 0),
+    "no device chosen": lambda jit: placement(jit, lambda x: jnp.sin(x * 0) + (x == x.max()), X),
+    "a stored value with no device chosen": lambda jit: placement(jit, jax.grad(lambda x: (x * x * x).max()), X),
+    "another default device": lambda jit: placement(jit, jnp.negative, jnp.asarray(X), device=jax.devices()[2]),
+    "a committed argument": lambda jit: placement(jit, jnp.negative, jax.device_put(X, jax.devices()[1])),
+    "parameters that meet a batch": lambda jit: jit(jnp.add)(jit(lambda: jnp.ones(8))(), split()).sharding.spec,
+    "results on a mesh of another shape": lambda jit: blocks_of(jit, on((2, 2), "data", "model"), on((4,), "data")),
+    "results on other axes": lambda jit: blocks_of(jit, on((2, 2), "data", "model"), on((2, 2), "other", "data")),
+    "arguments on two meshes": lambda jit: jit(jnp.add, in_shardings=(on((4,), "data"), on((2, 2), "a", "data")))(
+        X, X
+    ).tolist(),
+    "a nested flag": lambda jit: jit(lambda x: jit(lambda x, frozen: x * ~frozen)(x, True))(X).tolist(),
+    "a nested table": lambda jit: jax.vmap(jit(lambda table, i: table[i]), (None, 0))(X, jnp.arange(2)).tolist(),
+    "a nested update in place": scaling_in_place,
+    "repeated gradients": traces_of_repeated_gradients,
+}
+
+
+@pytest.mark.parametrize("observe", BEHAVIOURS.values(), ids=BEHAVIOURS)
+def test_a_caller_sees_what_it_would_with_jax(observe):
+    assert observe(meshcut.jit) == observe(jax.jit)
+
+
+def test_results_on_the_devices_in_another_order_are_refused():
+    backwards = NamedSharding(Mesh(jax.devices()[1::-1], ("data",)), P("data"))
+    with pytest.raises(meshcut.BadInput, match=r"out_shardings is on the devices \[1, 0\]"):
+        meshcut.jit(jnp.negative, MESH, out_shardings=backwards)(X)

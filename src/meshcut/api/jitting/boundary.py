@@ -17,6 +17,8 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Spec
 from meshcut.sharding import Mesh
 
+_DEFAULT_AXIS = "default_device"
+
 
 def find_mesh(shardings: Any, leaves: Sequence[Any]) -> jax.sharding.Mesh:
     """Returns the mesh for a call that was given none: that of its shardings, of `jax.set_mesh` or of its arguments.
@@ -38,7 +40,12 @@ def find_mesh(shardings: Any, leaves: Sequence[Any]) -> jax.sharding.Mesh:
     default = jax.config.values["jax_default_device"]
     if default is None or isinstance(default, str):
         default = jax.local_devices(backend=default)[0]
-    return mesh_of_one(next(iter(devices), default))
+    return mesh_of_one(*devices) if devices else jax.sharding.Mesh([default], (_DEFAULT_AXIS,))
+
+
+def is_default(mesh: jax.sharding.Mesh) -> bool:
+    """Returns whether nobody chose a call's device. Its results are then not committed, so JAX may move them later."""
+    return mesh.axis_names == (_DEFAULT_AXIS,)
 
 
 def mesh_of_one(device: Any) -> jax.sharding.Mesh:
@@ -79,9 +86,36 @@ def must_move(leaf: Any, wanted: NamedSharding) -> bool:
 
 def spelled(tree: Any, shardings: Any, mesh: jax.sharding.Mesh) -> list[NamedSharding | None]:
     """Returns, for each leaf, the sharding as the user wrote it, or None if they left any of it to the compiler."""
-    specs = [getattr(each, "spec", each) for each in leaf_shardings(tree, shardings, "the shardings")]
-    is_known = [spec is not None and PartitionSpec.UNCONSTRAINED not in tuple(spec) for spec in specs]
-    return [NamedSharding(mesh, spec) if known else None for spec, known in zip(specs, is_known, strict=True)]
+
+    def spell(sharding: Any) -> NamedSharding | None:
+        spec = getattr(sharding, "spec", sharding)
+        if spec is None or PartitionSpec.UNCONSTRAINED in tuple(spec):
+            return None
+        return sharding if _is_on_another(mesh, sharding) else NamedSharding(mesh, spec)
+
+    return list(map(spell, leaf_shardings(tree, shardings, "the shardings")))
+
+
+def without_other_meshes(shardings: Any, mesh: jax.sharding.Mesh) -> Any:
+    """Leaves open each sharding that arranges the devices as another mesh. XLA converts those at the boundary."""
+    return jax.tree.map(lambda sharding: None if _is_on_another(mesh, sharding) else sharding, shardings)
+
+
+def check_devices(out_shardings: Any, mesh: jax.sharding.Mesh) -> None:
+    """Refuses results on other devices, or on the same ones in another order, as `jax.jit` does."""
+    ours = [device.id for device in mesh.devices.flat]
+    for other in (getattr(sharding, "mesh", None) for sharding in jax.tree.leaves(out_shardings)):
+        if isinstance(other, jax.sharding.Mesh) and (theirs := [device.id for device in other.devices.flat]) != ours:
+            raise BadInput(
+                f"out_shardings is on the devices {theirs}, and the function runs on {ours}. "
+                "Use the same devices in the same order, or move the result afterwards with jax.device_put."
+            )
+
+
+def _is_on_another(mesh: jax.sharding.Mesh, sharding: Any) -> bool:
+    other = getattr(sharding, "mesh", None)
+    is_other = isinstance(other, jax.sharding.Mesh) and other.shape_tuple != mesh.shape_tuple
+    return is_other and list(sharding.mesh.devices.flat) == list(mesh.devices.flat)
 
 
 def following(function: TracedFunction, held: Sequence[NamedSharding | None]) -> TracedFunction:

@@ -30,10 +30,8 @@ class Call:
     """The arguments of one call."""
 
     def __init__(self, parameters: Parameters, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
-        static, donated = (
-            {number + len(args) if number < 0 else number for number in numbers}
-            for numbers in (parameters.static_numbers, parameters.donated_numbers)
-        )
+        static = {number + len(args) if number < 0 else number for number in parameters.static_numbers}
+        donated = parameters.donated_numbers  # JAX donates nothing for a negative number.
         self._static_args = {number: value for number, value in enumerate(args) if number in static}
         self._static_kwargs = {name: kwargs[name] for name in sorted(kwargs) if name in parameters.static_names}
         self.args = tuple(value for number, value in enumerate(args) if number not in static)

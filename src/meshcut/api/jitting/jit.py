@@ -44,7 +44,8 @@ def jit(
             chooses. It also chooses for `PartitionSpec.UNCONSTRAINED`.
         out_shardings: The same for the results. By default, a result that updates an argument is sharded like it.
         static_argnums: As for `jax.jit`, and so are the next three. They need a `jax.sharding.Mesh`.
-        keep_unused: Accepted as for `jax.jit`, like `inline`. Neither has any effect.
+        keep_unused: Whether an argument that the function never reads is passed, and so perhaps donated, all the same.
+        inline: Accepted as for `jax.jit`, with no effect.
         device: The one device to run on, in place of a mesh. `backend` names the first device of a platform.
         options: The fields of `PlanOptions`, such as `memory="32GB"` and `compiler_options`.
     """
@@ -63,7 +64,9 @@ def jit(
             )
         if mesh is None or isinstance(mesh, jax.sharding.Mesh):
             parameters = Parameters.of(function, *static_and_donated)
-            return JitFunction(Definition(function, parameters, mesh, in_shardings, out_shardings, options))
+            return JitFunction(
+                Definition(function, parameters, mesh, in_shardings, out_shardings, options, keep_unused)
+            )
         if any(each is not None for each in static_and_donated):
             raise BadInput(
                 "Static arguments and donation need a jax.sharding.Mesh of devices, and this mesh has only axis sizes. "

@@ -82,6 +82,12 @@ class JitFunction:
         """Forgets every plan and executable. `jax.clear_caches` calls this too."""
         parameters = self._definition.parameters
         self._specializations: dict[Hashable, list[Specialization]] = defaultdict(list)
+        self._nested = jax.jit(
+            functools.wraps(self._fun, updated=())(functools.partial(self._uncompiled)),
+            static_argnums=parameters.static_numbers,
+            static_argnames=parameters.static_names,
+        )
+        """This serves under a transformation. As in JAX, the function is given tracers, and never NumPy arrays."""
         self._dispatch = jax_compat.dispatcher(
             self._definition.name, self._on_miss, self._uncompiled, parameters.static_numbers, parameters.static_names
         )
@@ -93,9 +99,9 @@ class JitFunction:
         return sum(map(len, self._specializations.values()))
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
-        call = Call(self._definition.parameters, args, kwargs)
         if not jax_compat.jit_would_execute():
-            return self._inline(call), None
+            return self._nested(*args, **kwargs), None
+        call = Call(self._definition.parameters, args, kwargs)
         with self._lock:
             mesh = self._mesh_for(call)
             specialization = self._find(call, mesh)
@@ -106,11 +112,8 @@ class JitFunction:
             return specialization.run(call.leaves)
 
     def _uncompiled(self, /, *args: Any, **kwargs: Any) -> Any:
-        return self._inline(Call(self._definition.parameters, args, kwargs))
-
-    def _inline(self, call: Call) -> Any:
         """Calls the function as part of an outer one. As in JAX, the outermost `jit` partitions the whole program."""
-        definition = self._definition
+        definition, call = self._definition, Call(self._definition.parameters, args, kwargs)
         in_shardings = call.shardings_of_arguments(definition.in_shardings)
         arguments = boundary.constrained(call.arguments, in_shardings, definition.mesh)
         results = call.bind(definition.function)(*arguments)

@@ -42,6 +42,7 @@ class Definition:
     in_shardings: Any
     out_shardings: Any
     options: PlanOptions
+    keep_unused: bool
 
     @property
     def name(self) -> str:
@@ -128,10 +129,13 @@ class Specialization:
 
 
 def _trace(definition: Definition, call: Call, mesh: jax.sharding.Mesh, ignore_constraints: bool) -> TracedFunction:
-    shardings = call.shardings_of_arguments(definition.in_shardings), definition.out_shardings
+    given = call.shardings_of_arguments(definition.in_shardings), definition.out_shardings
+    inputs, outputs = boundary.without_other_meshes(given, mesh)
     with _mesh_in_context({} if jax.sharding.get_abstract_mesh().empty else mesh.shape):
         function = call.bind(definition.function)
-        return trace_function(function, call.arguments, mesh.shape, *shardings, ignore_constraints, platform_of(mesh))
+        return trace_function(
+            function, call.arguments, mesh.shape, inputs, outputs, ignore_constraints, platform_of(mesh)
+        )
 
 
 def _with_boundary(
@@ -143,6 +147,7 @@ def _with_boundary(
     traced = boundary.dividing_evenly(boundary.following(traced, held), mesh)
     given = boundary.spelled(shapes, in_shardings, mesh)
     arguments = [each or other for each, other in zip(given, held, strict=True)]
+    boundary.check_devices(definition.out_shardings, mesh)
     results = boundary.spelled(traced.result_shapes, definition.out_shardings, mesh)
     traced, input_order, output_order = with_state_first(traced, shapes, call.donated)
     if mesh.is_multi_process:
@@ -159,6 +164,8 @@ def _with_boundary(
         call.donated,
         jax.tree.structure(traced.result_shapes),
         definition.name,
+        definition.keep_unused,
+        commits=not boundary.is_default(mesh),
     )
 
 

@@ -38,7 +38,7 @@ class CallingConvention:
     """The arguments' leaves, in the caller's order."""
     results: Sequence[jax.ShapeDtypeStruct]
     in_spellings: Sequence[NamedSharding | None]
-    """How the caller wrote each argument's sharding. If the plan's is equivalent, this one is used."""
+    """How the caller wrote each argument's sharding. It is used if the plan's is equivalent or on another mesh."""
     out_spellings: Sequence[NamedSharding | None]
     input_order: Sequence[int]
     """This gives the position in `arguments` of each of the program's inputs."""
@@ -48,6 +48,10 @@ class CallingConvention:
     structure: Any
     """The pytree structure of the results."""
     name: str
+    keep_unused: bool
+    """Whether arguments that are never read reach the executable. Those that do not are not donated either."""
+    commits: bool
+    """Whether the results are committed to their devices. If not, the mesh has only JAX's default device."""
 
 
 @dataclass(frozen=True)
@@ -76,14 +80,11 @@ class InProcessBackend:
         in_shardings = self._shardings(function.inputs, convention.in_spellings, convention.input_order)
         out_shardings = self._shardings(function.outputs, convention.out_spellings, convention.output_order)
         whole = self._on_whole_arrays(function, platform_name)
-        jitted = jax.jit(
-            whole,
-            in_shardings=in_shardings,
-            out_shardings=convention.structure.unflatten(out_shardings),
-            donate_argnums=tuple(convention.donated),
-            keep_unused=True,
-        )
-        with lowering.settings_for(function):
+        options: dict[str, Any] = {"donate_argnums": tuple(convention.donated), "keep_unused": convention.keep_unused}
+        if convention.commits:  # Any sharding commits the results, and so does a mesh that has devices.
+            options |= {"in_shardings": in_shardings, "out_shardings": convention.structure.unflatten(out_shardings)}
+        jitted, device = jax.jit(whole, **options), None if convention.commits else self.mesh.devices.item()
+        with lowering.settings_for(function), jax.default_device(device):
             lowered = jitted.lower(*convention.arguments)
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
@@ -119,9 +120,10 @@ class InProcessBackend:
         # Checksums would be wasted, since only Meshcut's own workers read them. But tiled sums must avoid Gloo's bug.
         over_gloo = bool(platform_name == "cpu" and function.target.accelerator and self.mesh.is_multi_process)
         on_blocks = function.trace(collectives_for(function.mesh, function.target, platform_name, over_gloo))
+        mesh = axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh
         mapped = jax.shard_map(
             lambda *blocks: tuple(on_blocks(*blocks)[: len(function.outputs)]),
-            mesh=axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh,
+            mesh=mesh if convention.commits else mesh.abstract_mesh,
             in_specs=tuple(map(_by_sub_axes, function.inputs)),
             out_specs=tuple(map(_by_sub_axes, function.outputs)),
             check_vma=False,
@@ -142,7 +144,8 @@ class InProcessBackend:
         shardings = []
         for leaf, spelling in zip(_in_order(leaves, order), spellings, strict=True):
             planned = NamedSharding(self.mesh, _by_axes(leaf, Mesh.of(self.mesh.shape)))
-            shardings.append(spelling if spelling and spelling.is_equivalent_to(planned, len(leaf.shape)) else planned)
+            is_kept = spelling and (spelling.mesh != self.mesh or spelling.is_equivalent_to(planned, len(leaf.shape)))
+            shardings.append(spelling if spelling and is_kept else planned)
         return shardings
 
 
