@@ -505,3 +505,16 @@ Left as they are: at 2 Mbit/s a lease runs out behind the queue (10 Mbit/s held)
 compiles for over 20 s before it finds that it differs exits with 1, not 2.
 
 The planted bug "unfenced" escaped the judge now and then. The judge excused an older commit by any resume, even a later one. Only an earlier one counts now.
+
+## The second attack on the runtime
+
+Another independent review attacked those fixes. Most of what it found was the rest of a class that a fix had closed only in part.
+
+| Fault | Cure |
+|---|---|
+| A refused `train` deleted a secret that it had made, which another run of a sweep was using. Our own fix had caused this. | Only a secret inside the run's directory is taken back. |
+| A shared disk that fails only the syncs of data still evicted the one machine that writes. | A rank with no shard writes and syncs one byte. |
+| An agent that was stopped just after a failed save waited for ever for a stuck batch. | The leader's limit of 6 s now covers it too. |
+| A restarted coordinator gave a rank to a spare that was still fetching the program, and the run stood for 39 s. | The machine that has the worker takes the rank back. |
+| With etcd, `mv run archive; cp -r archive run` and more training retire the commits that `archive` holds. | None. This is the same state as restoring a backup in place, which must work. The run itself keeps its latest commits. |
+| An exact copy that joins standbys before any leads gets one event, and waits instead of exiting with 2. | None yet. The agent would have to write nothing until a leader has spoken. |

@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import tracemalloc
 from unittest import mock
 
@@ -13,6 +14,7 @@ from meshcut.checkpoint import (
     Checkpoint,
     Commit,
     Damaged,
+    Disk,
     Save,
     SavedLeaf,
     SaveFailed,
@@ -200,3 +202,15 @@ def test_a_rank_with_nothing_to_save_still_notices_a_failing_disk(tmp_path):
     (tmp_path / "shards").write_text("not a directory")
     with pytest.raises(SaveFailed):
         Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])
+
+
+def test_it_notices_a_disk_that_fails_only_when_data_is_synced(tmp_path, monkeypatch):
+    def fail(disk, file):
+        raise OSError(errno.EIO, "Input/output error")
+
+    replicated = Schema.of(MESH, [leaf(MESH, "count", (), "int32")])
+    idle = next(rank for rank in range(MESH.size) if not replicated.pieces_of(rank))
+    monkeypatch.setattr(Disk, "sync", fail)
+    with pytest.raises(SaveFailed):
+        Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])
+    assert not any(path.is_file() for path in tmp_path.rglob("*"))

@@ -155,10 +155,13 @@ def test_a_command_leaves_alone_the_children_that_it_inherits_from_a_shell():
     server.kill()
 
 
-def test_a_refusal_takes_back_the_secret_that_it_made(tmp_path):
-    with train_on(tmp_path / "run", "none", "--set", "unknown=1", "--secret-file", tmp_path / "secret") as run:
+@pytest.mark.parametrize(("secret", "stays"), [("run/secret", False), ("secret-of-a-sweep", True)])
+def test_a_refusal_takes_back_the_secret_that_it_made_unless_another_run_may_share_it(tmp_path, secret, stays):
+    (tmp_path / "run").mkdir()
+    with train_on(tmp_path / "run", "none", "--set", "unknown=1", "--secret-file", tmp_path / secret) as run:
         run.refusal()
-    assert not any(tmp_path.iterdir())
+    assert (tmp_path / secret).exists() == stays
+    assert not any((tmp_path / "run").iterdir())
 
 
 def test_a_run_goes_on_when_the_agent_of_its_command_gives_up(tmp_path, monkeypatch):

@@ -174,3 +174,12 @@ def test_a_stop_just_after_a_failed_save_ends_with_an_error_if_no_batch_comes():
     world.coordinator_hosts[0].coordinator.feed(s.Stop())
     world.run(7)
     assert "Could not save step 5" in world.outcome(0).error
+
+
+def test_an_agent_that_is_stopped_just_after_a_failed_save_leaves_even_if_no_batch_comes():
+    world = Scripted(commit_every=5)
+    world.machines["host1"].stuck_batch, world.machines["host1"].disk_errors = 6, 1
+    world.run(3)
+    world.machines["host1"].agent.feed(s.Stop())
+    world.run(8)
+    assert [event["host"] for event in world.events("agent_quit")] == ["host1"]

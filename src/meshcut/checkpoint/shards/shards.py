@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.checkpoint import locks, ownership
-from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
+from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors, try_writing
 from meshcut.checkpoint.failures import BadCopy, DiskFull, LogUnavailable, SaveFailed, UnreadableCopy, WrongDirectory
 from meshcut.checkpoint.records import Checkpoint, Identity, Retained, Save
 from meshcut.checkpoint.replication.peers import Peers
@@ -111,9 +111,10 @@ class Shards:
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> int:
         """Durably saves the rank's pieces of its padded blocks, and returns the checksum to commit."""
         if not (pieces := list(schema.cut(rank, blocks))):
-            # The attempt shows whether a fault that other machines meet is one of the disk that they all share.
+            # Writing something shows whether a fault that other machines meet is one of the disk that they all share.
             with self._saving(save, self._directory(save)):
                 self._disk.make_directory(self._directory(save))
+                try_writing(self._disk, self.path(save, rank))
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
         self.put(save, rank, content)

@@ -98,7 +98,7 @@ def _launch(
 ) -> TrainResult:
     """Runs the whole sequence. Everything that it starts or opens is closed by `stack`."""
     check_request(training, cluster)
-    secret = stack.enter_context(_secret_of(cluster))
+    secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
@@ -150,10 +150,14 @@ def _launch(
 
 
 @contextlib.contextmanager
-def _secret_of(cluster: Cluster) -> Iterator[rpc.Secret]:
-    """Yields the run's secret. A file that is made for it is deleted after a refusal, unless a standby may use it."""
+def _secret_of(training: Training, cluster: Cluster) -> Iterator[rpc.Secret]:
+    """Yields the run's secret. A file that is made for it inside the run's directory is deleted after a refusal.
+
+    One that is anywhere else stays, since another run may be using it by then. So may a standby.
+    """
     path = cluster.secret_file
-    made = path if path and not os.path.exists(path) and not cluster.has_standbys else None
+    is_private = path and Path(path).resolve().is_relative_to(Path(training.run_dir).resolve())
+    made = path if path and is_private and not os.path.exists(path) and not cluster.has_standbys else None
     try:
         yield rpc.Secret.read_or_create(path) if path else rpc.Secret.generate()
     except (BadInput, DoesNotFit):

@@ -156,7 +156,7 @@ class Coordinator:
             if status.fault:
                 self._fail(status.fault)
         if status.leaving and member.leaves_after is None and state and self.phase is Phase.RUNNING:
-            member.leaves_after = state.window.save_soon()
+            member.leaves_after, member.leaving_since = state.window.save_soon(), self._now
             self._broadcast()
         if self.phase is Phase.GATHERING:
             self._assign()
@@ -211,7 +211,10 @@ class Coordinator:
     def _assignment_for(self, member: Member, lease_s: float) -> m.Assignment:
         state = self._state
         running = state if self.phase is Phase.RUNNING and member.ranks else None
-        saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
+        saved = cannot_save = False
+        if running and member.leaves_after is not None:
+            saved = running.window.settled >= member.leaves_after
+            cannot_save = self._lacks_batch_for_save(running, member.leaves_after, member.leaving_since)
         self._serial += 1
         return m.Assignment(
             generation=self.generation,
@@ -225,7 +228,7 @@ class Coordinator:
             fault=state.fault if state else None,
             retained=self._log.retained if self._log else None,
             abandoned=self._abandoned,
-            may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
+            may_leave=member.status.leaving and (not running or saved or cannot_save) and not self._stopping,
             stall_limit_s=self._config.stall_limit_s,
         )
 
@@ -386,6 +389,11 @@ class Coordinator:
             self._record("resume", step=start.step, generation=self.generation)
         self._broadcast()
 
+    def _lacks_batch_for_save(self, state: GenerationState, step: int, asked_at: float) -> bool:
+        """Returns whether a last save needs one more step, whose batch has been waited for too long."""
+        is_held_up = state.batches_until <= state.window.run_until < step
+        return is_held_up and self._now - asked_at >= self._timing.slow_s
+
     def _run(self, state: GenerationState) -> None:
         """Commits the oldest complete save, and grants more steps."""
         window = state.window
@@ -393,8 +401,7 @@ class Coordinator:
         if window.settled >= window.last_step:
             self._finish(None)
             return
-        lacks_last_batch = window.run_until < window.last_step and state.batches_until <= window.run_until
-        if lacks_last_batch and self._now - self._stopped_at >= self._timing.slow_s:
+        if self._lacks_batch_for_save(state, window.last_step, self._stopped_at):
             self._finish(f"Could not save step {window.run_until} before stopping, and the next batch does not come.")
             return
         if self._log_queue.idle and (nan := state.nan_to_log()):

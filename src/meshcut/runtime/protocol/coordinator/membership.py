@@ -33,6 +33,7 @@ class Member:
     """Until then it does not take over from a slow machine, because it was slow itself."""
     leaves_after: int | None = None
     """For an agent that was told to stop, the step whose save it is waiting for."""
+    leaving_since: float = float("inf")
 
     @property
     def machine(self) -> Machine:
