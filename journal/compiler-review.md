@@ -55,3 +55,14 @@ values, so neither looked at what happens to the *arrays*. `tests/api/test_jit_l
 | Under `jax.grad`, `x /= 255` overwrote the caller's NumPy batch, and `~True` was -2 | We called the function directly. It now goes through a plain `jax.jit`, which makes tracers |
 | With no mesh, results were committed to the first device | Any concrete mesh commits. Dropping the `shard_map` failed, since the code needs its axis, so it gets an abstract mesh |
 | `out_shardings` on a second mesh was read on the first | Only the spec was kept. The planner now leaves such a leaf open, and XLA converts it |
+
+## Still open: the cap that a refusal suggests can be refused
+
+Under 188 kB, the smallest plan needed 258 kB. Under 266 kB, it needed 280. The two searches reached the same rewrites with other shardings, and
+three builds whose estimates lay within 1.3% of each other needed 257, 279 and 285 kB. At that size, XLA's own buffers decide.
+
+| Option | Why it was not taken |
+|---|---|
+| Keep the refused plan in the cache, and try it under the next cap | Whether a job fits would depend on the cache, and processes could disagree |
+| More last resorts, or a larger margin | They would pass this case and guarantee nothing |
+| End every failing search with one that ignores the cap, and quote only that one | This would be a guarantee, and is the one to build. It lengthens every refusal, and we have not measured by how much |
