@@ -40,7 +40,7 @@ With those changes (0838152), and a probe whose workers meet, 8 of 11 plans were
 job's calibrated plan fell from 5.6 to 2.3 s, `moe`'s from 2.4 to 1.8, and `unet`'s with microbatches from 0.79 to 0.45. `lstm` got
 a plan that hardly uses the network and is slower: 1.24 s, where it had been 0.97.
 
-That probe found only 62 MB/s, and the three misses were now 37 to 48% too long. All three plans stream their weights. The trace
+That probe found only 62 MB/s, and the three misses were now 37 to 48% too long. All three move their weights in the background. The trace
 showed a stream running at 92 MB/s, and each large collective that is waited for ending 0.03 to 0.1 s after its bytes, whatever its
 size. So `calibrate` now runs both probes. The free-running one gives the rate, and the difference is `Link.tail_s`. The timeline adds
 the tail to each collective in the foreground, up to half the time of its bytes. That half was read off the same traces.
@@ -74,9 +74,14 @@ to 1.4 times the median's. The two errors mostly cancel, by luck.
 ## The examples on one machine
 
 `benchmarks/builds.py` alternated 4bf405f and this version three times on 8 workers (`results/builds.json`). Ten examples had ratios
-from 0.76 to 1.02. `neural_operator`, `state_space` and `unet` had 1.03, 1.04 and 1.05, but runs of one build differed by up to 40%, so
+from 0.76 to 1.02. `neural_operator`, `state_space` and `unet` had 1.03, 1.04 and 1.05, but runs of one build differed by up to 48%, so
 three runs cannot show 3%. On other machines they had 1.07; 1.06, 0.85 and 1.03; and 0.77, 1.12 and 0.93.
 
-Their plans send the same bytes as before, in no more collectives. To compare the arithmetic we ran both builds at once on one core, with one
+Their plans send no more bytes or collectives than before. To compare the arithmetic we ran both builds at once on one core, with one
 worker each, so that noise strikes both alike. That gave 1.028, 1.004 and 0.989, although `unet` has 18 more barriers. So no
 example is shown to be 3% slower, and `neural_operator` is the one that may be.
+
+## The default plan is no slower
+
+`machines.py` alternated the main job's default plan, without stages, three times with 4bf405f's, unpaced. At 100 MB/s it took 0.915
+of the time (2.22 to 2.33 s against 2.42 to 2.52), before the changes above. At 45 MB/s it took 0.834 (4.22 to 4.84 s against 5.54 to 5.68), after them.
