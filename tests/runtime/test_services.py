@@ -149,3 +149,17 @@ def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_pa
     for takeover in (False, True):  # Without a takeover it sees the change only as its own entry lands.
         with pytest.raises(MeshcutError, match="has changed this run"):
             answer(ours, s.BeginGeneration("", takeover), "a", 2, old.key)
+
+
+def test_a_service_that_is_not_needed_and_keeps_crashing_gives_up_instead(monkeypatch):
+    def start(module: str, fds: list[int]) -> subprocess.Popen:
+        child = subprocess.Popen(["false"])
+        child.wait()
+        return child
+
+    monkeypatch.setattr(processes, "start_module", start)
+    with contextlib.closing(Supervised("agent")) as service:
+        service.is_needed = False
+        for _ in range(30):
+            service.check(awake_s=0.1, silence_s=60.0)
+        assert "keeps dying" in service.done.error

@@ -246,3 +246,26 @@ def test_a_spare_that_is_still_fetching_the_program_yields_to_the_machine_that_h
     loaded = membership.hear(0, Status("loaded", "b", slots=1, program="program", ranks=(0,)))
     assert membership.assign() == [loaded]
     assert (spare.ranks, loaded.ranks) == ((), (0,))
+
+
+def test_ranks_return_to_the_slow_machine_however_many_spares_cannot_make_batches():
+    world = training(hosts=6)
+    for name in ("host3", "host4", "host5"):
+        world.machines[name].has_data = False
+    world.machines["host1"].slowness = 4.0
+    world.run(90)
+    assert moved_hosts(world) == ["host1"] and hosts_at_work(world) == {"host0", "host1", "host2"}
+    assert world.outcome(0) is None
+
+
+def test_a_machine_that_is_frozen_between_its_steps_is_slow():
+    world = training(step_s=0.01)
+    for _ in range(20):
+        for process in (processes := world.machines["host1"].processes):
+            process.pause()
+        world.run(1.5)
+        for process in processes:
+            process.wake()
+        world.run(0.2)
+    assert moved_hosts(world) == ["host1"] and not world.events("abort")
+    assert "paused" in world.events("slow")[0]["reason"]

@@ -85,6 +85,8 @@ def wait_for_outcome(
     a run that has been training goes on without it, unless this machine `is_alone`.
     """
     children = [coordinator, *([agent] if agent else [])]
+    if agent:
+        agent.is_needed = is_alone
     try:
         for _ in supervise(children, signals, Timing()):
             reporter.forward_new_events()

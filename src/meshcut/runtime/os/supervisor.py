@@ -73,6 +73,8 @@ class Supervised:
     def __init__(self, name: str, listener: socket.socket | None = None) -> None:
         self.name = name
         self.done: Done | None = None
+        self.is_needed = True
+        """Whether the command must end if this service keeps dying. Otherwise the service counts as having given up."""
         self._listener = listener
         self._setup = processes.MemoryFile(f"{name}-setup")
         self._told: list[Message] = []
@@ -148,7 +150,11 @@ class Supervised:
         is_early = self._age_s < (EARLY_KILL_S if code == -signal.SIGKILL else EARLY_CRASH_S)
         self._early_deaths = self._early_deaths + 1 if is_early else 0
         if self._early_deaths >= MAX_EARLY_DEATHS:
-            raise MeshcutError(f"The {self.name} keeps dying. The last one {how}; see its output above.")
+            error = MeshcutError(f"The {self.name} keeps dying. The last one {how}; see its output above.")
+            if self.is_needed:
+                raise error
+            self.done = Done(error=str(error), exit_code=error.exit_code)
+            return
         logger.info("The %s %s. Starting another.", self.name, how)
         self._start()
         told, self._told = self._told, []

@@ -172,6 +172,7 @@ class Cost(enum.Enum):
     ONE_WORKER = "one of its workers computes for"
     """Computing is all of a step but the waits for other machines, so it includes collectives inside the machine."""
     STOLEN = "its host takes its cores away for"
+    FROZEN = "it is paused for"
     LINK = "its link is busy for"
     DISK = "its workers wait for its disk for"
     BATCHES = "its workers wait for its batches for"

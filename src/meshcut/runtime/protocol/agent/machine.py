@@ -311,7 +311,10 @@ class Agent:
         if self._ticked_at is not None and (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
             self._processes.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
         if self._progress and self._ticked_at is not None:
-            self._progress.count_waiting(min(self._now - self._ticked_at, self._timing.heartbeat_s))
+            awake_s = min(self._now - self._ticked_at, self._timing.heartbeat_s)
+            self._progress.count_waiting(awake_s)
+            # A machine that is frozen between two steps shows it in no worker's time.
+            self._progress.spend(m.Cost.FROZEN, self._now - self._ticked_at - awake_s)
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
             self._lose_leader(f"the lease ran out: {self._status.machine} has had no word from the coordinator")

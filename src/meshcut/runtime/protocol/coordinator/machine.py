@@ -358,6 +358,10 @@ class Coordinator:
             return
         self._interval.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
+        if fault.cause is Cause.ERROR and self._membership.demote_newcomer(fault.suspect):
+            self._membership.assign()  # The error says nothing about the job, so it does not count against the run.
+            self._broadcast()
+            return
         if diagnosis := self._retries.add(self._now, fault, step):
             self._finish(diagnosis)
             return

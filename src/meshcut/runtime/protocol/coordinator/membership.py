@@ -27,6 +27,8 @@ class Member:
     deprioritized: int = 0
     """If this is above 0, it gets ranks only if no machine with a lower number can take them. The machine that was
     blamed last has the highest."""
+    has_stepped: bool = False
+    """Whether it has finished a step of this run, which shows that it has the job's data and libraries."""
     replaced_at_commit: int = -1
     """The step of the latest commit when a spare last took over from it."""
     rests_until: float = float("-inf")
@@ -113,6 +115,7 @@ class Membership:
         if status.serial < member.status.serial:
             return None
         member.status, member.heard_at = status, now
+        member.has_stepped |= status.costs is not None
         return member
 
     def discount_own_pause(self, now: float, seconds: float) -> None:
@@ -128,6 +131,19 @@ class Membership:
         member = next((member for member in self.working if rank in member.ranks), None)
         blamed_before, self._last_suspect = member is self._last_suspect, member
         if member is None or not (blamed_before and is_recurring):
+            return False
+        self._demote(member)
+        return True
+
+    def demote_newcomer(self, rank: int | None) -> bool:
+        """Takes the ranks from this rank's machine if it has never finished a step, and one that has can replace it.
+
+        Returns whether it did, which it does at most once for each machine.
+        """
+        member = next((member for member in self.working if rank in member.ranks), None)
+        if member is None or member.has_stepped or member.deprioritized:
+            return False
+        if not have_room([other for other in self.members.values() if other.has_stepped], [member]):
             return False
         self._demote(member)
         return True
