@@ -56,6 +56,11 @@ values, so neither looked at what happens to the *arrays*. `tests/api/test_jit_l
 | With no mesh, results were committed to the first device | Any concrete mesh commits. Dropping the `shard_map` failed, since the code needs its axis, so it gets an abstract mesh |
 | `out_shardings` on a second mesh was read on the first | Only the spec was kept. The planner now leaves such a leaf open, and XLA converts it |
 
+## A refusal that a flag could cure
+
+A step was refused under 350 kB, and needed 303 with `microbatches=12`. The search stops doubling the microbatches when one doubling saves
+nothing, and its last resort built the most microbatches with no recomputation. A near miss now ends with the search that the flag would start.
+
 ## Still open: the cap that a refusal suggests can be refused
 
 Under 188 kB, the smallest plan needed 258 kB. Under 266 kB, it needed 280. The two searches reached the same rewrites with other shardings, and

@@ -116,3 +116,20 @@ def test_the_most_microbatches_are_built_before_a_refusal_whatever_the_estimate_
     cap_bytes = compile_job(job, Options(memory=None, microbatches=64)).peak_bytes
     monkeypatch.setattr("meshcut.compiler.exploration.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
     assert "microbatches" in compile_job(job, Options(memory=cap_bytes)).bundle.rewrites[0]
+
+
+def test_a_cap_that_fits_with_one_example_in_each_microbatch_needs_no_flag():
+    """With 12 examples, going from 4 microbatches to 8 saves too little, and the frontier never reaches 12."""
+
+    @jax.custom_vjp
+    def clip(x):
+        return x
+
+    clip.defvjp(lambda x: (x, None), lambda _, g: (g / (1e-3 + jnp.linalg.norm(g, axis=-1, keepdims=True)) * 1e-3,))
+
+    def loss(w, x):
+        return (jax.lax.scan(lambda x, w: (clip(x + 0.1 * jnp.tanh(x @ w)), None), x, w)[0] ** 2).mean()
+
+    mesh = jax.sharding.Mesh(np.reshape(jax.devices()[:4], (2, 2)), ("data", "model"))
+    step = meshcut.jit(jax.value_and_grad(loss), mesh, (None, jax.P("data")), memory=350_000)
+    assert step.plan(np.zeros((27, 32, 32), np.float32), np.zeros((12, 96, 32), np.float32)).peak_bytes <= 350_000
