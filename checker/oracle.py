@@ -26,7 +26,7 @@ def record_undisturbed(system: System, workload: Workload, others: list[Record],
     with tempfile.TemporaryDirectory(dir=out) as scratch:
         run_dir = Path(scratch, "run")
         flags = [f"--steps={last}", f"--run-dir={run_dir}", f"--commit-every={every}", "--keep=0", "--json"]
-        flags += system.train_flags()
+        flags += system.train_flags(workload)
         argv = [*system.command, "train", *workload.arguments(pace_s="0"), f"--engine={system.engine}", *flags]
         with Recorder(log, [run_dir]):
             train = Command(log, "undisturbed", argv, out / "train.out", env=system.environment())

@@ -13,8 +13,8 @@ HEAVY = Workload(commit_every=10, settings={**LIGHT.settings, "ballast": "300000
 """Always busy, and large enough that its arrays, not the idle process, decide a worker's memory."""
 LAYERED = Workload(is_large=True, file="layered_job.py")
 SHUFFLING = Workload(mesh="data=12", workers_per_machine=4, commit_every=2, is_large=True, file="shuffling_job.py")
-REWRITTEN = replace(LAYERED, flags=("--microbatches=2", "--memory=20MB"))
-"""Under this cap its layers are recomputed too."""
+REWRITTEN = replace(LAYERED, flags=("--microbatches=2", "--memory=20MB"), jax_flags=("--memory=25MB",))
+"""Under this cap its layers are recomputed too. The jax engine needs more memory for the same rewrites."""
 STAGED = replace(LAYERED, flags=("--stages=3",))
 WORKLOADS = {
     "light": LIGHT,

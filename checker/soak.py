@@ -23,7 +23,7 @@ def soak(system: System, out: Path, seconds: float, cores: list[int]) -> Path:
     log, run_dir, environment = Log(out / "record" / "soak.jsonl"), out / "run", system.environment()
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), *system.command]
     flags = [f"--steps={10**9}", f"--run-dir={run_dir}", "--commit-every=20", f"--engine={system.engine}", "--json"]
-    flags += system.train_flags()
+    flags += system.train_flags(workload)
     with Recorder(log, [run_dir]) as recorder:
         started = time.time()
         train = Command(log, "soak", [*pinned, "train", *workload.arguments(), *flags], out / "out", env=environment)

@@ -20,8 +20,9 @@ class System:
     stand_in: str | None = None
     """The accelerator, such as "h100", for which CPU workers stand in."""
 
-    def train_flags(self) -> list[str]:
-        return [f"--target={self.stand_in}", "--stand-in"] if self.stand_in else []
+    def train_flags(self, workload: "Workload") -> list[str]:
+        flags = [f"--target={self.stand_in}", "--stand-in"] if self.stand_in else []
+        return [*flags, *workload.jax_flags] if self.engine == "jax" else flags
 
     def environment(self) -> dict[str, str]:
         settings = {"PYTHONPATH": self.source, "XDG_CACHE_HOME": self.cache, "JAX_PLATFORMS": "cpu"}
@@ -39,6 +40,8 @@ class Workload:
     file: str = "job.py"
     flags: tuple[str, ...] = ()
     """The flags that shape its plan."""
+    jax_flags: tuple[str, ...] = ()
+    """On the jax engine these follow `flags`, and override them."""
 
     @property
     def path(self) -> Path:

@@ -144,8 +144,8 @@ class Cluster:
             members = _addresses(self.etcd, ETCD_PORTS)
             return ["etcd", str(machine.run_dir), f"--members={members}", f"--me={_addresses([machine], ETCD_PORTS)}"]
         common = [f"--run-dir={machine.run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
-        train = ["train", *self.workload.arguments(), *self.system.train_flags(), f"--steps={self.steps}", "--json"]
-        train.append(f"--commit-every={self.workload.commit_every}")
+        train = ["train", *self.workload.arguments(), *self.system.train_flags(self.workload), "--json"]
+        train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
         if self.layout.stall_limit_s:
             train.append(f"--stall-limit={self.layout.stall_limit_s}")
         if len(self.machines) == 1:

@@ -29,8 +29,11 @@ def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
 
 
 @pytest.mark.parametrize(("workload", "words"), [(REWRITTEN, ["microbatches", "recompute"]), (STAGED, ["pipeline"])])
-def test_the_campaign_has_the_rewrites_that_it_claims(workload, words):
-    printed = subprocess.check_output([*System().command, "plan", *workload.arguments(), "--json"], text=True)
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_the_campaign_has_the_rewrites_that_it_claims(workload, words, engine):
+    system = System(engine=engine)
+    flags = [*workload.arguments(), *system.train_flags(workload), f"--engine={engine}", "--json"]
+    printed = subprocess.check_output([*system.command, "plan", *flags], text=True)
     rewrites = " ".join(json.loads(printed.splitlines()[-1])["rewrites"])
     assert all(word in rewrites for word in words), rewrites
 
