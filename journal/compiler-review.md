@@ -61,6 +61,15 @@ values, so neither looked at what happens to the *arrays*. `tests/api/test_jit_l
 A step was refused under 350 kB, and needed 303 with `microbatches=12`. The search stops doubling the microbatches when one doubling saves
 nothing, and its last resort built the most microbatches with no recomputation. A near miss now ends with the search that the flag would start.
 
+## Tiles that saved nothing
+
+Attention whose query is also its value was refused with 1.2 GB, and fits in 126 MB. A tiling spread breadth first, so it reached the second use
+of the query before the scores did, and tiled them along their other dimension. Around a temporary, the largest arrays now go first.
+
+Still open is a mask that all heads share, as in Flax's default attention dropout. It is less than half as large as the scores, so it stays outside
+their loop: 293 MB, against 57 with `broadcast_dropout=False`. Taking in any array with the scores' two long dimensions should cure that, but it
+would also take in the causal masks that are now copied, and we have not measured that at full size.
+
 ## Still open: the cap that a refusal suggests can be refused
 
 Under 188 kB, the smallest plan needed 258 kB. Under 266 kB, it needed 280. The two searches reached the same rewrites with other shardings, and

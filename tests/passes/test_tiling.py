@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_microbatches
@@ -225,3 +226,13 @@ def test_microbatches_that_cannot_be_exact_are_refused_with_the_reason():
 def test_choices_from_another_program_are_refused(rewrite):
     with pytest.raises(PassDoesNotApply):
         as_written(lambda x, w: (x @ w).sum(), draw(8, 4), draw(4, 8)).then(rewrite)
+
+
+def test_attention_whose_query_is_also_its_value_is_tiled():
+    def layer(x, w):
+        y = jnp.tanh(x @ w)
+        return x + jax.nn.softmax(jnp.einsum("btd,bsd->bts", y, x) / 8) @ y, None
+
+    step = jax.value_and_grad(lambda w, x: (jax.lax.scan(layer, x, w)[0] ** 2).mean())
+    shapes = jax.ShapeDtypeStruct((3, 64, 64), "f4"), jax.ShapeDtypeStruct((2, 16384, 64), "f4")
+    assert meshcut.jit(step, {"data": 2}, (None, jax.P("data")), memory="200MB").plan(*shapes).peak_bytes <= 200e6

@@ -112,10 +112,15 @@ class Split:
         return not site.within and value in site.op.results
 
     def _spread(self, seeds: list[tuple[Value, Tiling]], members: Container[Site] | None) -> None:
-        """Each site takes the first tiling that reaches it, if its rule allows, and passes it to its other arrays."""
+        """Each site takes the first tiling that reaches it, if its rule allows, and passes it to its other arrays.
+
+        Around a temporary, the largest arrays go first. Otherwise a query that is also the value would reach its second
+        use before the scores do, and tile them along their other dimension.
+        """
         waiting, seen = deque(seeds), set(seeds)
         while waiting:
-            value, tiling = waiting.popleft()
+            value, tiling = waiting[0] if members is None else max(waiting, key=lambda pair: pair[0].type.size)
+            waiting.remove((value, tiling))
             for site, port in self.sites.ports[value]:
                 if site in self.tiled or (members is not None and site not in members):
                     continue
