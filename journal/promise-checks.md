@@ -518,3 +518,11 @@ Another independent review attacked those fixes. Most of what it found was the r
 | A restarted coordinator gave a rank to a spare that was still fetching the program, and the run stood for 39 s. | The machine that has the worker takes the rank back. |
 | With etcd, `mv run archive; cp -r archive run` and more training retire the commits that `archive` holds. | None. This is the same state as restoring a backup in place, which must work. The run itself keeps its latest commits. |
 | An exact copy that joins standbys before any leads gets one event, and waits instead of exiting with 2. | None yet. The agent would have to write nothing until a leader has spoken. |
+| Two spares without the data ended a healthy run. | An error on a machine that has never finished a step does not count, if one that has can replace it. |
+| `train` ended a healthy run when its own idle agent kept dying. | That agent now counts as having given up. |
+| Ranks stayed for ever on a spare whose disk was dead. | After five stall limits they may go back without a commit. |
+| The last stage of a pipeline was called slow. | Our first two guesses were that middle stages send more. The cause was that the median connection changed, and each jump to a busier one was added up. Only a connection's own growth counts now. Stages are also compared with their own past. |
+| With local disks, the new probe made a full disk fatal on a machine that needs none. | Only a shared disk is probed. |
+| If the only machine that can fill the mesh lacks the data, three errors end the run, although the machine that it replaced is restarting. | None yet. The run exits with 1, names the error, and can be resumed. |
+| A stop just after a failed save exits with 1 if the next batch takes over 6 s. | None yet. It needs a way to save the same step twice. |
+| After one long stall of the disk, the next commit interval is 1.5 times that stall. | None yet. It costs replay, never a result. |

@@ -214,3 +214,7 @@ def test_it_notices_a_disk_that_fails_only_when_data_is_synced(tmp_path, monkeyp
     with pytest.raises(SaveFailed):
         Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])
     assert not any(path.is_file() for path in tmp_path.rglob("*"))
+
+    local = Shards(tmp_path)
+    local.is_shared = False  # The fault would then be no other machine's, and this rank does not need the disk.
+    local.write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])

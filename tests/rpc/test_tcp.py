@@ -29,9 +29,19 @@ def test_an_overload_limits_the_window_to_a_short_queue_but_never_to_nothing(sym
 def test_a_slow_link_shows_in_its_own_machines_sending_time_and_not_in_its_peers():
     fast, slow = (NEW._replace(acked_bytes=10**6, busy_us=busy_us) for busy_us in (100_000, 900_000))
     idle, unread = [NEW] * 20, slow._replace(blocked_us=800_000)
-    assert tcp.usual_sending_s([slow, slow, *idle]) == 0.9
-    assert tcp.usual_sending_s([fast, slow, *idle]) == tcp.usual_sending_s([unread, unread]) == 0.1
-    assert tcp.usual_sending_s([]) == 0
+
+    def sending_s(*connections):
+        return tcp.usual_sending_s((NEW, each) for each in connections)
+
+    assert sending_s(slow, slow, *idle) == 0.9
+    assert sending_s(fast, slow, *idle) == sending_s(unread, unread) == 0.1
+    assert sending_s() == 0
+
+
+def test_the_sending_time_does_not_jump_when_another_connection_becomes_the_usual_one():
+    quick, busy = NEW._replace(acked_bytes=10**6, busy_us=10**6), NEW._replace(acked_bytes=10**6, busy_us=9 * 10**6)
+    later = busy._replace(acked_bytes=2 * 10**6, busy_us=95 * 10**5)
+    assert tcp.usual_sending_s([(quick, quick), (busy, later)]) == 0.5
 
 
 def test_little_traffic_and_ordinary_loss_limit_nothing():

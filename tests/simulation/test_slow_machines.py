@@ -1,12 +1,14 @@
 """Machines that are slow but not stuck, in the simulator."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.membership import Membership
-from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, _link_mismatch
-from meshcut.runtime.protocol.messages import Cost, Status
+from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachines, _link_mismatch
+from meshcut.runtime.protocol.messages import Cost, Costs, Status
 from tests.simulation.children import WorkerProcess
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
@@ -269,3 +271,18 @@ def test_a_machine_that_is_frozen_between_its_steps_is_slow():
         world.run(0.2)
     assert moved_hosts(world) == ["host1"] and not world.events("abort")
     assert "paused" in world.events("slow")[0]["reason"]
+
+
+@pytest.mark.parametrize(("has_stages", "later_s", "is_slow"), [(False, 3, True), (True, 3, False), (True, 6, True)])
+def test_in_a_pipeline_a_busy_link_is_slow_only_if_it_has_become_busier(has_stages, later_s, is_slow):
+    membership, effects = Membership(rank_order=(0, 1, 2)), []
+    config = SimpleNamespace(program="program", links=None, has_stages=has_stages)
+    policy, busy_s = SlowMachines(membership, config, effects), dict.fromkeys(("first", "middle", "last"), 0.0)
+    for step in range(1, 12):
+        for name in busy_s:
+            busy_s[name] += 1 if name != "middle" else 3 if step < 5 else later_s
+            costs = Costs(step, dict.fromkeys(Cost, 0.0) | {Cost.LINK: busy_s[name]})
+            membership.hear(0, Status(name, name, slots=1, costs=costs))
+        membership.assign()
+        policy.to_move(6.0 * step, SimpleNamespace(finished=step), committed=0)
+    assert [effect.fields["host"] for effect in effects] == ["middle"] * is_slow

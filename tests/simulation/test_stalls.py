@@ -161,3 +161,13 @@ def test_a_spare_saves_the_last_step_if_one_machine_cannot():
     world.machines["host1"].disk_errors = 1
     world.run(20)
     assert world.outcome(0).committed_step == 10 and not world.outcome(0).error
+
+
+def test_ranks_go_back_in_the_end_from_a_spare_that_can_never_commit():
+    world = running(hosts=3, stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_stalls = world.machines["host2"].disk_stalls = 1
+    world.run(LIMIT_S + 2)
+    world.machines["host1"].disk_stalls = 0
+    world.run(6 * LIMIT_S)
+    assert hosts_at_work(world) == {"host0", "host1"}
+    assert_goes_on(world)

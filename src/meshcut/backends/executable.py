@@ -132,6 +132,7 @@ class Bundle(msgspec.Struct, frozen=True):
     """The most resident memory that a worker may have before its first step, if `process_bytes` is to hold."""
     rewrites: tuple[str, ...] = ()
     """What the compiler changed in the step, such as recomputing activations, in words for the user."""
+    has_stages: bool = False
     machine_sent_bytes: int = 0
     """The payload that leaves the worst machine in a step, if each has the target's number of devices."""
     cap_bytes: int | None = None

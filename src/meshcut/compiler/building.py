@@ -13,6 +13,7 @@ from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
+from meshcut.passes import PipelineStages
 from meshcut.spmd.traffic import traffic
 
 BATCHES_AHEAD = 2
@@ -86,6 +87,7 @@ class Builder:
             predicted_step_s=main.timeline.seconds,
             optimality_gap=main.optimality_gap,
             rewrites=rewrites,
+            has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),
             cap_bytes=self.cap_bytes,
         )
         return Built(functions, bundle)

@@ -249,16 +249,23 @@ def window_on_slow_link(window: float, periods: Sequence[tuple[TcpInfo, TcpInfo]
     return fitting if any(new.is_overloaded(max_queue_s) for _, new in periods) else max(window, fitting)
 
 
-def usual_sending_s(connections: Iterable[TcpInfo]) -> float:
-    """Returns the least time in which the connections that carried half of all the bytes were done with them.
+def usual_sending_s(periods: Iterable[tuple[TcpInfo, TcpInfo]]) -> float:
+    """Returns for how long the usual connection was sending between its two readings.
 
-    A slow link makes all of its own machine's connections slow, but only a few of any other machine's. So this median
-    tells the two apart. Time in which a receiver did not read is left out.
+    That is the median connection by its time so far, weighted by bytes. A slow link makes all of its own machine's
+    connections slow, but only a few of any other machine's, so the median tells the two apart. Time in which a receiver
+    did not read is left out.
     """
-    by_time = sorted((info.busy_us - info.blocked_us, info.acked_bytes) for info in connections)
-    carried = list(itertools.accumulate(acked_bytes for _, acked_bytes in by_time))
+
+    def sending_s(info: TcpInfo) -> float:
+        return (info.busy_us - info.blocked_us) / 1e6
+
+    if not (by_time := sorted(periods, key=lambda period: sending_s(period[1]))):
+        return 0.0
+    carried = list(itertools.accumulate(new.acked_bytes for _, new in by_time))
     # Just under half, so that a machine with two peers is judged by its connection to the faster one.
-    return by_time[bisect.bisect_left(carried, 0.4 * carried[-1])][0] / 1e6 if by_time else 0.0
+    old, new = by_time[bisect.bisect_left(carried, 0.4 * carried[-1])]
+    return max(sending_s(new) - sending_s(old), 0.0)
 
 
 class SendWindows:
@@ -275,6 +282,8 @@ class SendWindows:
     ) -> None:
         """`connections` is called in each period, because they may be opened at any time. New ones get `tune`."""
         self._connections, self._share, self._tune = connections, share, tune
+        self.sending_s = 0.0
+        """For how long the usual connection has been sending. Which one that is may change from period to period."""
         self._counters: dict[int, TcpInfo] = {}
         self._windows: dict[int, float] = {}
         """The last reading of each connection, and the limit that was set on it, by inode."""
@@ -293,6 +302,7 @@ class SendWindows:
                 hosts[key], counters[key] = host, info
                 periods[host].append((before.get(key, info), info))
         self._counters = counters
+        self.sending_s += usual_sending_s(itertools.chain.from_iterable(periods.values()))
         by_host = {host: self._next_window(host, each, len(hosts)) for host, each in periods.items()}
         windows = {key: by_host[host] for key, host in hosts.items()}
         if windows != self._windows:
@@ -303,11 +313,6 @@ class SendWindows:
                         _restore_autotuning(sock)
                     _set_window(sock, windows[key])
             self._windows = windows
-
-    @property
-    def sending_s(self) -> float:
-        """For how long the usual connection has been sending, as of the last adjustment."""
-        return usual_sending_s(self._counters.values())
 
     def _next_window(self, host: str, periods: Sequence[tuple[TcpInfo, TcpInfo]], connections: int) -> float:
         self._limits[host] = window_on_slow_link(self._limits[host], periods, self._share.max_queue_s)

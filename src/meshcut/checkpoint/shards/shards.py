@@ -61,6 +61,8 @@ class Shards:
         self._root = self.run_dir / "shards"
         self._disk = disk or Disk()
         self._root_is_durable = False
+        self.is_shared = True
+        """Whether the other machines write to this disk too."""
 
     def path(self, save: Save, rank: int) -> Path:
         """Returns the path of a rank's shard."""
@@ -112,9 +114,10 @@ class Shards:
         """Durably saves the rank's pieces of its padded blocks, and returns the checksum to commit."""
         if not (pieces := list(schema.cut(rank, blocks))):
             # Writing something shows whether a fault that other machines meet is one of the disk that they all share.
-            with self._saving(save, self._directory(save)):
-                self._disk.make_directory(self._directory(save))
-                try_writing(self._disk, self.path(save, rank))
+            if self.is_shared:
+                with self._saving(save, self._directory(save)):
+                    self._disk.make_directory(self._directory(save))
+                    try_writing(self._disk, self.path(save, rank))
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
         self.put(save, rank, content)

@@ -43,6 +43,7 @@ def coordinator_setup(
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
         links=_expected_links(bundle, cluster),
+        has_stages=bundle.has_stages,
     )
     return CoordinatorSetup(
         config,

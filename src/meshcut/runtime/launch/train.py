@@ -162,7 +162,9 @@ def _secret_of(training: Training, cluster: Cluster) -> Iterator[rpc.Secret]:
         yield rpc.Secret.read_or_create(path) if path else rpc.Secret.generate()
     except (BadInput, DoesNotFit):
         if made:
-            Path(made).unlink(missing_ok=True)
+            with contextlib.suppress(BadInput):
+                checkpoint.refuse_if_live(training.run_dir)  # The command that has the run may have read the secret.
+                Path(made).unlink(missing_ok=True)
         raise
 
 

@@ -65,6 +65,7 @@ class Worker:
         agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._shards = checkpoint.Shards(setup.run_dir, timer.disk)
+        self._shards.is_shared = not program.etcd
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, watchdog)
 
     def serve(self) -> None:

@@ -40,4 +40,6 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The name of the machine that this coordinator runs on."""
     is_open: bool = True
     """Whether other machines can join."""
+    has_stages: bool = False
+    """Whether the plan is a pipeline, whose machines load their links unequally."""
     links: ExpectedLinks | None = None

@@ -17,6 +17,8 @@ from meshcut.runtime.protocol.coordinator.membership import Member, Membership, 
 from meshcut.runtime.protocol.events import Effect, Record
 
 NO_SPARE = "No spare machine can take over. Repair this one, or start `meshcut agent` on another."
+LIMITS_BEFORE_RETURN = 5
+"""A machine that was replaced needs no later commit to take over from one that is stuck for this many stall limits."""
 
 
 class Stragglers:
@@ -53,7 +55,8 @@ class Stragglers:
         stuck = [member for member in working if member.is_stuck]
         for member in stuck:
             lasted_s = member.status.slowdown.lasted_s if member.status.slowdown else 0.0
-            if self._can_replace(stuck, committed):
+            is_hopeless = self.is_past_limit(lasted_s / LIMITS_BEFORE_RETURN)
+            if self._can_replace(stuck, committed + is_hopeless):
                 if self.is_past_limit(lasted_s):
                     return member
             elif lasted_s >= self._stall_limit_s and not len(stuck) == len(working) > 1:
