@@ -28,7 +28,7 @@ from meshcut.report.plan import Plan
 from meshcut.target import Link, Target
 from tests.fuzz.cases import precision
 from tests.fuzz.models.model import Model, draw_model
-from tests.fuzz.models.reference import PRECISIONS, Sample, draw_samples
+from tests.fuzz.models.reference import Sample, draw_samples
 from tests.support import native
 from tests.support.partitioned import QUICK_COMPILE
 
@@ -189,8 +189,8 @@ def _run_case(model: Model, setup: Setup, case: Case, cap: int | None, samples: 
             outcome, kind=Kind.RUNNING, passes=passes, plan_hash=plan.plan_hash, peak_bytes=plan.peak_bytes
         )
         yield outcome
-        slack = PRECISIONS[model.dtype].disturbed_slack if case.disturbance else 1
-        if wrong := [line for sample in samples for line in sample.mismatches(call(*sample.arguments), slack)]:
+        is_disturbed = bool(case.disturbance)
+        if wrong := [line for sample in samples for line in sample.mismatches(call(*sample.arguments), is_disturbed)]:
             yield replace(outcome, kind=Kind.WRONG, detail="\n".join([*wrong[:8], *plan.compiled.bundle.rewrites]))
         else:
             yield replace(outcome, kind=Kind.OVER_THE_CAP if cap and plan.peak_bytes > cap else Kind.CLEAN)

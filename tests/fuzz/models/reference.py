@@ -50,14 +50,16 @@ class Sample(NamedTuple):
     arguments: tuple[Any, Any]
     wanted: dict[str, np.ndarray]
     tolerances: dict[str, float]
+    disturbed_tolerances: dict[str, float]
+    """These also allow for the noise that the test mode adds."""
 
-    def mismatches(self, leaves: list[Any], slack: float = 1) -> list[str]:
+    def mismatches(self, leaves: list[Any], is_disturbed: bool) -> list[str]:
         """Returns a line for each leaf of the results that is wrong."""
-        lines = []
+        lines, tolerances = [], self.disturbed_tolerances if is_disturbed else self.tolerances
         for (name, wanted), got in zip(self.wanted.items(), map(np.asarray, leaves), strict=True):
             if (got.shape, got.dtype) != (wanted.shape, wanted.dtype):
                 lines.append(f"{name} is {got.dtype}{list(got.shape)}, and not {wanted.dtype}{list(wanted.shape)}")
-            elif not (error := _distance(got, wanted)) <= (allowed := slack * self.tolerances[name]):
+            elif not (error := _distance(got, wanted)) <= (allowed := tolerances[name]):
                 lines.append(f"{name} is off by {error:.2g} in {_distance(wanted, 0):.2g}; {allowed:.2g} is allowed")
         return lines
 
@@ -85,11 +87,11 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
     wanted = run(arguments)
     sizes = {name: _distance(leaf, 0) * (leaf.dtype.kind == "f") for name, leaf in wanted.items()}
     # A softmax may subtract the maximum of another copy of its logits, which errs by their last bits however they are
-    # nudged. That only shows in a model that has diverged, whose loss is as large as its logits.
+    # nudged. That only shows in a model that has diverged, whose loss is often as large as its logits.
     drift = LOGIT_ROUNDINGS * float(np.finfo(wanted["1/loss"].dtype).eps) * sizes["1/loss"]
     if not drift <= precision.most_movement:
         return None
-    tolerances = {name: max(precision.least_tolerance, drift) * size for name, size in sizes.items()}
+    tolerances = {name: precision.least_tolerance * size for name, size in sizes.items()}
     for _ in range(precision.pairs):
         direction = jax.tree.map(lambda leaf: rng.uniform(-1, 1, leaf.shape), arguments)
         for amount in (precision.nudge, -precision.nudge):
@@ -97,7 +99,8 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
                 if not (movement := _distance(leaf, wanted[name])) <= precision.most_movement * sizes[name]:
                     return None
                 tolerances[name] = max(tolerances[name], MOVEMENTS_ALLOWED * movement)
-    return Sample(arguments, wanted, tolerances)
+    disturbed = {name: precision.disturbed_slack * max(tolerances[name], drift * sizes[name]) for name in sizes}
+    return Sample(arguments, wanted, tolerances, disturbed)
 
 
 def _distance(one: np.ndarray, other: Any) -> float:
