@@ -70,6 +70,10 @@ Moves come in a fixed order, so a forced flag is a subtree. Making a variant of 
   turns greedy after half its moves, or at once if the arguments alone exceed the budget.
 - **The model fuzzer found 3 false refusals in 1,800 models.** In each, about 400 kB that the estimate cannot see went away only with
   6 to 16 microbatches. Before a refusal, the search now also builds the two largest numbers of microbatches.
+  That cured 6 of the 10 in the whole run. In three of the rest, the plan that fitted had an estimate 3% to 39% *above* its true peak, and
+  above the cap, so it was never solved. After a near miss, the search therefore
+  repeats itself as a larger cap, no cap and the two extreme counts would make it. That cures those three, and proves nothing:
+  the fourth is still refused, 1% short, and fits with a forced count under a slightly larger cap.
 - **Code that grows with the square of the depth is refused**, forced or not, above 4 times the operations. 15 batch norms give 7.4
   times, and `examples/unet.py` 2.0. Our first limit was 8, and XLA had not compiled the result after 150 s.
 

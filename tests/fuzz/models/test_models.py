@@ -83,6 +83,30 @@ def test_a_refusal_is_false_if_another_case_fits_its_cap(refused_flags, other_fl
     assert judge_refusal(refusal, [refusal, other]).kind == kind
 
 
+SHORT = replace(SCANNED, examples=6, length=8)
+GATED = replace(SHORT, blocks=(("gate_in_a_kernel", 2),), stack="unrolled", optimizer="momentum", dtype="float64")
+OVERESTIMATED = {
+    "a larger cap": (
+        replace(SHORT, blocks=(("scale_by_maximum", 9),), depth=8, loss="cross_entropy", width=12),
+        Setup({"data": 4}, Target(4, Link(1e9, 0), Link(1e9, 0), 1e7, 2e6), None, False, weights_axis="data"),
+        [Case(None, {"as_written": True}), Case(0.77), Case(0.41)],
+    ),
+    "no microbatches": (
+        replace(GATED, classes=150),
+        Setup({"data": 1}, Target(2, Link(1e9, 5e-6), Link(1e9, 5e-6), 1e11, 2e10), None, False, weights_axis=None),
+        [Case(None, {"as_written": True}), Case(0.82, {"microbatches": 1}, 569), Case(0.53, {}, 860)],
+    ),
+}
+"""Cases of which the second finds a plan that fits the cap of the third, although its estimate does not."""
+
+
+@pytest.mark.parametrize("option", OVERESTIMATED)
+def test_a_cap_is_not_refused_if_another_option_leads_to_a_plan_that_fits_it(option):
+    kinds = {each.kind for each in run_cases(*OVERESTIMATED[option], seed=0)}
+    assert Kind.CLEAN in kinds
+    assert kinds.isdisjoint(FAILURES | PLANNER_FAILURES)
+
+
 def test_a_hang_is_a_runaway_while_compiling_and_a_failure_while_running():
     stages = enumerate([Kind.COMPILING, Kind.RUNNING])
     records = {
