@@ -21,13 +21,15 @@ MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle",
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
+ONLY_IN_MODELS = {"pallas_call"}
+"""The fuzzer of models draws kernels. JAX has this primitive only once Pallas is imported, as that fuzzer does."""
 
 
 def test_every_rule_has_a_generator():
     claimed = {primitive for generator in GENERATORS.values() for primitive in generator.primitives}
     built_in = {name for name, rule in (RULES | DECOMPOSITIONS).items() if rule.__module__.startswith("meshcut.")}
     built_in -= set(SCATTER_IN_ORDER.values())  # These are other names for the scatters' own rule.
-    assert existing(*built_in - claimed - MADE_BY_PIPELINES - ONLY_ON_GPUS) == []
+    assert existing(*built_in - claimed - MADE_BY_PIPELINES - ONLY_ON_GPUS - ONLY_IN_MODELS) == []
 
 
 @pytest.mark.parametrize("name", GENERATORS)
