@@ -165,10 +165,13 @@ def _plan_and_build(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
         memo = cache.SOLUTIONS if options.cache else None
         as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target, memo=memo)
         root = with_inner_axis(starting_point(as_written, options, cap_bytes))
-        built = search(root, builder, cap_bytes)
-        if cap_bytes is not None and may_fit_unrolled(root, built.bundle.peak_bytes, cap_bytes):
-            unrolled = search(with_inner_axis(starting_point(as_written, options, may_roll=False)), builder, cap_bytes)
-            built = min(built, unrolled, key=lambda each: each.bundle.peak_bytes)
+
+        def unrolled(peak_bytes: int) -> Variant | None:
+            if cap_bytes is None or not may_fit_unrolled(root, peak_bytes, cap_bytes):
+                return None
+            return with_inner_axis(starting_point(as_written, options, may_roll=False))
+
+        built = search(root, builder, cap_bytes, unrolled)
     if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes and options.target.platform == "cuda":
         unpipelined = builder.without_pipelining().build_planned(built.functions)
         built = min(built, unpipelined, key=lambda each: each.bundle.peak_bytes)
