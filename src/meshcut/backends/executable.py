@@ -91,7 +91,7 @@ class Executable(msgspec.Struct, frozen=True):
     sent_bytes: int | None = None
     """What the code's own collectives send in one call, if the platform counts that. It replaces the plan's figure."""
     xla_options: dict[str, bool | int | float | str] = {}
-    """For an accelerator, the options under which the module was certified, and with which workers compile it."""
+    """The options under which an accelerator's module was certified, and with which workers compile it."""
     overlaps: bool = False
     """Whether those include the options that pipeline collectives."""
 

@@ -293,7 +293,7 @@ class Waits(NamedTuple):
     thread_silence_s: float = 0.0
     """How long ago the device's own threads were all certainly able to run."""
     sending_s: float = 0.0
-    """For how long its usual connection to other machines has been sending, in this generation."""
+    """The time for which its usual connection to other machines has been sending, in this generation."""
     may_overrun: bool = False
     """Whether the device may only seem stuck, because it cannot report from inside an operation that takes long."""
 

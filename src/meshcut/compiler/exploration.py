@@ -48,7 +48,7 @@ class _Entry:
     savers: tuple[Proposer, ...]
     """The moves that save memory and may follow."""
     made: set[Proposer] = field(default_factory=set)
-    """Those of them that have been made."""
+    """The moves among `savers` that have been made."""
     may_keep: bool = True
     """Whether the move that keeps activations may follow, which is the last."""
     kept: list["_Entry"] | None = None

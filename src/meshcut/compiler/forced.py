@@ -206,4 +206,4 @@ KINDS: dict[str, Callable[[Variant], Variant]] = {
     "rerolling": _rolling_up,
     "stages": _staging,
 }
-"""For each kind of rewrite, a function that adds it to a variant, or raises BadInput with the reason why it cannot."""
+"""The function that adds each kind of rewrite to a variant, or raises BadInput with the reason why it cannot."""

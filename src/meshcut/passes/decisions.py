@@ -90,7 +90,7 @@ class Decisions(FloatFlow):
         super().__init__(graph)
         found = ((op, examined_by(op) or self._magnified_ties(op)) for op in self.nests)
         self.examined = {op: values for op, values in found if values and not self._whole.issuperset(values)}
-        """For each decision, the operands whose last bits could flip it."""
+        """The operands whose last bits could flip each decision."""
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
@@ -203,7 +203,7 @@ class Decisions(FloatFlow):
 
     @cached_property
     def _examiners(self) -> dict[Hashable, list[Op]]:
-        """For each array, the decisions that examine a view of it."""
+        """The decisions that examine a view of each array."""
         found = defaultdict(list)
         for op, values in self.examined.items():
             for view in set().union(*map(self.views_of, values)):

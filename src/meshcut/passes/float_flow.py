@@ -52,7 +52,7 @@ class FloatFlow:
         """The place of each operation that applies a primitive, in program order."""
         self.producers: dict[Value, Op] = {}
         self._links: dict[Value, list[Value]] = {}
-        """For each value that no primitive defines, the values that it is another name for."""
+        """A value that no primitive defines is another name for these values."""
         self._updates: dict[Value, Value] = {}
         """What each carry holds after the first trip."""
         self._add_region(graph, ())
@@ -181,7 +181,7 @@ class FloatFlow:
 
     @cached_property
     def _picked_from(self) -> dict[Value, set[Value]]:
-        """For each value that is a function of some elements picked from an array, such as its maximum, that array."""
+        """The arrays from which each value's inputs were picked, as a maximum is picked from its operand."""
         found: dict[Value, set[Value]] = {}
 
         def add_links(value: Value) -> None:

@@ -189,7 +189,7 @@ class LinkMonitor:
 
     @property
     def sending_s(self) -> float:
-        """For how long the worker's usual connection has been sending."""
+        """The time for which the worker's usual connection has been sending."""
         return self._windows.sending_s
 
     def stop(self) -> None:

@@ -283,7 +283,7 @@ class SendWindows:
         """`connections` is called in each period, because they may be opened at any time. New ones get `tune`."""
         self._connections, self._share, self._tune = connections, share, tune
         self.sending_s = 0.0
-        """For how long the usual connection has been sending. Which one that is may change from period to period."""
+        """The time for which the usual connection has been sending. Which one that is may change at any time."""
         self._counters: dict[int, TcpInfo] = {}
         self._windows: dict[int, float] = {}
         """The last reading of each connection, and the limit that was set on it, by inode."""

@@ -144,9 +144,9 @@ class QueueStream(Stream):
     """
 
     routes: tuple[Window, ...]
-    """For each slab, the position that each stage wants along the stage dimension."""
+    """The position along the stage dimension that each stage wants, in each slab."""
     exit: "QueueStream | None" = None
-    """For a stream into the pipeline, the one that takes the same queue out again, if it is wanted."""
+    """The stream that takes the same queue out of the pipeline again, if that is wanted."""
 
     @property
     def buckets(self) -> list[list[TypedTransfer]]:

@@ -36,7 +36,7 @@ class CheckResult:
     """What passes at this size, but will be refused at a larger one."""
     forced: Sequence[ForcedRun] = ()
     not_covered: Mapping[str, str] = field(default_factory=dict)
-    """For each kind of rewrite that was not forced, the reason."""
+    """The reason why each other kind of rewrite could not be forced."""
 
     @property
     def covered(self) -> list[str]:

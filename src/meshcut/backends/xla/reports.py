@@ -47,7 +47,7 @@ class Point(NamedTuple):
     compares: bool
     """Whether the devices first compare their checksums."""
     quiet_s: int = 0
-    """For how long the instruction may keep the device from reporting, before that counts as a stall."""
+    """The time for which the instruction may keep the device from reporting, before that counts as a stall."""
     is_pinned: bool = True
     """Whether XLA must keep the report in its place. At the start of a body, any place in that body will do."""
     may_overrun: bool = False

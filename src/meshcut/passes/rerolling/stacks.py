@@ -80,7 +80,7 @@ def _unstack_sliced(region: Region, least_rows: int) -> None:
 def _stack_padded(region: Region, least_rows: int) -> None:
     producers = region.producers()
     rows_of: dict[Value, dict[int, Value]] = {}
-    """For each array that is zero but for some rows, those rows."""
+    """The rows that are not zero, of each array that has only a few of them."""
     for position, op in enumerate(region.ops):
         if op.name == "pad" and (row := _padded_row(op, producers)) is not None:
             rows_of[op.results[0]] = {op.params["padding_config"][0][0]: row}

@@ -45,7 +45,7 @@ class Shared:
     weights: Renaming = field(default_factory=dict)
     """For each stack with a row for each layer, the array in which each stage has its own rows."""
     saved: dict[tuple[Value, Tiling | None], Value] = field(default_factory=dict)
-    """For each stacked output of a scan, and its tiling into microbatches, the same data stacked by tick."""
+    """The data of each stacked output of a scan, stacked by tick instead. Its tiling is part of the key."""
 
 
 @dataclass

@@ -16,7 +16,7 @@ from meshcut.passes.simplify import Simplify
 from meshcut.passes.tiling import Sites, Split, write_loops
 
 Batch = tuple[tuple[int, int], ...]
-"""For each array that is tiled, its position in `arrays_of(graph)`, and the dimension that is tiled."""
+"""The position in `arrays_of(graph)` of each array that is tiled, and the dimension that is tiled."""
 
 
 class Microbatch(Pass, frozen=True):

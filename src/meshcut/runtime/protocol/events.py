@@ -241,7 +241,7 @@ class MachineProbed(Event, frozen=True):
     disk_call_s: float
     """The age of the agent's own oldest unfinished disk call. It writes other machines' copies."""
     stolen_s: float = 0.0
-    """For how long a hypervisor has withheld the average core since the last measurement."""
+    """The time for which a hypervisor has withheld the average core since the last measurement."""
 
 
 class Replicated(Event, frozen=True):

@@ -369,7 +369,7 @@ class Heartbeat(Message, frozen=True):
     silent_peer: int | None = None
     """The rank at the other end of the quietest link."""
     sending_s: float = 0.0
-    """For how long its usual connection to other machines has been sending, in this generation."""
+    """The time for which its usual connection to other machines has been sending, in this generation."""
     may_overrun: bool = False
     """Whether it may only seem stuck, because its device cannot report from inside an operation that takes long."""
 

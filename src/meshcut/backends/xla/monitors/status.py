@@ -20,7 +20,7 @@ class Status(NamedTuple):
     reports: Any
     """How many reports the current call has made."""
     quiet_s: Any
-    """For how long the operation that comes next may keep the module from reporting."""
+    """The time for which the operation that comes next may keep the module from reporting."""
     is_computing: Any
     """Whether the device is sure not to be waiting in a collective. Only a CPU, which overlaps none, can tell."""
     diverged: Any

@@ -70,7 +70,7 @@ class MachineProgress:
         """What the machine had spent when it finished its last step."""
         self._spent_s = dict.fromkeys(Cost, 0.0)
         self._own_s: dict[int, list[float]] = {}
-        """For each step that some workers have finished, their `StepDone.own_s`."""
+        """The `StepDone.own_s` of the workers that have finished each open step."""
         self._written: dict[int, list[SaveReport]] = {}
         self._requested = start.step
         self.loader_restarts = 0

@@ -110,11 +110,11 @@ class SlowMachines:
         self._mismatch_s = 0.0
         self._has_stages = config.has_stages
         self._least_link_s: dict[tuple[int, ...], float] = {}
-        """For the ranks of each machine in a pipeline, the least time for which their link has been busy in a step."""
+        """The least time for which each machine's link has been busy in a step of a pipeline, by its ranks."""
         self._effects = effects
         self._evidence: dict[Member, _Evidence] = {}
         self._moves: dict[int, list[float]] = {}
-        """For each rank, the times at which it was moved."""
+        """The times at which each rank was moved."""
         self.begin_generation()
 
     def begin_generation(self) -> None:
