@@ -521,7 +521,7 @@ Another independent review attacked those fixes. Most of what it found was the r
 | Two spares without the data ended a healthy run. | An error on a machine that has never finished a step does not count, if one that has can replace it. |
 | `train` ended a healthy run when its own idle agent kept dying. | That agent now counts as having given up. |
 | Ranks stayed for ever on a spare whose disk was dead. | After five stall limits they may go back without a commit. |
-| The last stage of a pipeline was called slow. | Our first two guesses were that middle stages send more. The cause was that the median connection changed, and each jump to a busier one was added up. Only a connection's own growth counts now. Stages are also compared with their own past. |
+| The last stage of a pipeline was called slow. | Our first two guesses were that middle stages send more. The cause was that the median connection changed, and each jump to a busier one was added up. Only a connection's own growth counts now. A stage may have twice the median. Comparing it with its own past instead (ab79ee1) missed a link that was slow from the start. |
 | With local disks, the new probe made a full disk fatal on a machine that needs none. | Only a shared disk is probed. |
 | If the only machine that can fill the mesh lacks the data, three errors end the run, although the machine that it replaced is restarting. | None yet. The run exits with 1, names the error, and can be resumed. |
 | A stop just after a failed save exits with 1 if the next batch takes over 6 s. | None yet. It needs a way to save the same step twice. |

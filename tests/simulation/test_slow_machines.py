@@ -273,14 +273,14 @@ def test_a_machine_that_is_frozen_between_its_steps_is_slow():
     assert "paused" in world.events("slow")[0]["reason"]
 
 
-@pytest.mark.parametrize(("has_stages", "later_s", "is_slow"), [(False, 3, True), (True, 3, False), (True, 6, True)])
-def test_in_a_pipeline_a_busy_link_is_slow_only_if_it_has_become_busier(has_stages, later_s, is_slow):
+@pytest.mark.parametrize(("has_stages", "middle_s", "is_slow"), [(False, 4, True), (True, 4, False), (True, 6, True)])
+def test_a_middle_stage_may_keep_its_link_twice_as_busy_as_the_ends(has_stages, middle_s, is_slow):
     membership, effects = Membership(rank_order=(0, 1, 2)), []
     config = SimpleNamespace(program="program", links=None, has_stages=has_stages)
     policy, busy_s = SlowMachines(membership, config, effects), dict.fromkeys(("first", "middle", "last"), 0.0)
     for step in range(1, 12):
         for name in busy_s:
-            busy_s[name] += 1 if name != "middle" else 3 if step < 5 else later_s
+            busy_s[name] += middle_s if name == "middle" else 2
             costs = Costs(step, dict.fromkeys(Cost, 0.0) | {Cost.LINK: busy_s[name]})
             membership.hear(0, Status(name, name, slots=1, costs=costs))
         membership.assign()

@@ -109,8 +109,6 @@ class SlowMachines:
         """It becomes None once the links have been reported."""
         self._mismatch_s = 0.0
         self._has_stages = config.has_stages
-        self._least_link_s: dict[tuple[int, ...], float] = {}
-        """The least time for which each machine's link has been busy in a step of a pipeline, by its ranks."""
         self._effects = effects
         self._evidence: dict[Member, _Evidence] = {}
         self._moves: dict[int, list[float]] = {}
@@ -181,19 +179,13 @@ class SlowMachines:
                 for member, costs in self._costs.items()
             }
             usual_s[cost] = statistics.median_low(spent_s.values())
+            # A middle stage of a pipeline sends both ways, which is twice what an end sends.
+            expected_s = usual_s[cost] * (2 if cost is Cost.LINK and self._has_stages else 1)
             for member, own_s in spent_s.items():
-                expected_s = usual_s[cost]
-                if cost is Cost.LINK and self._has_stages:
-                    expected_s = max(expected_s, self._best_link_s(member, own_s))
                 lags[member][cost] = _Lag((own_s - expected_s) / step_s, cost, own_s, usual_s[cost])
         for each in lags.values():
             each[Cost.BATCHES] = min(each[Cost.BATCHES], each.pop(Cost.LOADING), key=_share)
         return {member: max(each.values(), key=_share) for member, each in lags.items()}, usual_s
-
-    def _best_link_s(self, member: Member, own_s: float) -> float:
-        """Notes a stage's time on its link, and returns its least so far. A middle stage sends more than an end."""
-        self._least_link_s[member.ranks] = min(self._least_link_s.get(member.ranks, own_s), own_s)
-        return self._least_link_s[member.ranks]
 
     def _check_links(self, period_s: float, step_s: float, usual_s: dict[Cost, float]) -> None:
         """Records a `links` event, once. It changes no plan, because the same inputs must give the same bits."""
