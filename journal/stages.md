@@ -70,7 +70,34 @@ try it without them, so their share of the result is unknown. Reading or updatin
 Without pacing, 8 stages took 1.25 s on the machines' own links and 2.2 to 2.5 s at 100 MB/s, where 3c9765a took 1.53 and 3.25. Of
 83 MB out of a machine, 45 were weights and gradients, 17 brought the batch to and from the first stage, and 16 were hops. None of it overlapped.
 
-On 64 machines at 100 MB/s, the plan that is now chosen with no flag but the links took 1.48 s.
+**The result**, for 512 workers on 64 machines, with no flag but the measured links. Runs alternated with 3c9765a, which had its default links since
+it plans best for those. Each run's losses were checked against the others', and repeated runs ended with the same digest. Only the last step was committed.
+
+| link of a machine | seconds a step | 3c9765a | now | times as fast | target | predicted | most cores stolen |
+|---|---|---|---|--:|--:|--:|--:|
+| their own | mean of 12 | 1.57, 1.45, 1.46 | 0.96, 0.94, 0.95 | **1.54** | 1.5 | 0.91 | 1.3 |
+| 100 MB/s | median of 6 | 3.74, 3.74, 3.76 | 1.54, 1.47, 1.47 | **2.54** | 2 | 1.22 | 1.0 |
+| 45 MB/s | median of 4 | 8.82, 9.35, 8.93 | 2.54, 2.48, 2.50 | **3.57** | 2.5 | 1.58 | 1.9 |
+
+The last column is the worst machine's worst 10 s during all six runs. The first target is met narrowly: two earlier pairs of runs, in which the new code was
+traced, gave 1.49 by their medians. At 100 MB/s, 3c9765a had taken 3.25 s on other machines, against which the ratio is 2.2. The prediction is 17% and 37% too low on capped links,
+probably because it knows nothing of lost packets. The plans have 16 stages, with 32 microbatches on the own links and 64 on the others, and send 52 to 60 MB out of a machine.
+
+Two runs of 200 steps followed on the own links, with default commits to local disks, the log in etcd, and a standby. The second met four faults and had three spares.
+Both ended with the same digest. Time lost is how much later the last step before the fault was finished again.
+
+| one run each | measured | target | |
+|---|--:|--:|---|
+| median step, with 53 commits | 1.00 s | | |
+| slowest 1% over the median | 1.40; the worst step 1.76 | 1.25 | **missed** |
+| export of 573 MB from 64 machines, with no address given | 9.6 s | 10 | met |
+| lost to a killed worker | 2.8 s | 2 | **missed** |
+| lost to a machine that falls silent | 8.8 s | 8 | **missed** |
+| lost to the leader's machine, likewise | 9.5 s | 8 | **missed** |
+| lost to a machine with 24 busy loops beside its workers | 20 s in their 80 s | 20 in all | **not shown** |
+
+Each of the first three faults replayed two steps, and a silence takes 5 s to notice. The loaded machine was named after 11 s, but was not moved. By then the only spare left was a machine that the run
+had itself found slow and replaced twice, for 1 to 2 s each time: it had been given ranks again when the leader was lost.
 
 The steps below were tried on 16 machines with a quarter of the batch, so that each did the work of one of 64. Figures are median seconds
 of 9 to 12 steps on their own links, one for each run. 3c9765a took 1.43 there. The hosts stole up to 1.8 cores at times, so single runs show little.
@@ -96,8 +123,8 @@ Its gain did not show on the own links, where it can be 0.07 s at most. At 100 M
 **Then the network was a tenth of the step, and the collectives inside a machine were the rest of the trouble.** The planner split each layer over all 8 workers,
 since calibration says that such a collective takes 15 to 50 us. In the traces they took 0.1 to 0.5 ms, and steps varied from 0.9 to 10 s. A core that
 is interrupted stops all 8 workers at the next collective, whereas independent workers catch up in the chain's slack. A plan with no collective in its layers never
-took more than 1.10 s in 60 steps. So these collectives now count 6 times (`planner/exposure.py`), and the planner then finds the last row by itself. Charging each a fixed
-0.3 ms instead gave a plan that took 1.18 and 1.34 s: it had fewer collectives, but among more workers.
+took more than 1.10 s in 60 steps. So these collectives now count 6 times (`planner/exposure.py`), and the planner then finds a plan like the last row's by itself. Charging each a fixed
+0.3 ms instead gave a plan that took 1.18 and 1.34 s.
 
 **Skipping idle slots** gained nothing where layers have no collectives (0.98 and 0.95 with, 0.95 and 0.94 without). With collectives, one pair of runs gave 0.99
 against 1.24. It is a loop of no trips, since XLA would copy the gradients' totals into a `cond`. Devices then count different numbers of collectives, so the
