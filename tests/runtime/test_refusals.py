@@ -97,7 +97,7 @@ def test_a_refusal_creates_no_directory_and_mends_no_history(training, tmp_path)
 
 @pytest.mark.processes
 def test_nothing_is_a_refusal_once_the_run_has_been_written_to(training, monkeypatch):
-    def refuse(*_):
+    def refuse(*_, **__):
         raise BadInput("too late")
 
     monkeypatch.setattr("meshcut.runtime.launch.train.wait_for_outcome", refuse)

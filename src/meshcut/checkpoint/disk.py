@@ -6,7 +6,7 @@ import fcntl
 import mmap
 import os
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 
 from meshcut.checkpoint.retries import with_retries
@@ -148,20 +148,6 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
     raises FileExistsError if the name is taken. A failed sync is never retried: the kernel may have dropped the pages,
     and would then report success.
     """
-    with _synced_draft(disk, path, chunks) as draft:
-        (disk.rename if replace else disk.link)(draft, path)
-    disk.sync_directory(path.parent)
-
-
-def try_writing(disk: Disk, path: Path) -> None:
-    """Raises whatever writing a file at this path would, and leaves nothing behind."""
-    with _synced_draft(disk, path, [b"\n"]):
-        pass
-
-
-@contextlib.contextmanager
-def _synced_draft(disk: Disk, path: Path, chunks: Iterable[Bytes]) -> Iterator[Path]:
-    """Yields a temporary file beside `path` that durably holds the chunks, and removes it afterwards."""
     draft = path.with_name(f".{path.name}.{secrets.token_hex(6)}")
     try:
         file = disk.create(draft)
@@ -171,10 +157,11 @@ def _synced_draft(disk: Disk, path: Path, chunks: Iterable[Bytes]) -> Iterator[P
             disk.sync(file)
         finally:
             disk.close(file)
-        yield draft
+        (disk.rename if replace else disk.link)(draft, path)
     finally:
         with contextlib.suppress(OSError):
             disk.remove(draft)
+    disk.sync_directory(path.parent)
 
 
 def sync_ancestors(disk: Disk, directory: Path) -> None:

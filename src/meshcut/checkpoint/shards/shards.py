@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.checkpoint import locks, ownership
-from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors, try_writing
+from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.checkpoint.failures import BadCopy, DiskFull, LogUnavailable, SaveFailed, UnreadableCopy, WrongDirectory
 from meshcut.checkpoint.records import Checkpoint, Identity, Retained, Save
 from meshcut.checkpoint.replication.peers import Peers
@@ -115,9 +115,11 @@ class Shards:
         if not (pieces := list(schema.cut(rank, blocks))):
             # Writing something shows whether a fault that other machines meet is one of the disk that they all share.
             if self.is_shared:
-                with self._saving(save, self._directory(save)):
-                    self._disk.make_directory(self._directory(save))
-                    try_writing(self._disk, self.path(save, rank))
+                probe = self._directory(save) / f".probe-{rank}"
+                with self._saving(save, probe):
+                    self._disk.make_directory(probe.parent)
+                    publish(self._disk, probe, [b"\n"], replace=True)
+                    self._disk.remove(probe)
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
         self.put(save, rank, content)
