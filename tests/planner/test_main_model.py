@@ -4,9 +4,10 @@ import pytest
 
 import meshcut
 
-EXPERT_BYTES = {"full": 108.7e9, "deep": 291e6, "small": 210e6}
-"""Time is the planner's aim, so "full" is held to what JAX sends with an expert's constraints, and not to the 94.7 GB
-of the hand plan that sends least."""
+BEST_HAND_PLAN_BYTES = {"full": 94.7e9, "deep": 291e6, "small": 210e6}
+EXPERT_BYTES = {("full", 128, 4): 108.7e9}
+"""Time is the planner's aim, and on this mesh it may end on plain FSDP. That is held to what JAX sends with an expert's
+constraints, and not to the hand plan that sends least."""
 
 
 def plan(size, data, model, job="examples/decoder.py"):
@@ -20,7 +21,7 @@ def plan(size, data, model, job="examples/decoder.py"):
 def test_it_fits_its_cap_and_sends_less_than_an_expert(size, data, model):
     found = plan(size, data, model)
     assert found.peak_bytes <= found.compiled.cap_bytes
-    assert found.sent_bytes <= EXPERT_BYTES[size]
+    assert found.sent_bytes <= EXPERT_BYTES.get((size, data, model), BEST_HAND_PLAN_BYTES[size])
 
 
 def test_unrolling_its_layers_changes_the_traffic_by_under_five_percent():

@@ -53,7 +53,9 @@ def test_no_route_at_512_devices_holds_or_sends_much_more_than_its_ends(shape, t
         sent = sum(sent_elements(step, MESH, target) for step in found)
         # An all-reduce sends a block twice. Passes inside machines spare the slow links. Each gather on the way may
         # have one, over a block at least twice the last, so two gathers and a last step add up to a pass and a half.
-        passes = (2 if source.partial else 1) + (1.5 if target.devices_per_machine > 1 else 0)
+        # Only long routes between uneven blocks need that.
+        inside = 1.5 if len(found) > 2 and not source.partial and shape != SHAPE else 1
+        passes = (2 if source.partial else 1) + (inside if target.devices_per_machine > 1 else 0)
         assert not found or sent.max() <= 1.05 * passes * larger, (
             f"{source.describe(shape)} -> {destination.describe(shape)}"
         )
