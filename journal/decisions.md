@@ -99,6 +99,11 @@ The same analysis served an [independent review](compiler-review.md), which foun
 more ways to write a tie. Three others were lost: a masked sum in two steps, an inner product with labels that arrive as floats, and a
 threshold that bisection finds by counting. The last was among the "two different decisions" that we had thought could disagree only by chance.
 
+A third review found two more ways for an element to meet itself across microbatches, with gradients 300 times too large or NaN. One is
+the sum of a group that has one member, as in GRPO's advantages. The other is a median, which is the mean of two picks. Both now count
+as picks. So three reviews in a row have each found a new spelling: this analysis lists the ways to be exact, and is not closed by
+construction. Storing every small array that crosses from one pass to another, whatever reads it, would close it for microbatches.
+
 ## What the rules do not cover
 
 - A tie that is not a cancellation is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that

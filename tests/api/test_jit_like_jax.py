@@ -134,7 +134,14 @@ def traces_of_repeated_gradients(jit):
     return [float(jax.grad(function)(2.0, power)) for power in (2, 2, 3)], traces
 
 
+def order_of_keywords(jit):
+    seen = []
+    jit(lambda x, **keywords: seen.extend(keywords) or x, static_argnames="b")(1.0, a=1, b=2, c=3)
+    return seen
+
+
 BEHAVIOURS = {
+    "the order of keywords": order_of_keywords,
     "an unread argument": lambda jit: deleted_after(lambda a, b: a * 2, jit, donate_argnums=1),
     "an unread argument that is kept": lambda jit: deleted_after(
         lambda a, b: a * 2, jit, donate_argnums=1, keep_unused=True

@@ -194,6 +194,33 @@ def test_the_best_example_is_at_no_distance_from_itself_across_microbatches(weig
     assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
 
 
+GROUPS = np.array([0, 0, 1, 2])
+SUMS_OF_GROUPS = {
+    "segment sum": lambda e: jax.ops.segment_sum(e, GROUPS, 3)[GROUPS],
+    "one-hot matmul": lambda e: (e @ jax.nn.one_hot(GROUPS, 3))[GROUPS],
+    "masked sum": lambda e: (e[:, None] * jax.nn.one_hot(GROUPS, 3)).sum(0)[GROUPS],
+}
+
+
+def copies_of_the_errors(magnify):
+    def loss(weights, x):
+        return magnify(jnp.exp(x @ weights[0]).mean(1) * 0.3).sum()
+
+    return sum(op.name == "exp" for op in rewritten(loss, [in_microbatches]).graph.walk())
+
+
+@pytest.mark.parametrize("total", SUMS_OF_GROUPS.values(), ids=SUMS_OF_GROUPS)
+def test_a_group_of_one_example_meets_its_own_sum_and_mean(total):
+    assert copies_of_the_errors(lambda h: jnp.sqrt(total(e := h.mean(1)) - e)) == 1
+    assert copies_of_the_errors(lambda h: jnp.sqrt(total(e := h.mean(1)) / total(jnp.ones_like(e)) - e)) == 1
+
+
+def test_an_element_meets_the_median_that_it_is():
+    """One pass looks for NaNs, and one sorts. A third may compute the errors again only if nothing is magnified."""
+    assert copies_of_the_errors(lambda h: 1e-8 / (abs(h - jnp.median(h, 0)) + 1e-8)) == 2
+    assert copies_of_the_errors(lambda h: (h - jnp.median(h, 0)) ** 2) == 3
+
+
 @pytest.mark.parametrize("function", [jnp.log, jnp.square, jnp.reciprocal, lambda e: jnp.tanh(e / 3 + 1)])
 def test_a_function_of_an_array_meets_that_function_of_the_same_minimum(function):
     """The test mode would round the two functions differently, so this looks at the graph."""

@@ -91,8 +91,7 @@ class FloatFlow:
 
     def passes_elements(self, op: Op) -> bool:
         """Returns whether an element of an operation's result may be made from a single element of each operand."""
-        is_accumulation = name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
-        return is_elementwise(op) or wraps_code(op) or is_accumulation or self._selects(op)
+        return is_elementwise(op) or wraps_code(op) or _accumulates(op) or self._selects(op)
 
     def _selects(self, op: Op) -> bool:
         return arithmetic_of(op) is Arithmetic.EXACT or self._masks(op)
@@ -176,8 +175,11 @@ class FloatFlow:
 
     def _maps(self, op: Op) -> bool:
         """Returns whether each element of an operation's result is a function of one element of one array."""
+        return (is_elementwise(op) and len(self._varying_arrays(op)) <= 1) or self._selects(op)
+
+    def _varying_arrays(self, op: Op) -> set[Value]:
         arrays = {value for value in op.operands if value.rank and value.constant is None and is_float(value)}
-        return (is_elementwise(op) and len(arrays - self._whole) <= 1) or self._selects(op)
+        return arrays - self._whole
 
     @cached_property
     def _picked_from(self) -> dict[Value, set[Value]]:
@@ -194,11 +196,19 @@ class FloatFlow:
             for value in op.operands:
                 add_links(value)
             arrays = set().union(*(found.get(value, ()) for value in op.operands))
-            if picks_elements(op):
+            if (sums_groups := self._sums_groups(op)) or picks_elements(op):
                 arrays.update(filter(is_float, op.operands))
-            if arrays and self._maps(op):
+            # A median is the mean of two picks, which may be the same element. A carry may still hold zero.
+            others = (value for value in self._varying_arrays(op) if value not in self._updates)
+            mixes_picks = bool(arrays) and is_elementwise(op) and all(map(found.get, others))
+            if arrays and (sums_groups or mixes_picks or self._maps(op)):
                 found.update(dict.fromkeys(filter(is_float, op.results), arrays))
         return found
+
+    def _sums_groups(self, op: Op) -> bool:
+        """Returns whether an operation sums groups of elements. The sum of a group of one is a pick of that element."""
+        is_masked_sum = name_of(op) in ("dot_general", "reduce_sum") and op.results[0].rank <= 1 and self._masks(op)
+        return is_masked_sum or _accumulates(op)
 
     @cached_property
     def _whole(self) -> set[Value]:
@@ -221,6 +231,10 @@ class FloatFlow:
             if (reads_whole and keeps_whole) or gives_whole_numbers(op):
                 found.update(filter(is_float, op.results))
         return found
+
+
+def _accumulates(op: Op) -> bool:
+    return name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
 
 
 def _merged(cancellations: list[Cancellation | None]) -> Cancellation | None:

@@ -70,7 +70,7 @@ class Call:
             kwargs = args.pop() if has_kwargs else {}
             for number, value in static_args.items():
                 args.insert(number, value)
-            return function(*args, **kwargs, **static_kwargs)
+            return function(*args, **dict(sorted((kwargs | static_kwargs).items())))  # JAX sorts them all by name.
 
         return bound
 
