@@ -526,3 +526,49 @@ Another independent review attacked those fixes. Most of what it found was the r
 | If the only machine that can fill the mesh lacks the data, three errors end the run, although the machine that it replaced is restarting. | None yet. The run exits with 1, names the error, and can be resumed. |
 | A stop just after a failed save exits with 1 if the next batch takes over 6 s. | None yet. It needs a way to save the same step twice. |
 | After one long stall of the disk, the next commit interval is 1.5 times that stall. | None yet. It costs replay, never a result. |
+
+## The fourth round's independent check
+
+An independent check wrote its own job, recorder and judge. Seven machines with local disks ran 12 workers, two coordinators, a spare and three
+members of etcd, beside busy loops and on links of 200 Mbit/s. Several jobs shared them: as written, with `--stages 3`, recomputed under a cap and, after
+the first pass, on the jax engine. An eighth machine exported all the time. The references were a run without faults, and a loop over `jax.jit`.
+The 20 faults were kills, pauses, cuts in both directions and in one, a slow machine, old, empty and corrupt disks, and power cuts of the leader and of all machines.
+The checker's campaigns had seed 401, and were divided among machines at a load of 22 to 53.
+
+| Run | Commit | Faults | Records | Outcome | Worst abort |
+|---|---|--:|--:|---|--:|
+| Real machines, 3 jobs | 70ff57f | 20 | 39,263 | Bug 17, in all three | 7.37 s |
+| Campaign, native | 70ff57f | 136 | | No violation | |
+| Campaign, jax | 70ff57f | 125 | | Bug 17, twice; mistake 17 | |
+| The leader's machine destroyed and replaced, 4 jobs | 5c19b9c | 4 | 21,533 | No violation | 5.49 s |
+| Real machines, 4 jobs, after the last fixes | **3045f7e** | 20 | 50,387 | No violation | 7.42 s |
+| Campaign, native | **3045f7e** | 136 | | No violation | 8.84 s on either engine |
+| Campaign, jax | **3045f7e** | 133 | | **Bug 17, twice** | |
+
+No run had a wrong bit, a lost commit, a late or false abort, or a worker over its bound. In the last run on real machines, all 402 exports that succeeded equalled the
+reference's byte for byte, and floats were within 1.1e-7 of one device's. Another 16 failed between a fault and the next commit, which is allowed.
+
+**Bug 17, half cured: a machine that keeps being frozen was never called slow.** Its steps took 2.5 times as long, but the time fell between them, where no
+cost counted it. Agents now report their own pauses (867ac62), and all four jobs then moved without losing a step. Only the part of a pause beyond 0.5 s counts,
+though, and the jax engine measures no computing time. So there the checker's pauses of 0.3 s still go unreported.
+
+**Mistake 17:** the rewritten job's cap of 20 MB was refused on the jax engine, so that run struck nothing. That engine now has 25 MB, and a test requires the same
+rewrites. Our own judge also erred once. It took a new leader's repeated report of a commit for the next commit, and so blamed an export that was allowed to fail.
+
+| Changed test, since 4bf405f | Verdict |
+|---|---|
+| `commits_blindly` | As strict. It removes a second defence, and the checker must find the same broken promises. |
+| `moved` ends a worker's running | **A gap, now closed.** Nothing verified that the steps had stopped. The judge does now, and has tests for moves and directories. |
+| The fencing check; the simulator's oracle | Stricter. Each lost an excuse. |
+| Links count as cut after 7.5 s | As strict. That is the system's setting, and the limit is still 10 s. |
+| `Hello` and `Welcome`; `deaf()`; the compiler that dies; the stand-ins' hangs | As strict, or stricter. |
+| `test_links.py` and `test_tcp.py`, with the usual sending time | As strict. The cases that went tested a rate cap that is gone. |
+| A refusal takes back its secret | Narrower, on purpose: a secret outside the run's directory now stays. |
+| `test_cuda_driver.py` | **Weakened, and restored.** Nothing asserted any more that nondeterministic operations are excluded. |
+| Fused attention may send 16 bytes, not 0 | **Looser than it needed to be.** It is now exactly the checksums' 14. |
+| A route may make half a pass more; the main job may send 108.7 GB, not 94.7 | **Loosened for all cases.** The old bounds are back, except for long uneven routes and the mesh 128x4. |
+| No limit of 200 operations in the fuzzer | Stricter. Small programs are treated as before, and large ones were not run at all. |
+| Seed 0 of the model fuzzer left CI | **Weakened, and left so.** It has no wrong answer, but took 7 core-minutes, mostly for its capped cases. |
+| The model fuzzer's tolerance for disturbed cases | **Loosened, and left so**: doubled in bfloat16, and wider for large losses. Undisturbed cases keep theirs. |
+
+**Not checked:** commits after 3045f7e; a shared file system between real machines; a soak; more than one round of each kind; any accelerator.
