@@ -47,6 +47,26 @@ def test_a_scatter_stays_in_order_inside_microbatches():
     assert sum(node.op.name.endswith("in-order") for node in problem.nodes if node.op) == 1
 
 
+@pytest.mark.parametrize("differentiate", [jax.grad, jax.value_and_grad])
+def test_a_scatter_that_a_checkpoint_repeats_stays_in_order(differentiate):
+    """With `jax.grad`, the repetition is the only copy that is left."""
+
+    @jax.checkpoint
+    def loss(x, ids):
+        z = jnp.zeros_like(x).at[ids].add(jnp.sin(x))
+        return (jnp.sin(x) * (z[:, None] > z).sum(1)).sum()
+
+    graph = partitioned.graph_of(differentiate(loss), [REPEATED[0], np.arange(TOKENS) // 2])
+    assert {op.name for op in graph.walk() if op.name.startswith("scatter")} == {"scatter-add-in-order"}
+
+
+def test_a_gradient_whose_rows_the_optimizer_ranks_keeps_its_split():
+    def step(x, ids):
+        return jax.grad(lambda x: jnp.sin(x[ids]).sum())(x).sum(1).argmax()
+
+    assert ordered_scatters(partitioned.graph_of(step, [REPEATED[0], np.arange(TOKENS) // 2])) == 0
+
+
 @pytest.mark.parametrize(
     ("function", "count"),
     [

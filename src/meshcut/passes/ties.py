@@ -30,8 +30,18 @@ def order_ranked_scatters(graph: Region) -> None:
     if not scatters:
         return
     decisions = Decisions(graph)
-    pending = [axis for op in graph.walk() for axis in _ranked(op)]
-    pending += [axis for op in decisions.examined for axis in _compared_across(op, decisions)]
+    ranked = [(op, axis) for op in graph.walk() for axis in _ranked(op)]
+    ranked += [(op, axis) for op in decisions.examined for axis in _compared_across(op, decisions)]
+    # An optimizer may rank a gradient's rows, but they belong to different weights, which are not copies of each other.
+    # A ranking in the backward pass is one that `jax.checkpoint` repeats, and it repeats the scatter too.
+    _order(graph, {op for op in scatters if not op.source.is_backward}, [axis for _, axis in ranked])
+    _order(graph, scatters, [axis for op, axis in ranked if op.source.is_backward])
+
+
+def _order(graph: Region, scatters: set[Op], pending: list[Axis]) -> None:
+    """Renames those of the scatters whose rows lead to one of the pending dimensions."""
+    if not (scatters and pending):
+        return
     producers, copied_from, seen = {each: op for op in graph.walk() for each in op.results}, _copies(graph), set()
     while pending:
         value, dim = axis = pending.pop()
@@ -51,8 +61,7 @@ def _is_float(value: Value) -> bool:
 
 
 def _depends_on_order(scatter: Op) -> bool:
-    """A gradient's rows are left out. They belong to different weights, which are not copies of each other."""
-    return _is_float(scatter.results[0]) and not scatter.params["unique_indices"] and not scatter.source.is_backward
+    return _is_float(scatter.results[0]) and not scatter.params["unique_indices"]
 
 
 def _is_uniform(updates: Value, producers: dict[Value, Op]) -> bool:
