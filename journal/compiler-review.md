@@ -80,3 +80,14 @@ three builds whose estimates lay within 1.3% of each other needed 257, 279 and 2
 | Keep the refused plan in the cache, and try it under the next cap | Whether a job fits would depend on the cache, and processes could disagree |
 | More last resorts, or a larger margin | They would pass this case and guarantee nothing |
 | End every failing search with one that ignores the cap, and quote only that one | This would be a guarantee, and is the one to build. It lengthens every refusal, and we have not measured by how much |
+
+## The third review
+
+| Fault | Cure |
+|---|---|
+| With microbatches, a group of one example, or a median, did not cancel: a gradient 300 times too large, or NaN. | [decisions.md](decisions.md) |
+| Static keywords reached the function in another order than under `jax.jit`. | All keywords are sorted. |
+| The bits for host arrays depended on whether an earlier call had a sharded argument. | A plan for a sharded argument serves no unsharded one. |
+| Workers of `meshcut.jit` held 511 MB where the plan said 303. | `process_bytes` counts the messages. `peak_bytes` and the cap still do not: blocks should travel through shared memory. |
+
+These last fixes have not been attacked.

@@ -572,3 +572,16 @@ rewrites. Our own judge also erred once. It took a new leader's repeated report 
 | The model fuzzer's tolerance for disturbed cases | **Loosened, and left so**: doubled in bfloat16, and wider for large losses. Undisturbed cases keep theirs. |
 
 **Not checked:** commits after 3045f7e; a shared file system between real machines; a soak; more than one round of each kind; any accelerator.
+## The third attack on the runtime
+
+It found three wrong answers and two late aborts. All were older than the fixes that it was sent to attack, or sat beside them.
+
+| Fault | Cure |
+|---|---|
+| `--from-step 0` restored a kept commit of step 0, and ignored new weights or a new seed. | Step 0 always starts afresh. |
+| A leader ignored the `--init-from` that another coordinator had recorded. | The weights' path is part of the run's key. |
+| An agent that was away during `--from-step 0` kept a program without the weights, so half the state was wrong. | The program always names the weights. |
+| On the jax engine, two machines that could each hold the whole mesh watched no links, and a cut went unreported for 30 s. | Links are left unwatched only if all workers have one address. |
+| After one failed connect, a new cut was reported after 16 s, because that timeout doubles. | A peer whose kernel does not answer is given up after 8 s. A link that is cut between a dial and its greeting still waits for the doubled timeout. |
+
+It judged the case of `mv` and `cp -r` above to be the normal retirement by `--keep`. These last fixes have not been attacked.

@@ -300,3 +300,14 @@ def test_the_cap_counts_an_array_that_the_function_closes_over():
     assert lookup().plan(ids).peak_bytes >= table.nbytes
     with pytest.raises(meshcut.DoesNotFit):
         lookup(memory=table.nbytes // 2).plan(ids)
+
+
+def test_the_plan_for_unsharded_arguments_does_not_depend_on_earlier_calls():
+    mesh, w, x = (
+        make_mesh(data=4),
+        RNG.standard_normal((16, 16), np.float32),
+        RNG.standard_normal((256, 16), np.float32),
+    )
+    fresh, used = (meshcut.jit(jax.grad(lambda w, x: jnp.tanh(x @ w).sum()), mesh) for _ in range(2))
+    used(w, jax.device_put(x, NamedSharding(mesh, P("data"))))
+    np.testing.assert_array_equal(used(w, x), fresh(w, x))

@@ -1,11 +1,15 @@
 """Real workers stay within their bounds when a job has large constants, sub-byte state or large metrics."""
 
+import re
 from pathlib import Path
 
 import jax.numpy as jnp
 import numpy as np
+import psutil
 import pytest
+from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.backends.executable import Leaf
 from meshcut.jax_compat import HAS_LARGER_IMPORTS, STORES_SLICES_OF_CONSTANTS
 from meshcut.sharding import Sharding
@@ -70,3 +74,13 @@ def test_a_worker_that_is_larger_than_estimated_takes_no_step(tmp_path, monkeypa
     with train(tmp_path, "--engine", engine, mesh="data=2,model=1") as command:
         assert "Raise that variable by at least" in command.refusal(exit_code=1)
         assert not command.events("step")
+
+
+def test_the_bound_of_jit_on_workers_includes_the_messages_that_carry_its_arguments():
+    x = np.ones((2, 10_000_000), np.float32)
+    with meshcut.jit(lambda x: x * 2, {"data": 2}, (P("data"),)) as double:
+        plan, earlier = double.plan(x), set(psutil.Process().children(recursive=True))
+        assert (double(x) == 2).all() and (double(x) == 2).all()
+        workers = set(psutil.Process().children(recursive=True)) - earlier
+        peaks = [re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{each.pid}/status").read_text())[1] for each in workers]
+    assert 1024 * max(map(int, peaks)) <= plan.process_bytes

@@ -130,6 +130,13 @@ def test_going_back_is_recorded_and_frees_the_later_steps(tmp_path):
     assert open_log(tmp_path).latest is None
 
 
+def test_going_back_to_step_0_starts_afresh_even_if_that_step_was_committed(tmp_path):
+    log, shards = run_with_steps(tmp_path, 0, keep=2)
+    save_step(log, shards, 0)
+    log.begin_generation("leader", back_to_step=0)
+    assert open_log(tmp_path).latest is None
+
+
 @pytest.mark.parametrize("damage", ["flip", "empty", "copy"])
 def test_a_damaged_last_entry_is_named_and_passed_only_on_request(tmp_path, damage):
     run_with_steps(tmp_path, 3, keep=2)

@@ -6,7 +6,9 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from meshcut import checkpoint, runtime
 from meshcut.backends.cpu import determinism
@@ -117,3 +119,14 @@ def test_the_source_that_is_frozen_is_the_one_that_was_run(tmp_path, monkeypatch
         sys.modules.pop("edited_helper", None)
     assert (code.job_file.text.decode(), code.modules["edited_helper"].text) == (text, b"SIZE = 1\n")
     assert checkpoint.open_log(tmp_path / "run").run is None
+
+
+def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_after_a_commit(training, monkeypatch):
+    weights = Path(training.run_dir).with_name("weights.safetensors")
+    save_file({"w": np.zeros((16, 64, 64), np.float32)}, weights)
+    plain, warm = prepare(training), prepare(replace(training, init_from=str(weights)))
+    assert plain.run.key != warm.run.key
+    record_run(training, Cluster(), warm)
+    monkeypatch.setattr("meshcut.runtime.launch.prepare.starts_afresh", lambda *_: False)
+    later = prepare(training).program
+    assert (later.id, later.init_from) == (warm.program.id, str(weights))

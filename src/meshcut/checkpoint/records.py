@@ -186,7 +186,8 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     def key(self) -> bytes:
         """A hash that two records share if shards that were computed under one may be committed under the other."""
         data_sample = self.invocation.data_sample if self.invocation else {}
-        decisive = self.program_hash, self.seed, self.numerics, self.engine, self.plan_hash, self.schema, data_sample
+        start = self.seed, self.invocation.policy.get("init_from") if self.invocation else None
+        decisive = self.program_hash, start, self.numerics, self.engine, self.plan_hash, self.schema, data_sample
         return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()
 
     def differences(self, new: "Run") -> dict[str, str]:

@@ -386,3 +386,14 @@ def test_spans_say_whom_a_collective_waited_for():
         spans = ranks.transports[0].take_spans()
     assert [(span.collective, span.waited_for) for span in spans] == [(1, 1), (2, 1)]
     assert all(0.05 < span.waited_s <= span.end_s - span.start_s for span in spans)
+
+
+def test_a_peer_that_cannot_be_reached_is_given_up_early_however_long_the_timeout_has_become():
+    with Ranks(PAIR, 1) as ranks:
+        ranks.load([Bucket((Move(Transfer((8,), Sharding((PAIR.sub_axes,)), Sharding(((),))), "int32"),))])
+        with socket.create_server(("127.0.0.1", 0)) as closed:
+            gone = msgspec.structs.replace(ranks.addresses[0], host="127.0.0.1", port=closed.getsockname()[1])
+        began_at = time.monotonic()
+        with pytest.raises(Aborted, match="no connection to rank 0"):
+            ranks.transports[1].connect("run", 1, [gone, ranks.addresses[1]], timeout_s=16, silence_s=0.5)
+        assert time.monotonic() - began_at < PROMISE_S

@@ -1,14 +1,16 @@
 """Runs a plain function, as opposed to a training job, on a mesh of worker processes."""
 
+import dataclasses
 import weakref
 from collections.abc import Callable, Hashable
 from typing import TYPE_CHECKING, Any, Self
 
 import jax
+import msgspec
 import numpy as np
 
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.compiler import compile_function
+from meshcut.compiler import Compiled, compile_function
 from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
@@ -18,6 +20,9 @@ from meshcut.report.plan import Plan
 
 if TYPE_CHECKING:
     from meshcut.runtime import LocalPool
+
+MESSAGE_COPIES = 3
+"""A block that travels to or from a worker may be held as bytes, as an encoded message and as a frame at once."""
 
 
 class PartitionedFunction:
@@ -47,7 +52,7 @@ class PartitionedFunction:
         key = (structure, trace_settings(), *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
         if key not in self._plans:
             compiled = compile_function(self._function, arguments, self._mesh, *self._shardings, self._options)
-            self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
+            self._plans[key] = Plan(_with_messages(compiled), getattr(self._function, "__name__", "function"))
         return self._plans[key]
 
     def __call__(self, *arguments: Any) -> Any:
@@ -88,6 +93,14 @@ class PartitionedFunction:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _with_messages(compiled: Compiled) -> Compiled:
+    """Adds to `process_bytes` the messages in which a worker gets its arguments and returns its results."""
+    bundle, call = compiled.bundle, compiled.bundle.functions["call"]
+    message_bytes = MESSAGE_COPIES * sum(leaf.block_bytes for leaf in (*call.inputs, *call.outputs))
+    bundle = msgspec.structs.replace(bundle, process_bytes=bundle.process_bytes + message_bytes)
+    return dataclasses.replace(compiled, bundle=bundle)
 
 
 def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:

@@ -108,8 +108,12 @@ class Specialization:
         """Returns whether planning again could not spare any of these arguments a move.
 
         It cannot if `in_shardings` asks for the move, or if the plan was made for this very sharding. Such an argument
-        still moves if its mesh has the devices in another order, for example.
+        still moves if its mesh has the devices in another order, for example. A plan for a sharded argument never
+        serves an unsharded one, whose bits would then depend on the calls that came before.
         """
+        followed = zip(leaves, self._held, self._follows_argument, strict=True)
+        if any(follows and held and not boundary.sharding_on(self.mesh, leaf) for leaf, held, follows in followed):
+            return False
         return not any(
             self._follows_argument[position]
             and boundary.sharding_on(self.mesh, leaves[position]) not in (None, self._held[position])

@@ -23,7 +23,8 @@ from meshcut.backends.interface import (
 from meshcut.errors import BadInput
 
 CONNECT_TIMEOUT_S = 8.0
-"""The first timeout, which lets a link that is cut during a recovery abort in time. It doubles after each failure."""
+"""The first timeout, which lets a link that is cut during a recovery abort in time. It doubles after each failure, but
+only for peers that are slow, and not for those that cannot be reached."""
 MAX_CONNECT_DOUBLINGS = 3
 COMFORTABLE_WORKERS_PER_CORE = 4
 """This is the number of workers on each core above which the timeout grows in proportion."""
@@ -72,7 +73,7 @@ class CpuDevice:
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
         try:
-            self.transport.connect(run, generation, peers, timeout_s)
+            self.transport.connect(run, generation, peers, timeout_s, silence_s=self._connect_timeout_s)
             self._failed_connects = 0
         finally:
             self._connected_generation = (

@@ -203,7 +203,8 @@ class XlaDevice:
         share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
         # Gloo's packets cannot be made smaller, so resending them as soon as the native engine does would flood a link.
         windows = SendWindows(remote_connections, share, tune_for_bulk)
-        links = () if len(addresses) <= self._setup.slots else LibraryLinks(rank, addresses)
+        is_one_machine = len(addresses) <= self._setup.slots and len(set(hosts)) == 1
+        links = () if is_one_machine else LibraryLinks(rank, addresses)
         return LinkMonitor(links, windows, self._setup.link_silence_s, report)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:

@@ -255,8 +255,8 @@ class CommitLog:
         return min([save, *itertools.islice(earlier, max(0, keep - 1))])
 
     def _rolled_back(self, head: Head, step: int) -> Head:
-        """Returns the head with `step` as its latest commit. Step 0 needs no commit."""
-        if step == 0 and not any(commit.step == 0 for _, commit in self._kept(skip_damaged=True)):
+        """Returns the head with `step` as its latest commit. Step 0 has none, so that the state is made afresh."""
+        if step == 0:
             return replace(head, latest_at=None, latest=None, oldest=None, protected=())
         entry, commit = self._find(step)
         protected = tuple((at, save) for at, save in head.protected if save <= commit.save)

@@ -64,7 +64,6 @@ def _prepare(
 
     if inherited_flags:
         say(f"The run goes on with {' '.join(inherited_flags)}, as before.")
-    init_from = None
     if policy.init_from and starts_afresh(training, log):
         init_from, note = checkpoint.check_weights(policy.init_from, bundle.state)
         policy = replace(policy, init_from=init_from)
@@ -81,7 +80,7 @@ def _prepare(
         seed_key=np.asarray(jax.random.key_data(jax.random.key(training.seed))).tobytes(),
         step_deadline_s=policy.step_deadline_s,
         eval_every=policy.eval_every,
-        init_from=init_from,
+        init_from=policy.init_from,  # Even after a commit, since an agent may keep this program past `--from-step 0`.
         traced_steps=training.tracing.window(bundle, _starting_step(training, log)) if training.tracing else None,
         etcd=cluster.etcd,
         code=code,

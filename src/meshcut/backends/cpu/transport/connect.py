@@ -20,6 +20,7 @@ import os
 import secrets
 import socket
 import struct
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import BinaryIO, NamedTuple
@@ -119,11 +120,18 @@ class Dialer:
         self._complete = asyncio.Event()
         self._unauthenticated: dict[asyncio.Task[None], None] = {}
         self.last_errors: dict[int, str] = {}
+        self._unreached_since: dict[ChannelId, float] = {}
+        """The time since which each channel's peer has not answered a dial. Its kernel answers however busy it is."""
 
     @property
     def missing(self) -> list[int]:
         """The ranks to which some connection has yet to be made."""
         return sorted({channel.peer for channel in self._budgets if channel not in self._connections})
+
+    def unreachable(self, silence_s: float) -> list[int]:
+        """Returns the ranks that have not answered a dial for this long."""
+        earliest = time.monotonic() - silence_s
+        return sorted({channel.peer for channel, since in self._unreached_since.items() if since <= earliest})
 
     async def connect(self, peers: Sequence[WorkerAddress]) -> list[Connection]:
         """Dials the lower ranks and answers the higher ones, and retries until every channel is connected."""
@@ -153,8 +161,10 @@ class Dialer:
                     family, place = self._place(address)
                     sock = cleanup.enter_context(socket.socket(family))
                     sock.setblocking(False)
+                    self._unreached_since.setdefault(channel, time.monotonic())
                     async with asyncio.timeout(GREETING_TIMEOUT_S):  # wait_for could swallow an abort's cancellation.
                         await asyncio.get_running_loop().sock_connect(sock, place)
+                    del self._unreached_since[channel]
                     self._add(await self._greet(sock, channel))
                     cleanup.pop_all()
             except OSError as error:  # The peer may still be in the generation before, or its backlog may be full.

@@ -166,14 +166,24 @@ class Transport:
         budget_bytes = dict(zip(largest_bytes, channel_bytes(distinct, weights), strict=True))
         self._plan = _LoadedPlan(plan_hash, mesh, target, rank, table, budget_bytes)
 
-    def connect(self, run: str, generation: int, peers: Sequence[WorkerAddress], timeout_s: float = 30.0) -> None:
-        """Closes the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`."""
+    def connect(
+        self,
+        run: str,
+        generation: int,
+        peers: Sequence[WorkerAddress],
+        timeout_s: float = 30.0,
+        silence_s: float = float("inf"),
+    ) -> None:
+        """Closes the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`.
+
+        It gives up after `timeout_s`, or as soon as a peer's machine has not answered for `silence_s`.
+        """
         plan = self._loaded()
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), generation)
         dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.budget_bytes)
         try:
-            connections = asyncio.run(self._dial(dialer, generation, peers, timeout_s))
+            connections = asyncio.run(self._dial(dialer, generation, peers, timeout_s, silence_s))
             with self._lock:
                 if generation > self._aborted_through:
                     self._generation = self._start_generation(plan, identity, connections)
@@ -286,7 +296,7 @@ class Transport:
                 self._generation.abort(*fault)
 
     async def _dial(
-        self, dialer: Dialer, generation: int, peers: Sequence[WorkerAddress], timeout_s: float
+        self, dialer: Dialer, generation: int, peers: Sequence[WorkerAddress], timeout_s: float, silence_s: float
     ) -> list[Connection]:
         """Runs the dialer until it is done, `abort` cancels it, or the timeout ends the generation."""
         dialing = asyncio.create_task(dialer.connect(peers))
@@ -296,16 +306,20 @@ class Transport:
             self._stop_dialing = lambda: loop.call_soon_threadsafe(dialing.cancel)
             if generation <= self._aborted_through:
                 dialing.cancel()
+        began_at = time.monotonic()
         try:
-            await asyncio.wait([dialing], timeout=timeout_s)
+            while not dialing.done() and (left_s := began_at + timeout_s - time.monotonic()) > 0:
+                await asyncio.wait([dialing], timeout=min(left_s, 0.1))
+                if dialer.unreachable(silence_s):
+                    break
         finally:
             with self._lock:
                 self._stop_dialing = None
         if not dialing.done() and dialer.missing:
-            peer = dialer.missing[0]
+            peer, waited_s = (dialer.unreachable(silence_s) or dialer.missing)[0], time.monotonic() - began_at
             why = dialer.last_errors.get(peer, "it has not called" if peer > self._loaded().rank else "it is silent")
             self._fail(
-                TransportFault("connect", f"no connection to rank {peer} after {timeout_s:g} s: {why}", peer),
+                TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", peer),
                 generation,
             )
         self.raise_if_failed()
