@@ -86,6 +86,7 @@ three builds whose estimates lay within 1.3% of each other needed 257, 279 and 2
 | Fault | Cure |
 |---|---|
 | With microbatches, a group of one example, or a median, did not cancel: a gradient 300 times too large, or NaN. | [decisions.md](decisions.md) |
+| The same, with a huge temperature for each column. | Any factor that is broadcast may magnify, and not only a scalar. |
 | Static keywords reached the function in another order than under `jax.jit`. | All keywords are sorted. |
 | The bits for host arrays depended on whether an earlier call had a sharded argument. | A plan for a sharded argument serves no unsharded one. |
 | Workers of `meshcut.jit` held 511 MB where the plan said 303. | `process_bytes` counts the messages. `peak_bytes` and the cap still do not: blocks should travel through shared memory. |

@@ -585,3 +585,5 @@ It found three wrong answers and two late aborts. All were older than the fixes 
 | After one failed connect, a new cut was reported after 16 s, because that timeout doubles. | A peer whose kernel does not answer is given up after 8 s. A link that is cut between a dial and its greeting still waits for the doubled timeout. |
 
 It judged the case of `mv` and `cp -r` above to be the normal retirement by `--keep`. These last fixes have not been attacked.
+
+The slow machine on the jax engine had pauses of 0.3 s, and the agent counted only what exceeded 0.5 s. It now counts every gap of over 0.27 s between its ticks.

@@ -184,6 +184,7 @@ def test_a_tie_is_followed_to_wherever_it_matters(tie):
         lambda e: jax.nn.softmax(e[:, None] / 1e-9, 0)[:, 0],
         lambda e: jnp.exp((e.min() - e[:, None]) / 1e-9)[:, 0],
         lambda e: (e + (-e).max()) ** 0.1,
+        lambda e: jnp.exp((e.min() - jnp.stack([e, e], 1)) * jnp.linspace(1e8, 1e9, 2))[:, 0],
     ],
 )
 def test_the_best_example_is_at_no_distance_from_itself_across_microbatches(weigh):

@@ -113,7 +113,9 @@ class Decisions(FloatFlow):
         if (gain := _constant_gain(op)) is not None:
             return gain > HARMLESS_FACTOR
         factor = op.operands[1] if op.operands[0] is value else op.operands[0]
-        return factor not in self._whole if name_of(op) == "div" else not factor.rank
+        if name_of(op) == "div":
+            return factor not in self._whole
+        return not factor.rank or (factor.type.size < value.type.size and factor not in self._whole)
 
     def _is_scaled_up(self, meeting: Op) -> bool:
         """In `softmax(e / 1e-8)` the temperature comes before the cancellation, and makes each last bit large."""

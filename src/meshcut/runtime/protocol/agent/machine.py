@@ -23,6 +23,8 @@ MAX_DEATHS_ON_A_BATCH = 3
 """A batch that has killed this many loaders in a row counts as one that raised an error."""
 MAX_STARTUP_DEATHS = 10
 """The agent gives up after its children have all died this many times without one of them becoming ready."""
+LATE_TICK_S = 0.27
+"""Ticks come several times a second, so a longer gap between two means that the agent did not run."""
 
 
 class Agent:
@@ -311,10 +313,10 @@ class Agent:
         if self._ticked_at is not None and (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
             self._processes.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
         if self._progress and self._ticked_at is not None:
-            awake_s = min(self._now - self._ticked_at, self._timing.heartbeat_s)
-            self._progress.count_waiting(awake_s)
-            # A machine that is frozen between two steps shows it in no worker's time.
-            self._progress.spend(m.Cost.FROZEN, self._now - self._ticked_at - awake_s)
+            elapsed_s = self._now - self._ticked_at
+            self._progress.count_waiting(min(elapsed_s, self._timing.heartbeat_s))
+            if elapsed_s > LATE_TICK_S:  # A machine that is frozen between two steps shows it in no worker's time.
+                self._progress.spend(m.Cost.FROZEN, elapsed_s)
         self._ticked_at = self._now
         if self._leader is not None and self._now >= self._lease_until:
             self._lose_leader(f"the lease ran out: {self._status.machine} has had no word from the coordinator")
