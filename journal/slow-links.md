@@ -139,6 +139,15 @@ their own cores. "Unpaced" is 4bf405f with its caps never applied. Each figure i
 
 The first four rows were measured at 8029275, and the last at 204d4a6. At 204d4a6, two more runs at 45 MB/s gave 0.98 again. [The results](../benchmarks/results/machines.json) have every step.
 
+At 3045f7e the planner takes [stages](stages.md) unasked for this job. Five more alternating runs on each link gave:
+
+| Links | Unpaced | Now | Ratio |
+|---|---|---|---|
+| 45 MB/s | 5.74 (5.86) | 2.10 (2.16) | 0.37 |
+| 45 MB/s, after a machine was lost | 5.80 (5.92) | 2.00 (2.06) | 0.34 |
+| 100 MB/s | 2.54 (2.60) | 1.40 (1.46) | 0.55 |
+| 100 MB/s, after a machine was lost | 2.55 (2.58) | 1.42 (1.46) | 0.56 |
+
 **The smallest windows do cost something.** Where the round trip is under 0.1 ms, a machine's connections share 1 MB from the start, because nothing can
 recall what is in flight when a link turns slow. Twelve workers on 8 cores, in namespaces with links of 100 MB/s, took 1.10 times as long as unpaced in three
 alternating runs. In one run with the usual 128 kB that loss was gone. We kept the small windows for the margin that the table above shows. A real
