@@ -92,3 +92,51 @@ with 42 collectives into one with 9,497. That is a fault of the planner's, and i
 
 The 3,168 scatter harnesses had never run on workers. All passed there, in 27,942 splits: `python -m tests.harnesses --only scatter --engine native`.
 That takes about a core-second each.
+
+## The campaigns
+
+Each ran fresh seeds on 10 to 18 machines until it was stopped. The models in progress at that moment, at most 8 a machine, are not counted, and
+slow ones are more likely among them. The generator gained blocks after the first campaign, so a seed must be replayed at its own commit.
+
+| Commit | Models | Clean | Of those, on a mesh | Wrong (models) | Error | Falsely refused | Runaway | Refused | Flag declined | No reference |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 25b076d | 3,802 | 21,234 | 11,639 | 13 (7) | 1 | 10 | 14 | 1,856 | 1,877 | 13 |
+| 7c590d3 | 2,915 | 16,204 | 8,557 | 3 (2) | 0 | 0 | 8 | 1,470 | 1,447 | 4 |
+| 3045f7e | 4,649 | 25,975 | 14,027 | 23 (9) | 0 | 1 | 16 | 2,219 | 2,329 | 8 |
+| a08c4ba | 709 | 3,825 | 1,940 | 3 (1) | 0 | 2 | too short to tell | 340 | 424 | 2 |
+
+No case exceeded its cap. The error is seed 436, the slow plan described above.
+
+**One fault was the compiler's.** In seeds 10905, 11828 and 12298 a layer inside the user's `jax.checkpoint` ranks the rows of a scatter-add. Such a scatter must add
+in the order of one device, but we exempted all those of the backward pass, taking them for gradients. The recomputed one was split, its ties broke, and gradients
+were off by 10% on three devices, with or without disturbed bits. A ranking in the backward pass now orders the scatters there too (a08c4ba).
+The three seeds are now clean, and so were the 266 cases that ran of 70 more models with such a scatter, a checkpoint and a mesh.
+No campaign of 20,000 cases has run since that fix.
+
+The other seeds that the judge called wrong were each replayed. We did not loosen the judge for them, so a campaign still fails on one or two models in a thousand.
+
+| Seeds | Cause | How we know |
+|---|---|---|
+| 606, 833, 2546, 3768, 62596 | Diverged logits, and the test mode gives a softmax's maximum other bits | All are right undisturbed. 606, 2546 and 62596 are also right when every softmax's input is stored, and the other two were not tried so. |
+| 2757 | The same with a loss of 4e7 to 8e14, and NaN even undisturbed | Plain `jax.jit` gives NaN too. Only the reference without fusion does not. |
+| 3143, 12441, 13314 | Activations above 1e15. The test mode spoils the exact zero in the derivative of a saturated `tanh`. | Right undisturbed, and right when the derivative is written as `1 - t**2` |
+| 10085, 12281 | Activations of 1e30 and of 1e6 | Right undisturbed. We did not find which cancellation the mode spoils. |
+| 3285, 4054 | 16 layers in bfloat16, disturbed | Undisturbed, the error is at most 0.06 of the tolerance. Disturbed, it reached 2.35. |
+| 4536 | A true near-tie: two of a router's probabilities are one last bit apart, after the activations have decayed | Right undisturbed, and with three of seven disturbances. Nudging the inputs cannot move a probability of nearly 1/4. |
+| 64033 | The rounding of XLA's unoptimized code, at 1.2 times the tolerance | Plain `jax.jit` with the same options has the same error in every leaf. With a user's options Meshcut is as near to float64 as the reference. |
+| 102814 | Probably a near-tie among the tokens that experts choose, which we did not locate | Right undisturbed, and right in float64 with the same disturbances |
+
+**An independent review of the wider tolerances.** With the repair of decisions switched off, the judge before and after them failed the same nine of ten drawn
+models with a maximum. But the allowance for a large loss also applied to undisturbed cases, which need none, and it no longer does. Two guesses were wrong.
+The loss does not show that a model has diverged: seed 606 has a loss of 2.7 with activations of 1e4 and more. And twice the tolerance is not enough for bfloat16.
+
+**Still open.** Seed 1804 of the first campaign and 61622 of the third are refused although a slightly larger cap finds a plan that fits ([one-search.md](one-search.md)).
+So are 103228 and 153202 of the fourth, which we have not examined. In the last, twice the cap finds a plan that is 26% below it.
+Of the first campaign's 14 runaway compiles, five have 48 unrolled layers, and the rest are two to six unrolled layers on a mesh under a cap. Only one was traced, to XLA itself.
+The runaway seeds are:
+
+- at 25b076d: 198, 1010, 1251, 1638, 1664, 2068, 2124, 2616, 2917, 3082, 3097, 3204, 3418 and 3812;
+- at 7c590d3: 4472, 4482, 5862, 6119, 6630, 6849, 6876 and 7620;
+- at 3045f7e: 10439, 10885, 11382, 11658, 12591, 12837, 13305, 13786, 61217, 61388, 61666, 61727, 61745, 63600, 64042 and 64100.
+
+The first campaign's false refusals were 360, 734, 1432, 1804, 1999, 2077, 2677, 2940, 3322 and 3654. All but 1804 now fit.
