@@ -587,3 +587,23 @@ It found three wrong answers and two late aborts. All were older than the fixes 
 It judged the case of `mv` and `cp -r` above to be the normal retirement by `--keep`. These last fixes have not been attacked.
 
 The slow machine on the jax engine had pauses of 0.3 s, and the agent counted only what exceeded 0.5 s. It now counts every gap of over 0.27 s between its ticks.
+
+## The check after the last fixes
+
+Another independent check ran at 6cd39d3, on loaded machines.
+
+| Run | Faults | Violations | Worst abort |
+|---|--:|--:|--:|
+| The campaign, native engine | 133 | 0 | 8.8 s |
+| The campaign, jax engine | 133 | 0 | 8.8 s |
+| `slow-machine` on the jax engine, which had failed | 5 | 0 | 5.1 s |
+| Seven machines, both engines, with power loss and partitions | 9 | 1 | 5.9 s |
+
+The one is an agent in another run's directory that had not exited within the recorder's 10 s. It changed nothing. In a separate try under the same load it
+exited with 2 after 12.6 s. No time is promised for that, but the check stands as failed. Fifteen digests and one abort could not be checked.
+
+The check also found that the rewritten job's cap of 25 MB on the jax engine forces recomputation but not tiling, unlike the native engine's 20 MB. And restarting
+the same command on several machines wrongly says that the plan was made for other links. That is only a message, and is not mended yet.
+
+**One failure is unexplained.** On the newest JAX, a worker of the job fuzzer's seed 9 once held 165 MB, which is 0.4 MB over the test's limit and 17 MB more than usual.
+The source was being updated under that run. Five more runs, three of them without bytecode, passed, and those that we measured held 147 MB.
