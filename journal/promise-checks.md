@@ -607,3 +607,7 @@ the same command on several machines wrongly says that the plan was made for oth
 
 **One failure is unexplained.** On the newest JAX, a worker of the job fuzzer's seed 9 once held 165 MB, which is 0.4 MB over the test's limit and 17 MB more than usual.
 The source was being updated under that run. Five more runs, three of them without bytecode, passed, and those that we measured held 147 MB.
+
+**The cure for the doubled timeout broke a fault test.** Only the dialer gave up early, and it always named its peer. So a machine that was cut off and held the higher
+ranks was never replaced. A dialer that gives up early now names itself in two generations and its peer in the next two. The test, unchanged, then passed three times of three.
+That change came after the check above.

@@ -318,8 +318,11 @@ class Transport:
         if not dialing.done() and dialer.missing:
             peer, waited_s = (dialer.unreachable(silence_s) or dialer.missing)[0], time.monotonic() - began_at
             why = dialer.last_errors.get(peer, "it has not called" if peer > self._loaded().rank else "it is silent")
+            # Either end may be the one that is cut off, and when it ends early only the dialer gets to name a suspect.
+            is_own_turn = waited_s < timeout_s and generation // 2 % 2
+            suspect = self._loaded().rank if is_own_turn else peer
             self._fail(
-                TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", peer),
+                TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", suspect),
                 generation,
             )
         self.raise_if_failed()
