@@ -8,6 +8,7 @@ from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachines, _link_mismatch
+from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Cost, Costs, Status
 from tests.simulation.children import WorkerProcess
 from tests.simulation.schedules import play_move_seed
@@ -286,3 +287,10 @@ def test_a_middle_stage_may_keep_its_link_twice_as_busy_as_the_ends(has_stages, 
         membership.assign()
         policy.to_move(6.0 * step, SimpleNamespace(finished=step), committed=0)
     assert [effect.fields["host"] for effect in effects] == ["middle"] * is_slow
+
+
+def test_a_spare_that_leaves_causes_no_save():
+    world = training()
+    world.machines["host3"].agent.feed(Stop())
+    world.run(10)
+    assert [event["host"] for event in world.events("agent_quit")] == ["host3"] and not world.events("commit")

@@ -155,7 +155,7 @@ class Coordinator:
                 self._follow(state, member)
             if status.fault:
                 self._fail(status.fault)
-        if status.leaving and member.leaves_after is None and state and self.phase is Phase.RUNNING:
+        if status.leaving and member.ranks and member.leaves_after is None and state and self.phase is Phase.RUNNING:
             member.leaves_after, member.leaving_since = state.window.save_soon(), self._now
             self._broadcast()
         if self.phase is Phase.GATHERING:
