@@ -118,7 +118,7 @@ class Decisions(FloatFlow):
         return not factor.rank or (factor.type.size < value.type.size and factor not in self._whole)
 
     def _is_scaled_up(self, meeting: Op) -> bool:
-        """In `softmax(e / 1e-8)` the temperature comes before the cancellation, and makes each last bit large."""
+        """Returns whether a huge factor comes before the cancellation, as the temperature in `softmax(e / 1e-8)`."""
         parts = {part for value in meeting.operands for part in self._made_from(value, self._maps)}
         makers = filter(None, map(self.producers.get, parts))
         return any((_constant_gain(op) or 1) > HARMLESS_FACTOR**2 for op in makers)

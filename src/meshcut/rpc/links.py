@@ -32,7 +32,7 @@ SAMPLE_S = 0.2
 HURRY_AFTER_S = 0.4
 """A link that has been silent for this long resends without backoff. If all did, they would only lose more."""
 QUEUED_ROUND_TRIP_S = 0.02
-"""With a shorter round trip, it has tried often enough by then. More tries would only add to a queue that is new."""
+"""The round trip below which a silent link has resent often enough. More tries would only add to a new queue."""
 
 
 class Silence(NamedTuple):

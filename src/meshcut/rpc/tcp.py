@@ -32,7 +32,7 @@ SHORT_LINK_MACHINE_BYTES = 1 << 20
 USUAL_WINDOW_BYTES = 128 << 10
 MIN_WINDOW_BYTES = 8 << 10
 MAX_WINDOW_BYTES = 400 << 10
-"""By default Linux grants no larger buffer on request, so a connection that needs more is left to its autotuning."""
+"""The largest buffer that Linux grants on request by default. A connection that needs more is left to autotuning."""
 MANY_CONNECTIONS = 6
 LONG_TIMEOUT_S = 0.8
 """A link on which retransmissions have backed off this far is overloaded, however short its queue."""

@@ -78,7 +78,7 @@ def _in_one_stage(value: Value, dim: int | None) -> Value:
 
 
 def _at(block: jax.Array, position: int, dim: int = 0) -> jax.Array:
-    """With one stage in the block this is a reshape, so a matmul kernel can still read a row of weights in place."""
+    """Returns one stage's part of a block. A lone stage needs only a reshape, so a matmul can read it in place."""
     if block.shape[dim] == 1:
         return lax.squeeze(block, (dim,))
     return lax.index_in_dim(block, position, dim, keepdims=False)

@@ -34,7 +34,7 @@ LEAST_PERIODS = 3
 MOVE_COST_S = 5.0
 """A machine is slow once it has lagged in `LEAST_PERIODS` and cost this much, which is about what a move costs."""
 REST_S = 600.0
-"""For this long a machine that was moved from takes over from no other, and the ranks that it had stay where they are.
+"""The time after a move in which the slow machine takes over from no other, and its former ranks do not move again.
 It doubles each time that the same ranks move, in case it is their work that is slow and not their machine."""
 FAR_FACTOR = 3.0
 """Links are far from their description if they are this many times slower or faster, for `FAR_FOR_S` on end."""
