@@ -84,3 +84,11 @@ Our stages had also described the flat leaves that the executable takes, and not
 
 MaxText 0.2.7's own trainer, with the word changed in `jit_train_step`, ran a small model for five steps on four CPU devices with FSDP and
 tensor parallelism, under JAX 0.12.0.1. Three losses equalled JAX's in every bit, and two differed by about 1e-7 of their value.
+
+## Threads, interrupts and forks on workers
+
+Two threads used to read the same sockets. A lock in the calling threads would have stopped that, but `KeyboardInterrupt` can strike
+between any two of their statements, and one between "load" and "remember what is loaded" ran the wrong program next. So a call
+now names its bundle, and all of it runs on the pool's own thread under one lock. An interrupt arrives there only as a cancellation,
+which ends the workers and replaces the file of blocks, since a dying worker could still write to it. A forked child finds its
+workers and locks by process id, so it never touches its parent's.

@@ -42,3 +42,31 @@ function such as `sinf`, and jaxlib 0.10.2 runs it on a thread with a fixed stac
 | **give that pool larger stacks** | chosen: one more rebound import, and the code is unchanged |
 
 The wrong guess was that the option which cured the reported case had removed its cause.
+
+## Arguments and results of plain functions
+
+The workers of `meshcut.jit` and `meshcut check` got their blocks in messages, and held each as a frame, as bytes and in XLA's
+buffer: 511 MB where the plan said 303. Adding three copies to `process_bytes` was true, but left the cap meaningless.
+
+| Way into a worker | |
+|---|---|
+| map a shared file | mapped pages count as resident, beside XLA's copy of them |
+| read into a NumPy array, and `put` it | one more copy of the largest leaf. Training's bound has room for that, as batches made ahead |
+| read into a NumPy array that XLA uses in place | XLA does not own it, so it cannot update it when it is donated |
+| **have XLA make the buffer, and read the file into it** | chosen: `Device.fill`. It costs one pass that writes zeros |
+
+Only the last was built. The file is read and written by the functions that training's ring of batches uses. Growth of a loaded
+worker's `VmHWM` over four calls on two workers, in MB:
+
+| | `peak_bytes` | native | jax |
+|---|--:|--:|--:|
+| 40 MB in and out (float32, bool, int4, complex or keys) | 80.3 | 81.1 to 81.2 | 81.2 to 81.4 |
+| 40 MB in, or 40 MB out | 40.3 | 41.0 to 41.1 | 41.2 to 41.3 |
+| 500 leaves of 80 kB | 90.5 | 87.6 | 87.9 |
+| 24 bytes in and out | 0.3 | 1.1 | 1.1 |
+
+The last row explains the excess of the first two: a first call maps 0.8 to 1.3 MB more of the libraries' shared pages (`RssFile`), which
+belong to the idle worker. Without them, every row is within `peak_bytes`.
+
+A worker used to load one bundle after another, and held the old one's constants while it loaded the new one's. Rather than hunt
+for all that a bundle leaves behind, each gets new workers, as on the jax engine. A load on two workers then takes 0.07 s.

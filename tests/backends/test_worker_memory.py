@@ -1,23 +1,30 @@
 """Real workers stay within their bounds when a job has large constants, sub-byte state or large metrics."""
 
-import re
+import dataclasses
 from pathlib import Path
 
+import jax
 import jax.numpy as jnp
+import msgspec
 import numpy as np
-import psutil
 import pytest
 from jax.sharding import PartitionSpec as P
 
-import meshcut
 from meshcut.backends.executable import Leaf
+from meshcut.backends.registry import backend_for
+from meshcut.compiler import Options, compile_function
+from meshcut.ir.keys import to_stored
 from meshcut.jax_compat import HAS_LARGER_IMPORTS, STORES_SLICES_OF_CONSTANTS
+from meshcut.runtime import LocalPool
 from meshcut.sharding import Sharding
 from tests.backends import hungry_job
 from tests.runtime.commands import train
 from tests.support import one_device
 
 pytestmark = pytest.mark.processes
+
+IDLE_SPREAD_BYTES = 12 << 20
+"""Idle workers differ in their code and in the pages of libraries that they map. A copy of an array is twice this."""
 
 
 def run_within_bound(run_dir: Path, kind: str, *flags: str, steps: int = 3) -> tuple[dict, list[dict]]:
@@ -76,11 +83,48 @@ def test_a_worker_that_is_larger_than_estimated_takes_no_step(tmp_path, monkeypa
         assert not command.events("step")
 
 
-def test_the_bound_of_jit_on_workers_includes_the_messages_that_carry_its_arguments():
-    x = np.ones((2, 10_000_000), np.float32)
-    with meshcut.jit(lambda x: x * 2, {"data": 2}, (P("data"),)) as double:
-        plan, earlier = double.plan(x), set(psutil.Process().children(recursive=True))
-        assert (double(x) == 2).all() and (double(x) == 2).all()
-        workers = set(psutil.Process().children(recursive=True)) - earlier
-        peaks = [re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{each.pid}/status").read_text())[1] for each in workers]
-    assert 1024 * max(map(int, peaks)) <= plan.process_bytes
+def _large(dtype: str, megabytes: int = 24) -> np.ndarray:
+    return np.resize(np.arange(-3, 4), (2, (megabytes << 20) // np.dtype(dtype).itemsize)).astype(dtype)
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_pools_worker_holds_no_copy_of_its_arguments_or_results(engine):
+    table = _large("float32")[0]
+    cases = {
+        "idle": (lambda x: x + 1, np.ones((2, 3), np.float32)),
+        "large argument": (lambda x: x[:, :5], _large("bfloat16")),
+        "large result": (lambda x: jnp.broadcast_to(x, (2, 6 << 20)), np.ones((2, 1), np.float32)),
+        "large constant": (lambda x: jnp.asarray(table)[x], np.ones((2, 3), np.int32)),
+        "int4": (lambda x: x, _large("int4")),
+        "keys": (lambda x: x, jax.random.wrap_key_data(_large("uint32").reshape(2, -1, 2))),
+        "many leaves": (lambda x: x[::-1], np.split(_large("int32"), 128, axis=1)),
+        "small after large": (lambda x: x - 1, np.ones((2, 3), np.float32)),
+    }
+    idle_bytes = None
+    with LocalPool(engine) as workers:
+        for name, (function, x) in cases.items():
+            bundle = compile_function(function, [x], {"data": 2}, [P("data")], P("data"), Options(engine=engine)).bundle
+            for _ in range(2):
+                results = workers.run(bundle, list(map(to_stored, jax.tree.leaves(x))))
+            for got, wanted in zip(results, jax.tree.leaves(function(x)), strict=True):
+                assert got.tobytes() == np.asarray(to_stored(wanted)).tobytes(), name
+            idle_bytes = idle_bytes or workers.process_bytes
+            assert workers.process_bytes <= bundle.process_bytes, name
+            assert workers.process_bytes - idle_bytes <= bundle.peak_bytes + IDLE_SPREAD_BYTES, name
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_pools_worker_updates_a_donated_argument_in_place(engine):
+    def compiled(x):
+        function = compile_function(jnp.negative, [x], {"data": 2}, [P("data")], P("data"), Options(engine=engine))
+        backend, bundle = backend_for(engine), function.bundle
+        donating = backend.build(dataclasses.replace(function.main.device_function, donated=1), bundle.numerics)
+        return msgspec.structs.replace(bundle, functions={"call": donating.result()})
+
+    small, large = np.ones((2, 3), np.float32), _large("float32")
+    with LocalPool(engine) as workers:
+        workers.run(compiled(small), [small])
+        idle_bytes, bundle = workers.process_bytes, compiled(large)
+        for _ in range(2):
+            np.testing.assert_array_equal(workers.run(bundle, [large])[0], -large)
+        assert workers.process_bytes - idle_bytes <= large[0].nbytes + IDLE_SPREAD_BYTES

@@ -19,7 +19,7 @@ def bundle_for(function, mesh):
 
 
 def test_one_set_of_workers_runs_many_bundles_on_many_meshes():
-    with runtime.LocalPool() as workers:
+    with runtime.LocalPool(reuses_workers=True) as workers:
         for mesh in ({"a": 2}, {"a": 2, "b": 3}, {"a": 3}):
             workers.load(bundle_for(lambda x: (x @ x.T, jnp.cumsum(x, 0), x.sum()), mesh))
             for x in (X, -X):
@@ -39,3 +39,16 @@ def test_a_dead_worker_fails_one_call_and_no_process_is_left():
             workers.call([X])
         assert workers.call([X]) == [X.sum()]
     assert not any(process.is_running() for process in family)
+
+
+def test_a_dead_fork_server_fails_one_call():
+    before = set(psutil.Process().children())
+    with runtime.LocalPool() as workers:
+        workers.load(bundle_for(jnp.sum, {"a": 2}))
+        started = set(psutil.Process().children()) - before
+        (server,) = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
+        for process in (*server.children(), server):
+            process.kill()
+        with pytest.raises(MeshcutError, match="Worker"):
+            workers.call([X])
+        assert workers.call([X]) == [X.sum()]

@@ -22,7 +22,7 @@ from meshcut.target import Target
 @functools.cache
 def shared_workers(engine: str) -> LocalPool:
     """Returns worker processes that last as long as this process, because starting them costs more than a test."""
-    workers = LocalPool(engine)
+    workers = LocalPool(engine, reuses_workers=True)
     atexit.register(workers.close)
     return workers
 

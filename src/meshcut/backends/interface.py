@@ -234,6 +234,9 @@ Block = Any
 BlockIndex = tuple[Any, ...]
 """A NumPy index that selects a box of a block."""
 
+Writer = Callable[[np.ndarray], None]
+"""Sets every element of the contiguous array that it is given, and keeps no reference to it."""
+
 CollectiveTime = tuple[int, bool, float, float, float, int | None]
 """A collective's index, whether it ran in the background, its start, its end, its wait, and the rank it waited for."""
 
@@ -320,6 +323,9 @@ class Device(Protocol):
 
     def put(self, array: np.ndarray) -> Block:
         """Copies an array to the device."""
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        """Makes a block whose elements `write` sets. Unlike `put`, this needs no second copy in the device's memory."""
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, which must be dropped before the block is donated."""

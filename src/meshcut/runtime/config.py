@@ -116,6 +116,7 @@ class ChildSetup(Message, frozen=True):
     run_dir: str = ""
     program_path: str = ""
     batches_path: str = ""
+    """The file that holds the batches or, in a `LocalPool`, the arguments and results of a call."""
     cores_path: str = ""
     """The file in which workers note which cores they are using."""
     workers_per_core: float = 1.0

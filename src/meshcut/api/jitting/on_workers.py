@@ -1,16 +1,17 @@
 """Runs a plain function, as opposed to a training job, on a mesh of worker processes."""
 
-import dataclasses
+import contextlib
+import os
+import threading
 import weakref
 from collections.abc import Callable, Hashable
 from typing import TYPE_CHECKING, Any, Self
 
 import jax
-import msgspec
 import numpy as np
 
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.compiler import Compiled, compile_function
+from meshcut.compiler import compile_function
 from meshcut.frontend.jaxprs import shape_of, weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
@@ -21,14 +22,34 @@ from meshcut.report.plan import Plan
 if TYPE_CHECKING:
     from meshcut.runtime import LocalPool
 
-MESSAGE_COPIES = 3
-"""A block that travels to or from a worker may be held as bytes, as an encoded message and as a frame at once."""
+
+class _PerProcess:
+    """What a function must not share with a forked child: its workers, and locks that another thread may have held."""
+
+    def __init__(self) -> None:
+        self.planning = threading.RLock()
+        self.starting = threading.Lock()
+        self.workers: LocalPool | None = None
+
+    def started(self, engine: str) -> "LocalPool":
+        from meshcut.runtime import LocalPool  # Planning alone should not pay for this import.
+
+        with self.starting:
+            self.workers = self.workers or LocalPool(engine)
+            return self.workers
+
+    def close(self) -> None:
+        with self.starting:
+            workers, self.workers = self.workers, None
+        if workers:
+            workers.close()
 
 
 class PartitionedFunction:
     """What `meshcut.jit` returns for a dict of axis sizes. It is compiled once for each signature of its arguments.
 
     Its workers start at the first call. They stay until `close`, the end of a `with` block, or garbage collection.
+    Any thread may call it, and the calls take turns. A forked child starts workers of its own.
     """
 
     def __init__(
@@ -43,29 +64,24 @@ class PartitionedFunction:
         self._shardings = (in_shardings, out_shardings)
         self._plans: dict[Hashable, Plan] = {}
         clear_with_jax_caches(self)
-        self._workers: LocalPool | None = None
-        self._loaded: Plan | None = None
+        self._by_process: dict[int, _PerProcess] = {}
+        weakref.finalize(self, _close_own, self._by_process)
 
     def plan(self, *arguments: Any) -> Plan:
         """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
         leaves, structure = jax.tree.flatten(jax.tree.map(shape_of, arguments))
         key = (structure, trace_settings(), *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
-        if key not in self._plans:
-            compiled = compile_function(self._function, arguments, self._mesh, *self._shardings, self._options)
-            self._plans[key] = Plan(_with_messages(compiled), getattr(self._function, "__name__", "function"))
-        return self._plans[key]
+        if plan := self._plans.get(key):
+            return plan
+        with self._own.planning:
+            if not (plan := self._plans.get(key)):
+                compiled = compile_function(self._function, arguments, self._mesh, *self._shardings, self._options)
+                plan = self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
+        return plan
 
     def __call__(self, *arguments: Any) -> Any:
         """Splits whole arrays among the workers, runs the function, and returns whole arrays."""
-        from meshcut.runtime import LocalPool  # Planning alone should not pay for this import.
-
         plan = self.plan(*arguments)
-        if self._workers is None:
-            self._workers, self._loaded = LocalPool(self._options.engine), None
-            weakref.finalize(self, self._workers.close)
-        if self._loaded is not plan:
-            self._workers.load(plan.compiled.bundle)
-            self._loaded = plan
         function, leaves = plan.compiled.main.function, plan.compiled.bundle.functions["call"].inputs
         shapes, structure = jax.tree.flatten(function.result_shapes)
         with own_settings(function.settings):
@@ -73,7 +89,7 @@ class PartitionedFunction:
                 np.asarray(to_stored(given), leaf.dtype)
                 for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
             ]
-            results = list(map(_result, self._workers.call(inputs), shapes))
+            results = list(map(_result, self._run(plan, inputs), shapes))
         with locating_nans(self._function, *arguments):
             check_for_nans(plan.title, results)
         return jax.tree.unflatten(structure, results)
@@ -83,10 +99,8 @@ class PartitionedFunction:
         self._plans.clear()
 
     def close(self) -> None:
-        """Stops the workers. Another call would start new ones."""
-        if self._workers:
-            self._workers.close()
-        self._workers = None
+        """Stops the workers, once the calls that they have begun are over. Another call would start new ones."""
+        _close_own(self._by_process)
 
     def __enter__(self) -> Self:
         return self
@@ -94,13 +108,21 @@ class PartitionedFunction:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    @property
+    def _own(self) -> _PerProcess:
+        return self._by_process.setdefault(os.getpid(), _PerProcess())
 
-def _with_messages(compiled: Compiled) -> Compiled:
-    """Adds to `process_bytes` the messages in which a worker gets its arguments and returns its results."""
-    bundle, call = compiled.bundle, compiled.bundle.functions["call"]
-    message_bytes = MESSAGE_COPIES * sum(leaf.block_bytes for leaf in (*call.inputs, *call.outputs))
-    bundle = msgspec.structs.replace(bundle, process_bytes=bundle.process_bytes + message_bytes)
-    return dataclasses.replace(compiled, bundle=bundle)
+    def _run(self, plan: Plan, inputs: list[np.ndarray]) -> list[np.ndarray]:
+        from meshcut.runtime.launch.local_pool import PoolClosed
+
+        while True:
+            with contextlib.suppress(PoolClosed):  # Another thread has just called `close`.
+                return self._own.started(self._options.engine).run(plan.compiled.bundle, inputs)
+
+
+def _close_own(by_process: dict[int, _PerProcess]) -> None:
+    if own := by_process.get(os.getpid()):
+        own.close()
 
 
 def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:

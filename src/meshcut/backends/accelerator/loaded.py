@@ -12,7 +12,7 @@ from meshcut.backends import lowering
 from meshcut.backends.accelerator.compiler import compile_options, parse_module
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
-from meshcut.backends.interface import BlockIndex
+from meshcut.backends.interface import BlockIndex, Writer
 from meshcut.backends.xla_options import XlaOptions
 
 
@@ -35,6 +35,11 @@ class AcceleratorFunctions:
     def put(self, array: np.ndarray) -> jax.Array:
         """Copies an array to the device."""
         return self._device.put(array)
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> jax.Array:
+        """Makes a block from elements that `write` sets in the host's memory."""
+        write(array := np.empty(shape, dtype))
+        return self.put(array)
 
     def view(self, block: jax.Array) -> np.ndarray:
         """Copies a block to the host."""

@@ -19,6 +19,7 @@ from meshcut.backends.interface import (
     FaultKind,
     Platform,
     Waits,
+    Writer,
 )
 from meshcut.errors import BadInput
 
@@ -85,6 +86,9 @@ class CpuDevice:
 
     def put(self, array: np.ndarray) -> Block:
         return self._runner.put(array)
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        return self._runner.fill(shape, dtype, write)
 
     def view(self, block: Block) -> np.ndarray:
         return self._runner.view(block)

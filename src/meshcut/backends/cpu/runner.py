@@ -11,7 +11,7 @@ from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import CpuClient
 from meshcut.backends.host.loaded import Block, LoadedFunctions
-from meshcut.backends.interface import BlockIndex, Platform
+from meshcut.backends.interface import BlockIndex, Platform, Writer
 from meshcut.errors import MeshcutError
 
 
@@ -44,6 +44,10 @@ class Runner:
     def put(self, array: np.ndarray) -> Block:
         """Copies an array to the device."""
         return self._functions.put(array)
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        """Makes a block whose elements `write` sets in place."""
+        return self._functions.fill(shape, dtype, write)
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, without a copy."""

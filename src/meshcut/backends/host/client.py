@@ -1,11 +1,13 @@
 """Wraps a PJRT client that has one local device. It uses jaxlib's private API, because workers run below `jax.jit`."""
 
+import ctypes
 from typing import Any
 
 import jax
 import numpy as np
 
 from meshcut.backends.executable import Bundle
+from meshcut.backends.interface import Writer
 from meshcut.jax_compat import lapack, xla_client
 
 
@@ -48,6 +50,17 @@ class CpuClient(LocalDevice):
     def load(self, code: bytes) -> Any:
         """Loads a serialized executable, without compiling anything."""
         return self.pjrt.deserialize_executable(code, [self._device])
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> jax.Array:
+        """Makes a buffer, and lets `write` set its elements in place before anything else can see it.
+
+        The buffer must be XLA's own. XLA can also use a NumPy array in place, but would copy that when it is donated.
+        """
+        buffer = self.put(np.broadcast_to(np.zeros((), dtype), shape)).block_until_ready()
+        if buffer.size:
+            memory = (ctypes.c_char * buffer.nbytes).from_address(buffer.unsafe_buffer_pointer())
+            write(np.frombuffer(memoryview(memory), dtype).reshape(shape))
+        return buffer
 
     @staticmethod
     def load_libraries(bundle: Bundle) -> None:

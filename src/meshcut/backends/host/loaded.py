@@ -9,7 +9,7 @@ import numpy as np
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host import constants, nans, sub_byte
 from meshcut.backends.host.client import CpuClient
-from meshcut.backends.interface import BlockIndex, Platform
+from meshcut.backends.interface import BlockIndex, Platform, Writer
 
 
 class Block(NamedTuple):
@@ -48,6 +48,11 @@ class LoadedFunctions:
     def put(self, array: np.ndarray) -> Block:
         """Copies an array to the device. It keeps its dtype, even one of 64 bits."""
         return Block(self._client.put(array.view(sub_byte.boundary_dtype(array.dtype))), array.dtype)
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        """Makes a block whose elements `write` sets in place."""
+        buffer = self._client.fill(shape, sub_byte.boundary_dtype(dtype), lambda stored: write(stored.view(dtype)))
+        return Block(buffer, dtype)
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, without a copy. XLA copies a donated block whose view is still held."""

@@ -29,6 +29,7 @@ from meshcut.backends.interface import (
     FaultKind,
     Platform,
     Waits,
+    Writer,
 )
 from meshcut.backends.xla.coordination import join_group, start_coordination_service, start_relay
 from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
@@ -124,6 +125,9 @@ class XlaDevice:
 
     def put(self, array: np.ndarray) -> Block:
         return self._touch("put", lambda: self._runner.put(array))
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        return self._touch("put", lambda: self._runner.fill(shape, dtype, write))
 
     def view(self, block: Block) -> np.ndarray:
         return self._touch("view", lambda: self._runner.view(block))

@@ -7,7 +7,7 @@ import numpy as np
 
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.loaded import LoadedFunctions
-from meshcut.backends.interface import Block, BlockIndex, DeviceFault, Platform
+from meshcut.backends.interface import Block, BlockIndex, DeviceFault, Platform, Writer
 from meshcut.backends.xla.coordination import Group
 from meshcut.backends.xla.gloo_client import GlooClient
 from meshcut.backends.xla.monitors.status import Status
@@ -28,6 +28,8 @@ class Functions(Protocol):
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]: ...
 
     def put(self, array: np.ndarray) -> Block: ...
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block: ...
 
     def view(self, block: Block) -> np.ndarray: ...
 
@@ -90,6 +92,10 @@ class Runner:
     def put(self, array: np.ndarray) -> Block:
         """Copies an array to the device, as this rank's entry in a stack of blocks."""
         return self._functions.put(array[None])
+
+    def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
+        """Makes this rank's entry in a stack of blocks, whose elements `write` sets."""
+        return self._functions.fill((1, *shape), dtype, lambda stack: write(stack[0, ...]))
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array. On a CPU, that is not a copy."""

@@ -6,8 +6,7 @@ of the mesh data=2,model=2 share a machine, and the leaves x and y are sharded o
     | n | x[0:B/2] (ranks 0, 1) | x[B/2:B] (ranks 2, 3) | y (all ranks) | the evaluation batch, likewise |
 
 The batch loader and the workers each compute this arrangement for themselves. There is no lock, because the agent
-asks for step n + depth only once every worker on the machine has finished step n. Workers read with a system call
-instead of mapping the file, so their resident memory includes only the batch that they are using.
+asks for step n + depth only once every worker on the machine has finished step n.
 """
 
 import os
@@ -18,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshcut.backends.executable import Bundle, Leaf
+from meshcut.runtime.input.block_files import block_of, read_block, write_block
 from meshcut.sharding import Box
 
 RING_BYTES = 1 << 26
@@ -26,14 +26,6 @@ MIN_BATCHES_AHEAD = 3
 MAX_BATCHES_AHEAD = 64
 
 _STEP_NUMBER = struct.Struct("<q")
-
-
-def block_of(whole: Any, leaf: Leaf, rank: int) -> np.ndarray:
-    """Returns a rank's padded block of an array. `whole` is only sliced, so it may load its rows on demand."""
-    part = whole[tuple(slice(*span) for span in leaf.sharding.box(leaf.shape, rank))]
-    block = np.zeros(leaf.block_shape, leaf.dtype)
-    block[tuple(slice(size) for size in np.shape(part))] = part
-    return block
 
 
 def batches_ahead(bundle: Bundle, workers: int) -> int:
@@ -77,9 +69,7 @@ class BatchRing:
         start = step % self._depth * self._entry_bytes
         os.pwrite(self._file, _STEP_NUMBER.pack(step), start)
         for leaf, rank, offset in self._blocks[function].values():
-            data, written = _bytes_of(block_of(arrays[leaf.name], leaf, rank)), 0
-            while written < len(data):
-                written += os.pwrite(self._file, data[written:], start + offset + written)
+            write_block(self._file, start + offset, block_of(arrays[leaf.name], leaf, rank))
 
     def reader(self, rank: int) -> "BatchReader":
         """Returns a reader of one rank's blocks."""
@@ -104,14 +94,8 @@ class BatchReader:
         arrays = []
         for leaf, _, offset in self._blocks[function]:
             arrays.append(np.empty(leaf.block_shape, leaf.dtype))
-            data, done = _bytes_of(arrays[-1]), 0
-            while done < len(data) and (count := os.preadv(self._file, [data[done:]], start + offset + done)):
-                done += count
+            read_block(self._file, start + offset, arrays[-1])
         # As in a seqlock, the number is written first and read last, so it vouches for everything that was read.
         if os.pread(self._file, _STEP_NUMBER.size, start) != _STEP_NUMBER.pack(step):
             raise RuntimeError(f"The batch of step {step} was overwritten before it was used.")
         return arrays
-
-
-def _bytes_of(block: np.ndarray) -> memoryview:
-    return block.reshape(-1).view(np.uint8).data

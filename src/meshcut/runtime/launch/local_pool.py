@@ -5,11 +5,14 @@ or commit log, because a call that fails simply raises.
 """
 
 import asyncio
+import contextlib
 import itertools
+import os
 import secrets
+import selectors
 import threading
 import time
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -20,36 +23,46 @@ from meshcut.backends import blocks
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.input.ring import block_of
+from meshcut.runtime.input.block_files import block_of, read_block, write_block
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.fork_client import Exited, ForkServer, Notice
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.worker.call_loop import Call, Listening, LoadBundle, Raised, Reply, Request, Returned
+from meshcut.sharding import Box
 
 T = TypeVar("T")
 
 
+class PoolClosed(MeshcutError):
+    """A pool was closed before it began the work that it was asked for."""
+
+
 class LocalPool:
-    """A pool of workers. It grows as bundles need, and keeps its processes for the next bundle, whatever the mesh.
+    """A pool of workers, which runs one call at a time for any number of threads.
 
         with LocalPool() as workers:
             workers.load(bundle)
             outputs = workers.call([x, w])      # whole NumPy arrays in, whole NumPy arrays out
 
-    If a worker fails, all of them are ended and the call raises MeshcutError. The next call starts new ones.
+    If a worker fails or a call is interrupted, all workers are ended and the call raises. The next starts new ones.
+    Each bundle gets new workers too, because its memory bound has no room for what another has left behind. With
+    `reuses_workers` they are kept if the engine allows it, which is faster.
     """
 
-    def __init__(self, engine: str = "native") -> None:
+    def __init__(self, engine: str = "native", reuses_workers: bool = False) -> None:
         self.sent_bytes = 0
         """The most that any worker sent during the last call."""
         self.process_bytes = 0
         """The highest resident memory that any worker has had so far."""
         self._bundle: Bundle | None = None
+        self._pid = os.getpid()
         processes.open_standard_streams()
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="meshcut-workers", daemon=True)
+        self._pool = _Pool(engine, reuses_workers)
+        # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
+        self._loop = asyncio.SelectorEventLoop(selectors.PollSelector())
+        self._submitting, self._is_closed = threading.RLock(), False
+        self._thread = threading.Thread(target=self._serve, name="meshcut-workers", daemon=True)
         self._thread.start()
-        self._pool = self._run(_Pool.start(engine))
 
     def __enter__(self) -> "LocalPool":
         return self
@@ -58,37 +71,53 @@ class LocalPool:
         self.close()
 
     def load(self, bundle: Bundle) -> None:
-        """Loads a bundle on as many workers as its mesh has devices, and connects them."""
+        """Loads a bundle on as many workers as its mesh has devices, and connects them. `call` then uses it."""
         self._bundle = bundle
-        self._run(self._pool.load(bundle))
+        self._wait_for(lambda: self._pool.load(bundle))
 
     def call(self, inputs: Sequence[Any], function: str = "call") -> list[np.ndarray]:
-        """Calls a function of the loaded bundle on whole arrays, in the order of its leaves, and returns its outputs.
-
-        It raises if two replicas of an output differ.
-        """
+        """Does what `run` does, with the bundle that was last given to `load`."""
         if self._bundle is None:
             raise BadInput("No bundle is loaded. Call LocalPool.load first.")
-        executable, ranks = self._bundle.functions[function], range(self._bundle.mesh.size)
-        arrays = [_checked(leaf, value) for leaf, value in zip(executable.inputs, inputs, strict=True)]
-        pairs = list(zip(arrays, executable.inputs, strict=True))
-        calls = [Call(function, [block_of(array, leaf, rank).tobytes() for array, leaf in pairs]) for rank in ranks]
-        replies = self._run(self._pool.call(self._bundle, calls))
+        return self.run(self._bundle, inputs, function)
+
+    def run(self, bundle: Bundle, inputs: Sequence[Any], function: str = "call") -> list[np.ndarray]:
+        """Calls a bundle's function on whole arrays, in the order of its leaves, and returns its outputs.
+
+        It loads the bundle first if need be. It raises if two replicas of an output differ.
+        """
+        arrays = [_checked(leaf, value) for leaf, value in zip(bundle.functions[function].inputs, inputs, strict=True)]
+        outputs, replies = self._wait_for(lambda: self._pool.call(bundle, function, arrays))
         self.sent_bytes = max(reply.sent_bytes for reply in replies)
         self.process_bytes = max(reply.process_bytes for reply in replies)
-        outputs = enumerate(executable.outputs)
-        return [_assemble(leaf, [reply.blocks[index] for reply in replies]) for index, leaf in outputs]
+        return outputs
 
     def close(self) -> None:
-        """Ends every worker. The pool cannot be used afterwards."""
-        if not self._loop.is_closed():
-            self._run(self._pool.close())
-            self._loop.call_soon_threadsafe(self._loop.stop)
+        """Ends every worker, once the calls that other threads have begun are over. The pool cannot be used again."""
+        if os.getpid() != self._pid:
+            return  # A forked child has a copy of this object, but the workers are its parent's.
+        with self._submitting:
+            if not self._is_closed:
+                self._is_closed = True
+                asyncio.run_coroutine_threadsafe(self._shut_down(), self._loop)
+        if threading.current_thread() is not self._thread:  # The garbage collector may call this on any thread.
             self._thread.join()
-            self._loop.close()
 
-    def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+    def _serve(self) -> None:
+        with contextlib.closing(self._loop):
+            self._loop.run_forever()
+
+    async def _shut_down(self) -> None:
+        try:
+            await self._pool.close()
+        finally:
+            self._loop.stop()
+
+    def _wait_for(self, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        with self._submitting:
+            if self._is_closed:
+                raise PoolClosed("The workers have been closed. Start a new LocalPool.")
+            future = asyncio.run_coroutine_threadsafe(work(), self._loop)
         try:
             return future.result()
         finally:
@@ -96,13 +125,19 @@ class LocalPool:
 
 
 class _Pool:
-    """The asynchronous side of a LocalPool. It lives on its own thread, so callers need no event loop."""
+    """The asynchronous side of a LocalPool.
 
-    def __init__(self, engine: str) -> None:
+    It lives on its own thread, so callers need no event loop, and KeyboardInterrupt reaches it only as a cancellation.
+    """
+
+    def __init__(self, engine: str, reuses_workers: bool) -> None:
         processes.allow_many_files()
-        self._file = processes.MemoryFile("bundle")
-        setup = ChildSetup(secrets.token_hex(8), rpc.Secret.generate(), engine, 0, program_path=self._file.path)
-        self._forks = ForkServer(setup, self._on_notice)
+        self._reuses_workers = reuses_workers
+        self._bundle_file, self._block_file = processes.MemoryFile("bundle"), processes.MemoryFile("blocks")
+        paths: dict[str, Any] = {"program_path": self._bundle_file.path, "batches_path": self._block_file.path}
+        self._setup = ChildSetup(secrets.token_hex(8), rpc.Secret.generate(), engine, 0, **paths)
+        self._forks: ForkServer | None = None
+        self._lock = asyncio.Lock()
         self._ids = itertools.count()
         self._generations = itertools.count(1)
         self._children: list[tuple[int, rpc.Channel]] = []
@@ -110,45 +145,65 @@ class _Pool:
         self._exits: dict[int, str] = {}
         self._loaded: Bundle | None = None
 
-    @classmethod
-    async def start(cls, engine: str) -> "_Pool":
-        return cls(engine)
-
     async def load(self, bundle: Bundle) -> None:
-        if not all(worker.can_reconnect for worker in self._listening):
-            self._end_all()  # These workers cannot load a second bundle, so new ones replace them.
-        size, had = bundle.mesh.size, len(self._children)
+        async with self._turn():
+            await self._load(bundle)
+
+    async def call(
+        self, bundle: Bundle, function: str, arrays: Sequence[np.ndarray]
+    ) -> tuple[list[np.ndarray], list[Returned]]:
+        async with self._turn():
+            if self._loaded is not bundle:
+                await self._load(bundle)
+            file, leaves = self._block_file.fd, bundle.functions[function].outputs
+            calls = _write_arguments(file, bundle, function, arrays)
+            replies = await self._exchange(dict(enumerate(calls)))
+            offsets = zip(*(call.outputs for call in calls), strict=True)
+            outputs = [_read_result(file, leaf, each) for leaf, each in zip(leaves, offsets, strict=True)]
+            os.ftruncate(file, 0)
+            return outputs, replies
+
+    async def close(self) -> None:
+        async with self._lock:
+            self._end_all()
+            if self._forks:
+                self._forks.close()
+            self._bundle_file.close()
+            self._block_file.close()
+            await asyncio.sleep(0)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        """Locks the workers for a block. If that fails or is cancelled, their state is unknown, so they are ended."""
+        async with self._lock:
+            try:
+                yield
+            except BaseException:
+                self._end_all()
+                raise
+
+    async def _load(self, bundle: Bundle) -> None:
+        if not (self._reuses_workers and all(worker.can_reconnect for worker in self._listening)):
+            self._end_all()
+        self._forks = self._forks or ForkServer(self._setup, self._on_notice)
+        size, had, forks = bundle.mesh.size, len(self._children), self._forks
         for child in itertools.islice(self._ids, max(size - had, 0)):
-            self._children.append((child, await rpc.adopt(self._forks.fork(child, "caller"), Reply)))
+            self._children.append((child, await rpc.adopt(forks.fork(child, "caller"), Reply)))
         # A new worker is sent no request, because it speaks first, to say where it listens.
         self._listening += await self._exchange(dict.fromkeys(range(had, size)))
-        self._file.replace(msgspec.msgpack.encode(bundle))
+        self._bundle_file.replace(msgspec.msgpack.encode(bundle))
         generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
         await self._exchange({rank: LoadBundle(generation, rank, endpoints) for rank in range(size)})
         self._loaded = bundle
 
-    async def call(self, bundle: Bundle, calls: list[Call]) -> list[Returned]:
-        if self._loaded is not bundle:
-            await self.load(bundle)
-        return await self._exchange(dict(enumerate(calls)))
-
-    async def close(self) -> None:
-        self._end_all()
-        self._forks.close()
-        self._file.close()
-        await asyncio.sleep(0)
-
     async def _exchange(self, requests: Mapping[int, Request | None]) -> list[Any]:
-        """Sends each rank its request, if it has one, and returns their replies. Any failure ends all workers."""
+        """Sends each rank its request, if it has one, and returns their replies."""
         tasks = [asyncio.create_task(self._ask(rank, request)) for rank, request in requests.items()]
         watching = asyncio.create_task(self._watch_for_pauses(list(requests)))
         replies = asyncio.gather(*tasks)
         try:
             await asyncio.wait([replies, watching], return_when=asyncio.FIRST_COMPLETED)
             return (replies if replies.done() else watching).result()
-        except BaseException:
-            self._end_all()
-            raise
         finally:
             for task in (*tasks, watching):
                 task.cancel()
@@ -175,7 +230,7 @@ class _Pool:
         while True:
             await asyncio.sleep(1.0)
             now = time.monotonic()
-            pids = {rank: self._forks.pids.get(self._children[rank][0]) for rank in ranks}
+            pids = {rank: self._forks.pids.get(self._children[rank][0]) for rank in ranks} if self._forks else {}
             paused = [rank for rank, pid in pids.items() if pid and processes.is_paused(pid)]
             paused_since = {rank: paused_since.get(rank, now) for rank in paused}
             for rank, since in paused_since.items():
@@ -184,13 +239,19 @@ class _Pool:
 
     def _end_all(self) -> None:
         for child, channel in self._children:
-            self._forks.kill(child)
+            if self._forks:
+                self._forks.kill(child)
             channel.close()
+        # The workers may take a moment to die, and must not write into the blocks of the next call.
+        self._block_file.replace(b"")
         self._children, self._listening, self._loaded = [], [], None
 
     def _on_notice(self, notice: Notice | None) -> None:
         if isinstance(notice, Exited):
             self._exits[notice.child] = notice.how
+        elif notice is None and self._forks:  # Its workers died with it, and the next load starts another.
+            self._forks.close()
+            self._forks = None
 
 
 def _checked(leaf: Leaf, value: Any) -> np.ndarray:
@@ -201,6 +262,25 @@ def _checked(leaf: Leaf, value: Any) -> np.ndarray:
     return array
 
 
-def _assemble(leaf: Leaf, replies: list[bytes]) -> np.ndarray:
-    received = [np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape) for data in replies]
-    return blocks.join(received, leaf.shape, leaf.sharding)
+def _write_arguments(file: int, bundle: Bundle, function: str, arrays: Sequence[np.ndarray]) -> list[Call]:
+    """Writes each distinct block of the arguments once, leaves room for every rank's results, and returns the calls."""
+    executable, end = bundle.functions[function], 0
+    calls = [Call(function, [], []) for _ in range(bundle.mesh.size)]
+    for leaf, array in zip(executable.inputs, arrays, strict=True):
+        offsets: dict[Box, int] = {}
+        for rank, call in enumerate(calls):
+            if (box := leaf.sharding.box(leaf.shape, rank)) not in offsets:
+                write_block(file, end, block_of(array, leaf, rank))
+                offsets[box], end = end, end + leaf.block_bytes
+            call.inputs.append(offsets[box])
+    for leaf, call in itertools.product(executable.outputs, calls):
+        call.outputs.append(end)
+        end += leaf.block_bytes
+    return calls
+
+
+def _read_result(file: int, leaf: Leaf, offsets: Sequence[int]) -> np.ndarray:
+    stack = np.empty((len(offsets), *leaf.block_shape), leaf.dtype)
+    for rank, offset in enumerate(offsets):
+        read_block(file, offset, stack[rank, ...])
+    return blocks.join(stack, leaf.shape, leaf.sharding)

@@ -2,9 +2,14 @@
 
 `meshcut check` uses such a pool (runtime/launch/local_pool.py), and so does `meshcut.jit` when given only axis sizes.
 The worker first sends `Listening`. After that it answers each request with one `Returned` or one `Raised`.
+
+Arguments and results are not in those messages. The worker reads them from the file at `ChildSetup.batches_path`
+straight into the buffers that `peak_bytes` counts, and writes them straight from those, so it holds no other copy.
 """
 
+import os
 import socket
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -14,6 +19,7 @@ from meshcut.backends.interface import Device
 from meshcut.errors import MeshcutError
 from meshcut.rpc import BlockingChannel
 from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.input.block_files import read_block, write_block
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import Endpoint, Message
@@ -29,10 +35,11 @@ class LoadBundle(Message, frozen=True):
 
 
 class Call(Message, frozen=True):
-    """Tells a worker to call one of the bundle's functions on these bytes of its input blocks."""
+    """Tells a worker to call one of the bundle's functions, and at which offsets of the file its blocks belong."""
 
     function: str
-    blocks: list[bytes]
+    inputs: list[int]
+    outputs: list[int]
 
 
 class Listening(Message, frozen=True):
@@ -43,9 +50,8 @@ class Listening(Message, frozen=True):
 
 
 class Returned(Message, frozen=True):
-    """Says that a request succeeded. For a call it has the output blocks, and what the call cost."""
+    """Says that a request succeeded. For a call it also says what the call cost."""
 
-    blocks: tuple[bytes, ...] = ()
     sent_bytes: int = 0
     process_bytes: int = 0
     """The worker's peak resident memory so far."""
@@ -63,22 +69,22 @@ Request = LoadBundle | Call
 Reply = Listening | Returned | Raised
 
 
-def _call(device: Device, bundle: Bundle, call: Call) -> Returned:
-    leaves = bundle.functions[call.function].inputs
+def _call(device: Device, bundle: Bundle, file: int, call: Call) -> Returned:
     inputs = [
-        device.put(np.frombuffer(data, leaf.dtype).reshape(leaf.block_shape))
-        for leaf, data in zip(leaves, call.blocks, strict=True)
+        device.fill(leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, offset))
+        for leaf, offset in zip(bundle.functions[call.function].inputs, call.inputs, strict=True)
     ]
     sent_before = device.sent_bytes()
-    blocks = [device.view(block).tobytes() for block in device.call(call.function, inputs)]
-    return Returned(tuple(blocks), device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
+    for block, offset in zip(device.call(call.function, inputs), call.outputs, strict=True):
+        write_block(file, offset, device.view(block))
+    return Returned(device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM"))
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs a pool's worker in a process that the fork server has just made."""
     channel = BlockingChannel(sock, Request)
     requests = RequestQueue[Request](channel)
-    device = open_device(setup)
+    device, file = open_device(setup), os.open(setup.batches_path, os.O_RDWR)
     channel.send(Listening(device.endpoint, device.survives_abort))
     generation = 0
     while True:
@@ -90,7 +96,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
                     device.connect(setup.agent, generation, rank, endpoints, slot=rank)
                     channel.send(Returned())
                 case Call() as call:
-                    channel.send(_call(device, bundle, call))
+                    channel.send(_call(device, bundle, file, call))
         except Exception as error:
             reason = str(error) if isinstance(error, MeshcutError) else f"{type(error).__name__}: {error}"
             channel.send(Raised(reason, is_consequence=fault_of(device, generation) is not None))
