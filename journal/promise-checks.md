@@ -605,8 +605,9 @@ exited with 2 after 12.6 s. No time is promised for that, but the check stands a
 The check also found that the rewritten job's cap of 25 MB on the jax engine forces recomputation but not tiling, unlike the native engine's 20 MB. And restarting
 the same command on several machines wrongly says that the plan was made for other links. That is only a message, and is not mended yet.
 
-**One failure is unexplained.** On the newest JAX, a worker of the job fuzzer's seed 9 once held 165 MB, which is 0.4 MB over the test's limit and 17 MB more than usual.
+**One failure was unexplained.** On the newest JAX, a worker of the job fuzzer's seed 9 once held 165 MB, which is 0.4 MB over the test's limit and 17 MB more than usual.
 The source was being updated under that run. Five more runs, three of them without bytecode, passed, and those that we measured held 147 MB.
+It came back in CI, and [has since been explained and cured](worker-memory.md#a-fresh-installation-made-workers-larger).
 
 **The cure for the doubled timeout broke a fault test.** Only the dialer gave up early, and it always named its peer. So a machine that was cut off and held the higher
 ranks was never replaced. A dialer that gives up early now names itself in two generations and its peer in the next two. The test, unchanged, then passed three times of three.

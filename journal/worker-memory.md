@@ -50,6 +50,28 @@ the serialised size, which varies by a few bytes between compiles, so the bound 
 On all 13 examples at size "small" on 16 workers, `VmHWM` stayed at least 34 MB under `process_bytes`; the decoder grew by at least 84% of its `peak_bytes`. The idle figure
 has about 30 MB of slack on purpose: it includes pages of shared libraries, which depend on the kernel.
 
+## A fresh installation made workers larger
+
+One case of the job fuzzer was 0.4 MB over its limit in CI, and 17 to 25 MB under it whenever we tried it again. We first blamed
+a source update during the run, and then missing bytecode. Both guesses were wrong. The difference was all in `RssFile`: 73 MB against 40.
+
+pip 24 writes files a megabyte at a time, so recent kernels keep them in large folios, and map a whole folio at a page fault. Only the
+newest JAX's environment had that pip, and only until its pages were evicted. Users would have met it too, as a refusal to train right after
+installing: rounding the pages that a worker touches up to folios of 2 MiB gives 130 MB.
+
+| Option | Verdict |
+|---|---|
+| Excuse libraries' pages in the test | It would leave `process_bytes` exposed, which is a promise about `VmHWM` |
+| Add the worst case, 90 MB, to the estimate | The bound would be loose for everyone |
+| Evict the libraries from the page cache | Mapped pages stay, and reading ahead makes large folios again |
+| **Split the libraries' mappings into pieces**, which no fault crosses | Chosen |
+
+| A worker of that case, freshly installed | Before | Pieces of 256 KiB | 128 KiB | 64 KiB |
+|---|--:|--:|--:|--:|
+| `VmHWM`, MB | 165 | 131 | 130 | 130 |
+
+Pieces of 128 KiB added 2,000 mappings and 3 ms to a fork, and we took 256. The test is unchanged.
+
 ## Keeping XLA to the plan
 
 The step of decoder "full" on 64x8, with one plan, needs 29.0 GB. Without one thing at a time:

@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import msgspec
 import numpy as np
+import psutil
 import pytest
 from jax.sharding import PartitionSpec as P
 
@@ -73,6 +74,15 @@ def test_an_array_of_equal_elements_takes_no_memory():
     zeros = np.zeros(1 << 22, np.float32)
     executable = one_device.compile_local(lambda x: [(x + zeros).sum()], [np.float32(1)])
     assert one_device.bundle_of(call=executable).peak_bytes < zeros.nbytes / 4
+
+
+def test_a_page_fault_cannot_make_a_large_folio_of_jaxlib_resident(tmp_path):
+    """Whether the page cache has such folios is out of a test's hands, but no fault maps beyond its own mapping."""
+    with train(tmp_path, steps=10**6, mesh="data=1,model=1") as command:
+        command.await_event("step")
+        mappings = psutil.Process(command.events("worker_started")[0]["pid"]).memory_maps(grouped=False)
+    code = [mapping.size for mapping in mappings if "jaxlib" in mapping.path and mapping.perms == "r-xp"]
+    assert sum(code) > 50 << 20 and sum(size for size in code if size > 256 << 10) < 4 << 20
 
 
 @pytest.mark.parametrize("engine", ["native", "jax"])

@@ -144,6 +144,7 @@ def main() -> None:
     setup = msgspec.msgpack.decode(packet, type=ChildSetup)
     gc.disable()
     backend_for(setup.engine)  # Imported once, for all workers.
+    processes.limit_fault_around()
     gc.freeze()  # Otherwise each child's collector would write to, and so copy, every page of these objects.
     gc.enable()
     server = Server(sock, setup)

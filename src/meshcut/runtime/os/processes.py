@@ -17,6 +17,9 @@ from meshcut.threads import HELPER_PREFIX, PAUSED_STATES, read_stat, read_status
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
+FAULT_AROUND_BYTES = 256 << 10
+"""The most that one page fault may map of a library. A quarter of it saves only 1 MB (journal/worker-memory.md)."""
+
 _PR_SET_PDEATHSIG = 1
 
 
@@ -151,6 +154,23 @@ def process_age_s() -> float:
 def memory_bytes(field: str) -> int:
     """Returns a memory figure of this process from /proc/self/status, such as VmHWM."""
     return read_status("/proc/self/status", field) * 1024
+
+
+def limit_fault_around() -> None:
+    """Limits how much of a library one page fault can make resident, in this process and in those that it forks.
+
+    Recent kernels map the page cache's whole folio at a fault. A library that was just installed has folios of 1 or
+    2 MiB, so a worker's resident memory would depend on how jaxlib was written to disk, by 35 MB or more. No fault maps
+    beyond its own mapping, so this splits each into pieces, by giving every other piece a flag that has no effect here.
+    """
+    madvise = ctypes.CDLL(None).madvise
+    madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+    for line in Path("/proc/self/maps").read_text(errors="replace").splitlines():
+        addresses, permissions, _, _, inode, *_ = line.split()
+        if permissions in ("r--p", "r-xp") and inode != "0":
+            start, end = (int(address, 16) for address in addresses.split("-"))
+            for piece in range(start + FAULT_AROUND_BYTES, end, 2 * FAULT_AROUND_BYTES):
+                madvise(piece, min(FAULT_AROUND_BYTES, end - piece), mmap.MADV_DONTDUMP)
 
 
 def limit_memory_growth(growth_bytes: int) -> None:
