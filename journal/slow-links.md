@@ -153,6 +153,24 @@ recall what is in flight when a link turns slow. Twelve workers on 8 cores, in n
 alternating runs. In one run with the usual 128 kB that loss was gone. We kept the small windows for the margin that the table above shows. A real
 network with such short round trips has not been measured.
 
+## Links while workers connect
+
+The native engine watched a link only once all of a worker's connections were made. Until then one timeout served both for a peer that is slow and for one
+that is cut off, and it doubles after each failure. So a cut was reported after 16 to 64 s.
+
+| Cure | |
+|---|---|
+| Never double the timeout | Not built. A mesh that needs 9 s to connect would never start. |
+| Give up a dial that gets no answer for 8 s (3ecb474) | It missed a cut after the dial, one of a finished connection, and one that only the waiting end could see. The dialer alone named a suspect, so it had to name itself in every other pair of generations. |
+| **Treat every socket as a `Link` from its dial, and probe a peer that has not called** | Chosen. The same ages feed the same leases as in a step, and the monitor inherits them. The timeout is only for slow peers. |
+
+With one link cut during a first recovery and another during the next, the last abort now comes after 7.6 s. A connect that takes under 0.2 s takes no sample, and one
+under a second opens no probe.
+
+Both ends now find the cut, so which is heard first is a race, and it may always go the same way. That is the coordinator's problem, and not the dialer's. A fault says
+which worker found it, and of a link's two ends the coordinator blames the one that has had more failed links since the run last got further. A machine that is cut off
+can thus push one healthy peer out for a spare, but then has two failed links to the spare's one.
+
 ## What is not known
 
 - **At 10 Mbit/s, only a queue of 100 ms is safe.** With it, all 5 runs passed, 2 of them on the jax engine. The native engine passed 3 of 5 runs behind an endless queue, and 1 of 2 behind one of

@@ -7,6 +7,7 @@ from meshcut.checkpoint import Placement, Retained, Save
 from meshcut.runtime.protocol import Agent, Coordinator, CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
 
@@ -93,3 +94,15 @@ def test_every_uncommitted_step_that_seemed_to_hang_keeps_its_longer_wait():
     assert [retries.patience(step) for step in (1, 2, 3)] == [4, 16, 1]
     retries.progress(committed=1, finished=2)
     assert retries.patience(1) == 1
+
+
+@pytest.mark.parametrize("cut_off", ["a", "b"])
+def test_a_machine_that_is_cut_off_is_replaced_even_if_it_always_names_its_peer_first(cut_off):
+    membership = Membership((0, 1))
+    members = {name: membership.hear(0.0, m.Status(name, name, slots=1)) for name in "abc"}
+    membership.assign()
+    for failures in range(4):
+        (rank,) = members[cut_off].ranks
+        membership.suspect(m.Fault(m.Cause.LINK, "cut", suspect=1 - rank, found_by=rank), is_recurring=failures > 0)
+        membership.assign()
+    assert {member.status.machine for member in membership.working} == set("abc") - {cut_off}

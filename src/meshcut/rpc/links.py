@@ -4,10 +4,10 @@ The coordinator cannot see such a cut, because both machines still reach it. The
 packets: data, acknowledgements, or else keepalive probes. The kernels send and answer those and note when they came, so
 a worker that is busy or paused neither looks like a cut nor delays finding one.
 
-The native engine hands over the connections of its collectives. XLA hides its own, so `LibraryLinks` looks for them
-among the process's sockets. They may be opened late, and on accelerators they need not be TCP at all. So each machine
-also keeps one idle connection to every other, a `ProbeLink`, and its workers share those out. With ranks 0-1 on machine
-A, 2-3 on B and 4-5 on C:
+The native engine hands over the connections of its collectives, from the moment that it dials them. XLA hides its own,
+so `LibraryLinks` looks for them among the process's sockets. They may be opened late, and on accelerators they need not
+be TCP at all. So each machine also keeps one idle connection to every other, a `ProbeLink`, and its workers share those
+out. With ranks 0-1 on machine A, 2-3 on B and 4-5 on C:
 
     rank 0 (A) watches rank 4 (C)      rank 2 (B) watches ranks 1 (A) and 5 (C)      rank 4 (C) watches rank 0 (A)
     rank 1 (A) watches rank 2 (B)      rank 3 (B) watches nobody                     rank 5 (C) watches rank 2 (B)
@@ -48,14 +48,17 @@ class Silence(NamedTuple):
 class Link:
     """A connection to one peer, and the latest time at which a packet certainly arrived on it."""
 
-    def __init__(self, peer: int, sock: socket.socket) -> None:
+    def __init__(self, peer: int, sock: socket.socket, silent_since: float | None = None) -> None:
+        """The silence counts from now, or from `silent_since` if the link was needed before this socket existed."""
         self.peer, self.socket = peer, sock
-        self.heard_at = self._sampled_at = time.monotonic()
+        self.heard_at = self._sampled_at = time.monotonic() if silent_since is None else silent_since
         self._segments, self._hurries, self._is_stuck = 0, False, False
         tcp.keep_alive(sock)
 
     def sample(self, now: float) -> None:
         """Updates `heard_at`. The kernel dates data and acknowledgements, but only counts the peer's probes."""
+        if self.socket.fileno() < 0:
+            return  # A dial has failed, and the next has yet to begin.
         info = tcp.tcp_info(self.socket)
         if info.received_segments != self._segments:
             dated_at = now - min(info.since_data_ms, info.since_ack_ms) / 1e3
@@ -86,15 +89,15 @@ class Link:
 
 
 class ProbeLink(Link):
-    """An idle connection to a socket that was set up by `listen_for_probes`.
+    """An idle connection to a listening socket, whose kernel answers whatever its process is doing.
 
-    No data travels, and the connection is never even accepted, so a stranger at that port has nothing to talk to.
+    Nothing is sent or read. After `listen_for_probes` it is not even accepted, so a stranger has nothing to talk to.
     """
 
-    def __init__(self, peer: int, address: Address) -> None:
+    def __init__(self, peer: int, address: Address, silent_since: float | None = None) -> None:
         family, _, _, _, resolved = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)[0]
         self._family, self._address = family, resolved
-        super().__init__(peer, self._dial())
+        super().__init__(peer, self._dial(), silent_since)
 
     def sample(self, now: float) -> None:
         """Also dials again. The peer may not be listening yet, or be rank 0, whose service drops idle connections.
@@ -164,28 +167,43 @@ class LibraryLinks:
                     yield link
 
 
-class LinkMonitor:
+class LinkAges:
+    """Keeps track of the quietest of some links. `links` is iterated over in each sample."""
+
+    def __init__(self, links: Iterable[Link]) -> None:
+        self._links = links
+        self._quietest: tuple[float, int] | None = None
+
+    def sample(self) -> Silence | None:
+        """Samples every link, and returns the longest silence as of the start, so that a pause cannot add to it."""
+        now, heard = time.monotonic(), []
+        for link in self._links:
+            link.sample(now)
+            heard.append((link.heard_at, link.peer))
+        self._quietest = min(heard, default=None)
+        return Silence(now - self._quietest[0], self._quietest[1]) if self._quietest else None
+
+    def longest_silence(self) -> Silence | None:
+        """Returns the silence of the quietest link. It goes on growing while no sample is taken."""
+        quietest = self._quietest
+        return Silence(time.monotonic() - quietest[0], quietest[1]) if quietest else None
+
+
+class LinkMonitor(LinkAges):
     """A thread that watches a worker's links, and keeps its send windows fitted to them."""
 
     def __init__(
         self, links: Iterable[Link], windows: tcp.SendWindows, limit_s: float, on_cut: Callable[[Silence], None]
     ) -> None:
         """Calls `on_cut` once, from its thread, when a link has been silent for `limit_s`. A connection that was
-        closed or reset is silent too. `links` is iterated over in each period.
+        closed or reset is silent too.
         """
-        self._links, self._windows, self._limit_s, self._on_cut = links, windows, limit_s, on_cut
+        super().__init__(links)
+        self._windows, self._limit_s, self._on_cut = windows, limit_s, on_cut
         self._stopping = threading.Event()
-        self._quietest: tuple[float, int] | None = None
-        self._sample()
+        self.sample()
         windows.adjust()
         self._thread = start_helper("links", self._watch)
-
-    def longest_silence(self) -> Silence | None:
-        """Returns the silence of the quietest link. It goes on growing while the monitor itself does not run."""
-        if self._quietest is None:
-            return None
-        heard_at, peer = self._quietest
-        return Silence(time.monotonic() - heard_at, peer)
 
     @property
     def sending_s(self) -> float:
@@ -201,17 +219,8 @@ class LinkMonitor:
         for tick in itertools.count():
             if self._stopping.wait(SAMPLE_S):
                 return
-            if (silence := self._sample()) and silence.seconds >= self._limit_s:
+            if (silence := self.sample()) and silence.seconds >= self._limit_s:
                 self._on_cut(silence)
                 return
             if tick % 2:
                 self._windows.adjust()
-
-    def _sample(self) -> Silence | None:
-        """Samples every link, and returns the longest silence as of the start, so that a pause cannot add to it."""
-        now, heard = time.monotonic(), []
-        for link in self._links:
-            link.sample(now)
-            heard.append((link.heard_at, link.peer))
-        self._quietest = min(heard, default=None)
-        return Silence(now - self._quietest[0], self._quietest[1]) if self._quietest else None

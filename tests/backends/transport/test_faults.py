@@ -8,7 +8,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import jax
 import msgspec
@@ -397,3 +397,46 @@ def test_a_peer_that_cannot_be_reached_is_given_up_early_however_long_the_timeou
         with pytest.raises(Aborted, match="no connection to rank 0"):
             ranks.transports[1].connect("run", 1, [gone, ranks.addresses[1]], timeout_s=16, silence_s=0.5)
         assert time.monotonic() - began_at < PROMISE_S
+
+
+def start_connecting(ranks: Ranks, rank: int, addresses: list) -> Future:
+    """Connects with the timeout that three failures lead to."""
+    return ranks.start(rank, lambda _, transport: transport.connect("run", 1, addresses, timeout_s=64, silence_s=4))
+
+
+def test_a_link_that_is_cut_between_a_dial_and_its_greeting_is_found_in_time():
+    with Ranks(PAIR, 1) as ranks, socket.create_server(("127.0.0.1", 0)) as peer:
+        ranks.load([summing(PAIR.sub_axes, 8)])
+        address = msgspec.structs.replace(ranks.addresses[0], port=peer.getsockname()[1])
+        connecting = start_connecting(ranks, 1, [address, ranks.addresses[1]])
+        with peer.accept()[0], deaf(address.port):
+            wait_until(lambda: (silence := ranks.transports[1].longest_silence()) and silence.seconds > 2)
+            assert fault_of(connecting)[::2] == ("connect", 0)
+
+
+def test_a_cut_is_found_by_the_end_that_waits_to_be_called():
+    with Ranks(PAIR, 1) as ranks, socket.create_server(("127.0.0.1", 0)) as peer:
+        ranks.load([summing(PAIR.sub_axes, 8)])
+        peer.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, drop_all_filter())
+        address = msgspec.structs.replace(ranks.addresses[1], port=peer.getsockname()[1])
+        assert fault_of(start_connecting(ranks, 0, [ranks.addresses[0], address]))[::2] == ("connect", 1)
+
+
+def test_a_finished_connection_is_watched_while_another_peer_is_late():
+    mesh = Mesh.of({"x": 3})
+    with Ranks(mesh, 1) as ranks:
+        ranks.load([summing(mesh.sub_axes, 8)])
+        connecting = [start_connecting(ranks, rank, ranks.addresses) for rank in range(2)]
+        time.sleep(6)
+        assert not any(each.done() for each in connecting), "a peer that is only late is no cut"
+        with deaf(ranks.addresses[0].port):
+            assert fault_of(connecting[0])[::2] == ("connect", 1)
+
+
+def test_a_worker_that_dials_a_late_peer_waits_for_it():
+    with Ranks(PAIR, 1) as ranks:
+        ranks.load([summing(PAIR.sub_axes, 8)])
+        early = start_connecting(ranks, 1, ranks.addresses)
+        time.sleep(6)
+        start_connecting(ranks, 0, ranks.addresses).result(timeout=60)
+        early.result(timeout=60)

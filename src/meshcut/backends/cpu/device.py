@@ -24,8 +24,7 @@ from meshcut.backends.interface import (
 from meshcut.errors import BadInput
 
 CONNECT_TIMEOUT_S = 8.0
-"""The first timeout, which lets a link that is cut during a recovery abort in time. It doubles after each failure, but
-only for peers that are slow, and not for those that cannot be reached."""
+"""How long a peer may take to connect. That doubles after each failure. A cut link is found by its silence instead."""
 MAX_CONNECT_DOUBLINGS = 3
 COMFORTABLE_WORKERS_PER_CORE = 4
 """This is the number of workers on each core above which the timeout grows in proportion."""
@@ -53,9 +52,9 @@ class CpuDevice:
             ) from None
         self.endpoint = msgspec.msgpack.encode(self.transport.address)
         self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
+        self._link_silence_s = setup.link_silence_s
         self._failed_connects = 0
         self._planned_rank: int | None = None
-        self._connected_generation = 0
         platform.prepare_worker()
         process_client()  # Created now, while the compiler is still at work.
         if setup.cores_path and setup.workers_per_core <= 1:
@@ -73,13 +72,8 @@ class CpuDevice:
         peers = [msgspec.msgpack.decode(endpoint, type=WorkerAddress) for endpoint in endpoints]
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
-        try:
-            self.transport.connect(run, generation, peers, timeout_s, silence_s=self._connect_timeout_s)
-            self._failed_connects = 0
-        finally:
-            self._connected_generation = (
-                generation  # Until now, the transport's fault was that of the generation before.
-            )
+        self.transport.connect(run, generation, peers, timeout_s, self._link_silence_s)
+        self._failed_connects = 0
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         return self._runner.call(function, blocks)
@@ -118,14 +112,14 @@ class CpuDevice:
         self.transport.abort(reason, generation=generation)
 
     def fault(self, generation: int) -> DeviceFault | None:
-        found = self.transport.fault() if generation == self._connected_generation else None
+        found = self.transport.fault() if generation == self.transport.generation else None
         if found is None:
             return None
         kind = FaultKind.DIVERGENCE if found.kind == "diverged" else FaultKind.LINK
         return DeviceFault(kind, found.reason, found.suspect)
 
     def sample_waits(self, generation: int) -> Waits:
-        if generation != self._connected_generation:
+        if generation != self.transport.generation:
             return Waits()
         silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
         if silence is None:

@@ -77,6 +77,8 @@ class Fault(msgspec.Struct, frozen=True):
     """The rank of the worker that is probably to blame, if one is known."""
     step: int | None = None
     """The step of the worker that found the fault. It may be ahead of what the coordinator has heard."""
+    found_by: int | None = None
+    """The rank of that worker. If a link has failed, it is at the other end, and may be to blame as well."""
 
 
 def root_cause(known: Fault | None, new: Fault) -> Fault:

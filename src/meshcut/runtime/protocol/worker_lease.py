@@ -55,7 +55,7 @@ class WorkerLease:
                 return self._abort(generation, fault)
             case Failed(generation, fault) if self.holds(generation):
                 return [
-                    Tell(Failed(generation, replace(fault, step=self._finished + 1))),
+                    Tell(Failed(generation, replace(fault, step=self._finished + 1, found_by=self._rank))),
                     *self._abort(generation, fault),
                 ]
             case AgentGone() if self.current:

@@ -21,11 +21,14 @@ import secrets
 import socket
 import struct
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import BinaryIO, NamedTuple
 
 import msgspec
+
+from meshcut.rpc.address import Address
+from meshcut.rpc.links import Link, ProbeLink
 
 CHALLENGE_BYTES = SIGNATURE_BYTES = 32
 GREETING = struct.Struct("<QQQii?Q32s")
@@ -33,6 +36,8 @@ GREETING_TIMEOUT_S = 5.0
 MAX_UNAUTHENTICATED = 1024
 """The most connections that may be waiting to prove the secret. One more makes the oldest be dropped."""
 REDIAL_S = 0.01
+PROBE_AFTER_S = 1.0
+"""A peer that has not called for this long is probed. Most call at once, and cost no further connection."""
 
 
 class WorkerAddress(msgspec.Struct, frozen=True):
@@ -105,6 +110,42 @@ class Listener:
         self.local.close()
 
 
+class ConnectingLinks:
+    """A worker's links to other machines while it connects, so that a cut is found as soon as it would be in a step.
+
+    A channel's link is its latest socket, from the dial on. Until a higher rank has called there is no such socket, so
+    a probe of its machine stands in. All silences count from when connecting began, and go on across failed dials.
+    """
+
+    def __init__(self, callers: Mapping[ChannelId, WorkerAddress]) -> None:
+        """`callers` holds the channels that peers on other machines are to dial."""
+        self.by_channel: dict[ChannelId, Link] = {}
+        self._callers, self._began_at = callers, time.monotonic()
+        self._probes: dict[str, ProbeLink] = {}
+
+    def watch(self, channel: ChannelId, sock: socket.socket) -> None:
+        """Makes a socket the channel's link, unless it stays inside the machine."""
+        if sock.family != socket.AF_UNIX:
+            before = self.by_channel.get(channel)
+            self.by_channel[channel] = Link(channel.peer, sock, before.heard_at if before else self._began_at)
+
+    def __iter__(self) -> Iterator[Link]:
+        yield from self.by_channel.values()
+        if time.monotonic() - self._began_at < PROBE_AFTER_S:
+            return
+        awaited = {at.host: (each.peer, at.port) for each, at in self._callers.items() if each not in self.by_channel}
+        for host, (peer, port) in awaited.items():
+            with contextlib.suppress(OSError):  # If the name cannot be resolved, the next sample tries again.
+                if host not in self._probes:
+                    self._probes[host] = ProbeLink(peer, Address(host, port), self._began_at)
+                yield self._probes[host]
+
+    def close(self) -> None:
+        """Closes the probes."""
+        for probe in self._probes.values():
+            probe.socket.close()
+
+
 class Dialer:
     """Makes the connection of each channel in `budgets`, which gives the bytes that its buffers may use.
 
@@ -112,31 +153,32 @@ class Dialer:
     """
 
     def __init__(
-        self, listener: Listener, secret: bytes, identity: Identity, rank: int, budgets: Mapping[ChannelId, int]
+        self,
+        listener: Listener,
+        secret: bytes,
+        identity: Identity,
+        rank: int,
+        budgets: Mapping[ChannelId, int],
+        peers: Sequence[WorkerAddress],
     ):
         self._listener, self._secret, self._identity, self._rank = listener, secret, identity, rank
-        self._budgets = budgets
+        self._budgets, self._peers = budgets, peers
         self._connections: dict[ChannelId, Connection] = {}
         self._complete = asyncio.Event()
         self._unauthenticated: dict[asyncio.Task[None], None] = {}
         self.last_errors: dict[int, str] = {}
-        self._unreached_since: dict[ChannelId, float] = {}
-        """The time since which each channel's peer has not answered a dial. Its kernel answers however busy it is."""
+        remote = [channel for channel in budgets if peers[channel.peer].machine != listener.address.machine]
+        self.links = ConnectingLinks({channel: peers[channel.peer] for channel in remote if channel.peer > rank})
 
     @property
     def missing(self) -> list[int]:
         """The ranks to which some connection has yet to be made."""
         return sorted({channel.peer for channel in self._budgets if channel not in self._connections})
 
-    def unreachable(self, silence_s: float) -> list[int]:
-        """Returns the ranks that have not answered a dial for this long."""
-        earliest = time.monotonic() - silence_s
-        return sorted({channel.peer for channel, since in self._unreached_since.items() if since <= earliest})
-
-    async def connect(self, peers: Sequence[WorkerAddress]) -> list[Connection]:
+    async def connect(self) -> list[Connection]:
         """Dials the lower ranks and answers the higher ones, and retries until every channel is connected."""
         tasks = [self._accept(self._listener.remote), self._accept(self._listener.local)]
-        tasks += [self._dial(channel, peers[channel.peer]) for channel in self._budgets if channel.peer < self._rank]
+        tasks += [self._dial(channel) for channel in self._budgets if channel.peer < self._rank]
         running = [asyncio.create_task(task) for task in tasks]
         try:
             if self._budgets:
@@ -150,21 +192,21 @@ class Dialer:
 
     def close(self) -> None:
         """Closes this object's sockets and files."""
+        self.links.close()
         for connection in self._connections.values():
             _close(connection)
 
-    async def _dial(self, channel: ChannelId, address: WorkerAddress) -> None:
+    async def _dial(self, channel: ChannelId) -> None:
         delay_s = REDIAL_S
         while channel not in self._connections:
             try:
                 with contextlib.ExitStack() as cleanup:
-                    family, place = self._place(address)
+                    family, place = self._place(self._peers[channel.peer])
                     sock = cleanup.enter_context(socket.socket(family))
                     sock.setblocking(False)
-                    self._unreached_since.setdefault(channel, time.monotonic())
+                    self.links.watch(channel, sock)
                     async with asyncio.timeout(GREETING_TIMEOUT_S):  # wait_for could swallow an abort's cancellation.
                         await asyncio.get_running_loop().sock_connect(sock, place)
-                    del self._unreached_since[channel]
                     self._add(await self._greet(sock, channel))
                     cleanup.pop_all()
             except OSError as error:  # The peer may still be in the generation before, or its backlog may be full.
@@ -221,6 +263,7 @@ class Dialer:
                 memory = cleanup.enter_context(os.fdopen(os.memfd_create("meshcut"), "r+b", buffering=0))
                 memory.truncate(budget_bytes)
                 socket.send_fds(sock, [b"m"], [memory.fileno()])
+            self.links.watch(channel, sock)
             self._add(Connection(*channel, budget_bytes, sock, memory))
             cleanup.pop_all()
 

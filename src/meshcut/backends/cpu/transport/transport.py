@@ -24,7 +24,7 @@ from meshcut.backends.cpu.transport.connect import ChannelId, Connection, Dialer
 from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
 from meshcut.backends.executable import Bucket, Bundle
 from meshcut.errors import MeshcutError
-from meshcut.rpc.links import Link, LinkMonitor, Silence
+from meshcut.rpc.links import SAMPLE_S, Link, LinkAges, LinkMonitor, Silence
 from meshcut.rpc.tcp import SendWindows, Share
 from meshcut.sharding import Mesh, SubAxes
 from meshcut.sharding.collective_plan import without
@@ -138,6 +138,7 @@ class Transport:
         self._generation: _transport.Generation | None = None
         self._links: list[Link] = []
         self._monitor: LinkMonitor | None = None
+        self._connecting: LinkAges | None = None
         self._stop_dialing: Callable[[], object] | None = None
         self._aborted_through = -1
         self._abort = TransportFault("aborted", "the transport is not connected", None)
@@ -176,19 +177,21 @@ class Transport:
     ) -> None:
         """Closes the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`.
 
-        It gives up after `timeout_s`, or as soon as a peer's machine has not answered for `silence_s`.
+        It gives up after `timeout_s`, which is for peers that are slow, or as soon as a link to another machine has
+        been silent for `silence_s`.
         """
         plan = self._loaded()
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), generation)
-        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.budget_bytes)
+        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.budget_bytes, peers)
         try:
-            connections = asyncio.run(self._dial(dialer, generation, peers, timeout_s, silence_s))
+            connections = asyncio.run(self._dial(dialer, generation, timeout_s, silence_s))
             with self._lock:
                 if generation > self._aborted_through:
                     self._generation = self._start_generation(plan, identity, connections)
-                    self._monitor = self._watch(self._generation, connections, peers)
+                    self._monitor = self._watch(self._generation, dialer.links.by_channel.values(), peers)
         finally:
+            self._connecting = None
             dialer.close()
         self.raise_if_failed()
 
@@ -232,8 +235,13 @@ class Transport:
 
     def longest_silence(self) -> Silence | None:
         """Returns for how long no packet has come on the quietest link to another machine, if there is such a link."""
-        monitor = self._monitor
-        return monitor.longest_silence() if monitor else None
+        ages = self._connecting or self._monitor
+        return ages.longest_silence() if ages else None
+
+    @property
+    def generation(self) -> int:
+        """The latest generation that has begun to connect. Faults and silences are that one's."""
+        return self._generation_number
 
     def sending_s(self) -> float:
         """Returns for how long the usual connection to another machine has been sending in this generation."""
@@ -295,36 +303,32 @@ class Transport:
             if self._generation is not None:
                 self._generation.abort(*fault)
 
-    async def _dial(
-        self, dialer: Dialer, generation: int, peers: Sequence[WorkerAddress], timeout_s: float, silence_s: float
-    ) -> list[Connection]:
-        """Runs the dialer until it is done, `abort` cancels it, or the timeout ends the generation."""
-        dialing = asyncio.create_task(dialer.connect(peers))
+    async def _dial(self, dialer: Dialer, generation: int, timeout_s: float, silence_s: float) -> list[Connection]:
+        """Runs the dialer until it is done, `abort` cancels it, or a cut or the timeout ends the generation."""
+        dialing = asyncio.create_task(dialer.connect())
+        self._connecting = ages = LinkAges(dialer.links)
         loop = asyncio.get_running_loop()
         with self._lock:
             self._generation_number = generation
             self._stop_dialing = lambda: loop.call_soon_threadsafe(dialing.cancel)
             if generation <= self._aborted_through:
                 dialing.cancel()
-        began_at = time.monotonic()
+        began_at, cut = time.monotonic(), None
         try:
             while not dialing.done() and (left_s := began_at + timeout_s - time.monotonic()) > 0:
-                await asyncio.wait([dialing], timeout=min(left_s, 0.1))
-                if dialer.unreachable(silence_s):
+                await asyncio.wait([dialing], timeout=min(left_s, SAMPLE_S))
+                if not dialing.done() and (silence := ages.sample()) and silence.seconds >= silence_s:
+                    cut = silence
                     break
         finally:
             with self._lock:
                 self._stop_dialing = None
         if not dialing.done() and dialer.missing:
-            peer, waited_s = (dialer.unreachable(silence_s) or dialer.missing)[0], time.monotonic() - began_at
-            why = dialer.last_errors.get(peer, "it has not called" if peer > self._loaded().rank else "it is silent")
-            # Either end may be the one that is cut off, and when it ends early only the dialer gets to name a suspect.
-            is_own_turn = waited_s < timeout_s and generation // 2 % 2
-            suspect = self._loaded().rank if is_own_turn else peer
-            self._fail(
-                TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", suspect),
-                generation,
-            )
+            peer, waited_s = cut.peer if cut else dialer.missing[0], time.monotonic() - began_at
+            usual = "it has not called" if peer > self._loaded().rank else "it is silent"
+            why = dialer.last_errors.get(peer, str(cut or usual))
+            fault = TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", peer)
+            self._fail(fault, generation)
         self.raise_if_failed()
         return await dialing
 
@@ -344,10 +348,12 @@ class Transport:
         return generation
 
     def _watch(
-        self, generation: _transport.Generation, connections: list[Connection], peers: Sequence[WorkerAddress]
+        self, generation: _transport.Generation, dialed: Iterable[Link], peers: Sequence[WorkerAddress]
     ) -> LinkMonitor | None:
         """Starts a monitor that aborts the generation if a link to another machine is cut, if there is such a link."""
-        self._links = links = [Link(each.peer, each.socket.dup()) for each in connections if each.memory is None]
+        self._links = links = list(dialed)
+        for link in links:
+            link.socket = link.socket.dup()
         if not links:
             return None
         neighbours, planned = sum(peer.machine == self.address.machine for peer in peers), self._loaded().target.between

@@ -174,7 +174,7 @@ class ProcessTable:
         if child.silent_peer is None or child.link_silence_s < self._timing.deadlock_s / 2:
             return None
         reason = f"nothing came over the link from rank {child.silent_peer} to rank {child.rank}"
-        return Fault(Cause.LINK, f"{reason} for {child.link_silence_s:.1f} s", child.silent_peer)
+        return Fault(Cause.LINK, f"{reason} for {child.link_silence_s:.1f} s", child.silent_peer, found_by=child.rank)
 
     def unconfirmed_s(self, moment: float) -> float:
         """Returns how long before `moment` all running workers and their links were last certainly alive."""

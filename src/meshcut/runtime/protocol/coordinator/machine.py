@@ -368,7 +368,7 @@ class Coordinator:
         self._not_before = self._now + self._retries.backoff_s(fault.cause)
         if fault.cause is Cause.ERROR or self._retries.count(fault.cause) > 2:
             self._save_before = step - 1  # If it is going to happen again, the work up to it should not be lost.
-        if self._membership.suspect(fault.suspect, is_recurring=self._retries.count(fault.cause) > 1):
+        if self._membership.suspect(fault, is_recurring=self._retries.count(fault.cause) > 1):
             self._membership.assign()
             self._broadcast()
 

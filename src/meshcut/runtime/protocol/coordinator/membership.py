@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from meshcut.checkpoint import Machine
 from meshcut.rpc import Address
-from meshcut.runtime.protocol.messages import Endpoint, Status
+from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault, Status
 
 
 @dataclass(eq=False)
@@ -67,6 +67,8 @@ class Membership:
         """The ranks that each machine ran last, according to the commit log."""
         self._rank_order = rank_order
         self._last_suspect: Member | None = None
+        self._failed_links: set[frozenset[Member]] = set()
+        """The pairs of machines whose links have failed since the run last got further."""
 
     @property
     def working(self) -> list[Member]:
@@ -123,12 +125,18 @@ class Membership:
         for member in self.members.values():
             member.heard_at = min(member.heard_at + seconds, now)
 
-    def suspect(self, rank: int | None, is_recurring: bool) -> bool:
-        """Blames a rank for a failure, and returns whether its machine lost its ranks.
+    def suspect(self, fault: Fault, is_recurring: bool) -> bool:
+        """Blames a machine for a failure, and returns whether it lost its ranks.
 
         That happens when the same machine is blamed twice in a row for a recurring fault.
         """
-        member = next((member for member in self.working if rank in member.ranks), None)
+        if not is_recurring:
+            self._failed_links.clear()
+        member, finder = self._holder(fault.suspect), self._holder(fault.found_by)
+        if fault.cause is Cause.LINK and member and finder and member is not finder:
+            # A machine that is cut off names its peers, and may always be the first to. But it has more failed links.
+            self._failed_links.add(frozenset((member, finder)))
+            member = max(member, finder, key=lambda end: sum(end in link for link in self._failed_links))
         blamed_before, self._last_suspect = member is self._last_suspect, member
         if member is None or not (blamed_before and is_recurring):
             return False
@@ -140,7 +148,7 @@ class Membership:
 
         Returns whether it did, which it does at most once for each machine.
         """
-        member = next((member for member in self.working if rank in member.ranks), None)
+        member = self._holder(rank)
         if member is None or member.has_stepped or member.deprioritized:
             return False
         if not have_room([other for other in self.members.values() if other.has_stepped], [member]):
@@ -155,6 +163,9 @@ class Membership:
         for member in members:
             self._demote(member)
             member.replaced_at_commit = committed
+
+    def _holder(self, rank: int | None) -> Member | None:
+        return next((member for member in self.working if rank in member.ranks), None)
 
     def _demote(self, member: Member) -> None:
         member.deprioritized, member.ranks = max(each.deprioritized for each in self.members.values()) + 1, ()
