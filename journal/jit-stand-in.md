@@ -92,3 +92,22 @@ between any two of their statements, and one between "load" and "remember what i
 now names its bundle, and all of it runs on the pool's own thread under one lock. An interrupt arrives there only as a cancellation,
 which ends the workers and replaces the file of blocks, since a dying worker could still write to it. A forked child finds its
 workers and locks by process id, so it never touches its parent's.
+
+## A call's bits must not depend on earlier calls
+
+A plan used to serve any arguments that it could take without a move. So a loop whose weights began on the host kept its first plan,
+while a restarted one, with the same weights already sharded, made its own. We had assumed that the two would be equal. For a two-layer
+step at 12 sizes on a 4x2 mesh, 6 plans differed, and 2 gave other bits (493 elements in one). The open batch and results are chosen
+differently once the weights are fixed.
+
+| Option | |
+|---|---|
+| Key plans by the exact shardings, as `jax.jit` does | every such loop compiles twice, and could be refused at its second step |
+| Compile freely, and again with the state fixed | one call, but still two compilations |
+| **Choose the state's shardings by one solve, and then plan as if it were held so** | chosen: one more solve, one compilation, and 12 of 12 plans equal |
+
+If that does not fit, the second option is the fallback, so nothing new is refused. Only if the free plan fits and no plan is found
+with its state fixed does the free plan serve both calls, and a restarted loop is then refused rather than given other bits.
+
+`trace(...).lower()` traced again, under whatever settings and closed-over values held by then, and `compile(options)` read NumPy
+constants that might have changed since `lower`. A specialization now starts at `trace`, and copies its constants.

@@ -1,5 +1,6 @@
 """`meshcut.jit` on real workers."""
 
+import contextlib
 import signal
 import subprocess
 import sys
@@ -64,19 +65,57 @@ def test_an_interrupted_call_leaves_nothing_behind_for_the_next():
         return jax.lax.while_loop(lambda carry: carry[1] != trips, lambda c: (c[0] + 1, c[1] + 2), (x, 0))[0]
 
     def interrupt(*_):
-        raise KeyboardInterrupt
+        if is_armed:
+            raise KeyboardInterrupt
 
-    small, large = np.arange(4, dtype=np.int32), np.arange(6, dtype=np.int32)
+    small, large, is_armed = np.arange(4, dtype=np.int32), np.arange(6, dtype=np.int32), False
     earlier = signal.signal(signal.SIGUSR1, interrupt)
     with meshcut.jit(count, {"a": 2}, (P("a"), None)) as function:
         function.plan(large, 1)
-        for delay_s in (0.0, 0.01, 0.04, 0.5):  # While workers start, load and compute.
+        for delay_s in (0.001, 0.01, 0.04, 0.5):  # While workers start, load and compute.
             np.testing.assert_array_equal(function(small, 6), small + 3)
-            with pytest.raises(KeyboardInterrupt):
-                threading.Timer(delay_s, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
-                function(large, 1)  # An odd number is never reached.
+            with repeatedly_signalled(signal.SIGUSR1, delay_s):
+                try:
+                    is_armed = True
+                    function(large, 1)  # An odd number is never reached.
+                except KeyboardInterrupt:
+                    is_armed = False
+            assert not is_armed
         np.testing.assert_array_equal(function(large, 2), large + 1)
     signal.signal(signal.SIGUSR1, earlier)
+
+
+@contextlib.contextmanager
+def repeatedly_signalled(number, delay_s):
+    """Python drops an exception that a handler raises during garbage collection, so one signal may not be enough."""
+    is_over, target = threading.Event(), threading.get_ident()
+
+    def send():
+        wait_s = delay_s
+        while not is_over.wait(wait_s):
+            signal.pthread_kill(target, number)
+            wait_s = 3
+
+    (sender := threading.Thread(target=send)).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        sender.join()
+
+
+@pytest.mark.processes
+def test_static_and_keyword_arguments_on_workers():
+    def scale(x, factor, shift=0):
+        return x * factor + shift
+
+    x = np.arange(4, dtype=np.int32)
+    with meshcut.jit(scale, {"a": 2}, static_argnames="factor") as function:
+        for args, kwargs in [((x, 1), {}), ((x, 1.0), {}), ((x,), {"shift": x, "factor": 2})]:
+            wanted = jax.jit(scale, static_argnames="factor")(*args, **kwargs)
+            np.testing.assert_array_equal(function(*args, **kwargs), wanted, strict=True)
+        with pytest.raises(meshcut.BadInput, match="Transform it first"):
+            jax.vmap(lambda x: function(x, 1))(x)
 
 
 FORKING = """

@@ -285,7 +285,7 @@ def test_a_saved_plan_is_replayed(tmp_path):
     [
         (lambda: meshcut.jit(jnp.sin, MESH, backend="cpu"), "only one"),
         (lambda: meshcut.jit(jnp.sin, MESH, P("expert"))(floats(8)), 'names axis "expert"'),
-        (lambda: meshcut.jit(jnp.sin, {"data": 2}, donate_argnums=0), "need a jax.sharding.Mesh"),
+        (lambda: meshcut.jit(jnp.sin, {"data": 2}, donate_argnums=0), "needs a jax.sharding.Mesh"),
         (lambda: meshcut.jit(jnp.sin, MESH, memroy="1GB"), "no option `memroy`"),
     ],
 )
@@ -311,3 +311,45 @@ def test_the_plan_for_unsharded_arguments_does_not_depend_on_earlier_calls():
     fresh, used = (meshcut.jit(jax.grad(lambda w, x: jnp.tanh(x @ w).sum()), mesh) for _ in range(2))
     used(w, jax.device_put(x, NamedSharding(mesh, P("data"))))
     np.testing.assert_array_equal(used(w, x), fresh(w, x))
+
+
+@pytest.mark.parametrize(("rows", "width", "hidden"), [(8, 516, 256), (260, 64, 256), (2048, 516, 256)])
+def test_a_restarted_loop_gets_the_plan_of_one_whose_state_began_on_the_host(rows, width, hidden):
+    def update(weights, x):
+        def loss(weights):
+            y = jnp.tanh(x @ weights["up"]) @ weights["down"]
+            return jnp.mean((y - x) ** 2), y
+
+        gradients, y = jax.grad(loss, has_aux=True)(weights)
+        return jax.tree.map(lambda w, g: w - 0.1 * g, weights, gradients), y
+
+    used, restarted = (meshcut.jit(update, make_mesh(data=4, model=2)) for _ in range(2))
+    x = floats(rows, width)
+    weights, _ = used({"up": floats(width, hidden), "down": floats(hidden, width)}, x)
+    assert used.plan(weights, x).plan_hash == restarted.plan(weights, x).plan_hash
+    assert used._cache_size() == 1
+
+
+def test_an_argument_that_is_already_sharded_as_an_earlier_plan_chose_is_planned_for_itself():
+    product, x, w = meshcut.jit(jnp.matmul, MESH, target=SPLIT_EVERYTHING), floats(64, 32), floats(32, 16)
+    first = product.lower(x, w).compile()
+    held = jax.device_put(x, first.input_shardings[0][0])
+    assert product.plan(held, w) is not first.plan  # With `x` fixed, the planner may choose otherwise for the rest.
+
+
+def test_later_stages_use_the_values_and_settings_of_the_trace():
+    table, factors, x = np.arange(4, dtype=np.float32), [2], np.ones(4)
+    function = meshcut.jit(lambda x: x * factors[0] + table, MESH)
+    with jax.enable_x64(True):
+        traced = function.trace(x)
+    table += 1
+    factors[0] = 3
+    for options in (None, {"xla_cpu_enable_fast_min_max": False}):
+        compiled = traced.lower().compile(options)
+        with jax.enable_x64(True):
+            np.testing.assert_array_equal(compiled(x), np.arange(4.0) + 2, strict=True)
+
+
+def test_two_leaves_may_have_the_same_path():
+    tree = {"a/b": floats(8), "a": {"b": floats(8)}}
+    jax.tree.map(np.testing.assert_array_equal, meshcut.jit(lambda tree: tree, MESH)(tree), tree)

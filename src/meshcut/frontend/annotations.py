@@ -18,7 +18,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.errors import BadInput
 from meshcut.frontend.flax_metadata import rule_pairs, specs_from_metadata
 from meshcut.frontend.jaxprs import type_of
-from meshcut.frontend.job import Job, named_leaves
+from meshcut.frontend.job import Job, leaf_name, named_leaves
 from meshcut.ir import ArrayType, Spec
 from meshcut.planner import Constraint
 from meshcut.sharding import Mesh
@@ -97,7 +97,8 @@ def by_prefix(tree: Any, shardings: Any, argument: str) -> list[AnnotatedLeaf]:
         origin = f"{argument}[{name}]" if name else argument
         return AnnotatedLeaf(name, type_of(leaf), Spec.parse(spec, leaf.ndim, origin), origin)
 
-    return [annotate(name, leaf, spec) for (name, leaf), spec in zip(named_leaves(tree).items(), specs, strict=True)]
+    leaves = zip(jax.tree.leaves_with_path(tree), specs, strict=True)  # Two may have one name, since none is saved.
+    return [annotate(leaf_name(path), leaf, spec) for (path, leaf), spec in leaves]
 
 
 def leaf_shardings(tree: Any, shardings: Any, argument: str) -> list[Any]:

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.ir.graph import Op, Value
+from meshcut.ir.graph import Op, Region, Value
 
 MOST_ELEMENTS = 64
 """Larger arrays are data and not positions, so they are not folded."""
@@ -63,6 +63,20 @@ class ConstantFolder:
     def as_constant(self, value: Value) -> Value:
         """Returns a constant in place of a scalar whose contents are known, and any other value unchanged."""
         return Value(value.type, constant=self._arrays[value]) if value in self._arrays and not value.rank else value
+
+
+def copy_constants(graph: Region) -> None:
+    """Gives a graph its own copies of the NumPy arrays that it closes over, which their owner may change later."""
+    values = {value for op in graph.walk() for value in op.operands}
+    values.update(value for region in graph.walk_regions() for value in region.results)
+    copies: dict[int, np.ndarray] = {}
+    for value, array in [(value, value.constant) for value in values]:
+        # The view of a `jax.Array` cannot change, but a read-only view of a NumPy array can.
+        if isinstance(array, np.ndarray) and (array.flags.writeable or isinstance(array.base, np.ndarray)):
+            if id(array) not in copies:
+                stored = array[(*(slice(None) if stride else slice(1) for stride in array.strides), ...)].copy()
+                copies[id(array)] = stored if stored.shape == array.shape else np.broadcast_to(stored, array.shape)
+            value.constant = copies[id(array)]
 
 
 def _is_small_integer(value: Value) -> bool:

@@ -43,7 +43,7 @@ def jit(
             static. Where there is None, an argument that is on the mesh keeps its sharding, and otherwise Meshcut
             chooses. It also chooses for `PartitionSpec.UNCONSTRAINED`.
         out_shardings: The same for the results. By default, a result that updates an argument is sharded like it.
-        static_argnums: As for `jax.jit`, and so are the next three. They need a `jax.sharding.Mesh`.
+        static_argnums: As for `jax.jit`, and so are the next three. Donation needs a `jax.sharding.Mesh`.
         keep_unused: Whether an argument that the function never reads is passed, and so perhaps donated, all the same.
         inline: Accepted as for `jax.jit`, with no effect.
         device: The one device to run on, in place of a mesh. `backend` names the first device of a platform.
@@ -55,23 +55,22 @@ def jit(
             raise BadInput("meshcut.jit got more than one of mesh, device and backend. Give only one.")
         mesh = boundary.mesh_of_one(device or jax.local_devices(backend=backend)[0])
     in_shardings, out_shardings = map(boundary.as_named, (in_shardings, out_shardings))
-    static_and_donated = (static_argnums, static_argnames, donate_argnums, donate_argnames)
 
     def wrap(function: Callable[..., Any]) -> JitFunction | PartitionedFunction:
         if not callable(function):
             raise BadInput(
                 f"meshcut.jit got a {type(function).__name__}. As a decorator, write @meshcut.jit(mesh=...)."
             )
+        parameters = Parameters.of(function, static_argnums, static_argnames, donate_argnums, donate_argnames)
         if mesh is None or isinstance(mesh, jax.sharding.Mesh):
-            parameters = Parameters.of(function, *static_and_donated)
             return JitFunction(
                 Definition(function, parameters, mesh, in_shardings, out_shardings, options, keep_unused)
             )
-        if any(each is not None for each in static_and_donated):
+        if parameters.donated_numbers or parameters.donated_names:
             raise BadInput(
-                "Static arguments and donation need a jax.sharding.Mesh of devices, and this mesh has only axis sizes. "
-                "Pass a Mesh, or leave them out."
+                "Donation needs a jax.sharding.Mesh of devices, and this mesh has only axis sizes. "
+                "Pass a Mesh, or leave it out."
             )
-        return PartitionedFunction(function, axis_sizes(mesh), in_shardings, out_shardings, options)
+        return PartitionedFunction(function, parameters, axis_sizes(mesh), in_shardings, out_shardings, options)
 
     return wrap if function is None else wrap(function)

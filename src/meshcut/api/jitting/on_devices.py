@@ -56,10 +56,7 @@ class JitFunction:
         """Plans for these arrays or `jax.ShapeDtypeStruct`s. Only a compiled plan is known to fit, so it compiles."""
         call = Call(self._definition.parameters, args, kwargs)
         with self._lock:
-            mesh = self._mesh_for(call)
-            specialization = self._find(call, mesh) or Specialization(self._definition, call, mesh)
-            self._remember(call, specialization)
-        return Lowered(specialization, call)
+            return Lowered(self._specialized(call), call)
 
     def trace(self, /, *args: Any, **kwargs: Any) -> "Traced":
         """Traces the function for these arrays or `jax.ShapeDtypeStruct`s, as it is written and without planning."""
@@ -71,7 +68,9 @@ class JitFunction:
             donate_argnums=parameters.donated_numbers,
             donate_argnames=parameters.donated_names,
         )
-        return Traced(plain.trace(*args, **kwargs), functools.partial(self.lower, *args, **kwargs))
+        traced, call = plain.trace(*args, **kwargs), Call(parameters, args, kwargs)
+        with self._lock:  # Settings and closed-over values may have changed by the time of `lower`.
+            return Traced(traced, functools.partial(Lowered, self._specialized(call), call))
 
     def eval_shape(self, /, *args: Any, **kwargs: Any) -> Any:
         """Returns the shapes and dtypes of the results, without planning."""
@@ -96,7 +95,7 @@ class JitFunction:
 
     def _cache_size(self) -> int:
         """Returns the number of plans. Trainers read this of `jax.jit`, to notice that a step is compiled again."""
-        return sum(map(len, self._specializations.values()))
+        return sum(each.is_built for known in self._specializations.values() for each in known)
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         if not jax_compat.jit_would_execute():
@@ -106,8 +105,7 @@ class JitFunction:
             mesh = self._mesh_for(call)
             specialization = self._find(call, mesh)
             if specialization is None or not specialization.is_agreed:
-                specialization = _agree(mesh, lambda: specialization or Specialization(self._definition, call, mesh))
-                self._remember(call, specialization)
+                specialization = _agree(mesh, lambda: self._specialized(call))
         with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
             return specialization.run(call.leaves)
 
@@ -128,11 +126,13 @@ class JitFunction:
     def _find(self, call: Call, mesh: jax.sharding.Mesh) -> Specialization | None:
         return next((each for each in self._specializations[mesh, call.signature] if each.serves(call.leaves)), None)
 
-    def _remember(self, call: Call, specialization: Specialization) -> None:
-        known = self._specializations[specialization.mesh, call.signature]
-        # Reading `plan` builds it. That raises if it does not fit, and the specialization is then not kept.
-        if specialization.plan and specialization not in known:
-            known.append(specialization)
+    def _specialized(self, call: Call) -> Specialization:
+        """Returns the specialization for a call, and traces the function if there is none yet."""
+        mesh = self._mesh_for(call)
+        if (specialization := self._find(call, mesh)) is None:
+            specialization = Specialization(self._definition, call, mesh)
+            self._specializations[mesh, call.signature].append(specialization)
+        return specialization
 
 
 class Traced:

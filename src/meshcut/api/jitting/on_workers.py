@@ -1,8 +1,10 @@
 """Runs a plain function, as opposed to a training job, on a mesh of worker processes."""
 
 import contextlib
+import functools
 import os
 import threading
+import types
 import weakref
 from collections.abc import Callable, Hashable
 from typing import TYPE_CHECKING, Any, Self
@@ -10,13 +12,15 @@ from typing import TYPE_CHECKING, Any, Self
 import jax
 import numpy as np
 
+from meshcut.api.jitting.calls import Call, Parameters
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.compiler import compile_function
-from meshcut.frontend.jaxprs import shape_of, weakly_typed
+from meshcut.errors import BadInput
+from meshcut.frontend.jaxprs import weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.ir.settings import own_settings
-from meshcut.jax_compat import check_for_nans, clear_with_jax_caches, locating_nans, trace_settings
+from meshcut.jax_compat import check_for_nans, clear_with_jax_caches, locating_nans
 from meshcut.report.plan import Plan
 
 if TYPE_CHECKING:
@@ -55,42 +59,42 @@ class PartitionedFunction:
     def __init__(
         self,
         function: Callable[..., Any],
+        parameters: Parameters,
         mesh: dict[str, int],
         in_shardings: Any,
         out_shardings: Any,
         options: PlanOptions,
     ):
-        self._function, self._mesh, self._options = function, mesh, compiler_options(options)
-        self._shardings = (in_shardings, out_shardings)
+        functools.update_wrapper(self, function, updated=())
+        self._function, self._parameters, self._mesh = function, parameters, mesh
+        self._in_shardings, self._out_shardings, self._options = in_shardings, out_shardings, compiler_options(options)
         self._plans: dict[Hashable, Plan] = {}
         clear_with_jax_caches(self)
         self._by_process: dict[int, _PerProcess] = {}
         weakref.finalize(self, _close_own, self._by_process)
 
-    def plan(self, *arguments: Any) -> Plan:
-        """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
-        leaves, structure = jax.tree.flatten(jax.tree.map(shape_of, arguments))
-        key = (structure, trace_settings(), *((leaf.shape, leaf.dtype, leaf.weak_type) for leaf in leaves))
-        if plan := self._plans.get(key):
-            return plan
-        with self._own.planning:
-            if not (plan := self._plans.get(key)):
-                compiled = compile_function(self._function, arguments, self._mesh, *self._shardings, self._options)
-                plan = self._plans[key] = Plan(compiled, getattr(self._function, "__name__", "function"))
-        return plan
+    def __get__(self, instance: Any, owner: Any = None) -> Any:
+        return self if instance is None else types.MethodType(self, instance)
 
-    def __call__(self, *arguments: Any) -> Any:
+    def plan(self, /, *args: Any, **kwargs: Any) -> Plan:
+        """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
+        return self._plan(Call(self._parameters, args, kwargs))
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         """Splits whole arrays among the workers, runs the function, and returns whole arrays."""
-        plan = self.plan(*arguments)
+        call = Call(self._parameters, args, kwargs)
+        if any(isinstance(leaf, jax.core.Tracer) for leaf in call.leaves):
+            raise BadInput(
+                "A function that runs on workers was called under a transformation such as jax.grad or jax.jit. "
+                "Transform it first, as in meshcut.jit(jax.grad(f), ...)."
+            )
+        plan = self._plan(call)
         function, leaves = plan.compiled.main.function, plan.compiled.bundle.functions["call"].inputs
         shapes, structure = jax.tree.flatten(function.result_shapes)
         with own_settings(function.settings):
-            inputs = [
-                np.asarray(to_stored(given), leaf.dtype)
-                for given, leaf in zip(jax.tree.leaves(arguments), leaves, strict=True)
-            ]
+            inputs = [np.asarray(to_stored(given), leaf.dtype) for given, leaf in zip(call.leaves, leaves, strict=True)]
             results = list(map(_result, self._run(plan, inputs), shapes))
-        with locating_nans(self._function, *arguments):
+        with locating_nans(self._function, *args, **kwargs):
             check_for_nans(plan.title, results)
         return jax.tree.unflatten(structure, results)
 
@@ -111,6 +115,17 @@ class PartitionedFunction:
     @property
     def _own(self) -> _PerProcess:
         return self._by_process.setdefault(os.getpid(), _PerProcess())
+
+    def _plan(self, call: Call) -> Plan:
+        if plan := self._plans.get(call.signature):
+            return plan
+        with self._own.planning:
+            if not (plan := self._plans.get(call.signature)):
+                shardings = call.shardings_of_arguments(self._in_shardings), self._out_shardings
+                function = call.bind(self._function)
+                compiled = compile_function(function, call.arguments, self._mesh, *shardings, self._options)
+                plan = self._plans[call.signature] = Plan(compiled, getattr(self._function, "__name__", "function"))
+        return plan
 
     def _run(self, plan: Plan, inputs: list[np.ndarray]) -> list[np.ndarray]:
         from meshcut.runtime.launch.local_pool import PoolClosed

@@ -6,8 +6,8 @@ process (backends/xla/in_process.py).
 """
 
 import copy
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -23,11 +23,16 @@ from meshcut.api.jitting.devices import target_of
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.xla.in_process import CallingConvention, InProcessBackend, Loaded, platform_of
 from meshcut.compiler import compile_for_jax_arrays
+from meshcut.compiler.named_boundary import with_named_boundary
+from meshcut.errors import DoesNotFit
+from meshcut.frontend.constants import copy_constants
 from meshcut.frontend.feedback import with_state_first
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import shape_of
 from meshcut.frontend.trace import trace_function
+from meshcut.ir import Spec
 from meshcut.ir.fingerprint import fingerprint
+from meshcut.ir.settings import own_settings
 from meshcut.report.plan import Plan
 from meshcut.sharding import Mesh
 
@@ -54,15 +59,20 @@ class Specialization:
 
     def __init__(self, definition: Definition, call: Call, mesh: jax.sharding.Mesh) -> None:
         self.mesh, self._name = mesh, definition.name
-        self._held = [boundary.sharding_on(mesh, leaf) for leaf in call.leaves]
         self.is_agreed = False
         """Whether all the processes of the mesh are known to have the same plan."""
         device = [*mesh.local_devices, *mesh.devices.flat][0]
         self._options = compiler_options({"target": target_of(device), **definition.options})
         traced = _trace(definition, call, mesh, self._options.ignore_constraints)
+        copy_constants(traced.graph)
         self._follows_argument = [not leaf.origin for leaf in traced.inputs]
         """This says, for each leaf, whether `in_shardings` is silent about it."""
         self._traced, self._convention = _with_boundary(traced, definition, call, mesh)
+        self._splits = self._splits_of(call.leaves)
+
+    @property
+    def is_built(self) -> bool:
+        return "_built" in vars(self)
 
     @property
     def plan(self) -> Plan:
@@ -74,10 +84,37 @@ class Specialization:
 
     @cached_property
     def _built(self) -> tuple[Plan, Loaded]:
+        """Plans and compiles. State that starts on the host is first given shardings, and then planned as if held so.
+
+        The results come back in those shardings. So this plan also serves the next call, and it is the very one that a
+        process would make if that call were its first, as after a restart.
+        """
+        state = self._convention.input_order[: self._traced.carried]
+        if self._options.replay is not None or all(self._splits[position] is not None for position in state):
+            return self._build(self._traced)
+        with _mesh_in_context({}), own_settings(self._traced.settings):
+            likely = with_named_boundary(self._traced, Mesh.of(self.mesh.shape), self._options)
+        with suppress(DoesNotFit):
+            return self._build(self._with_state([leaf.spec for leaf in likely.inputs]))
+        fitting = self._build(self._traced)  # The search may find room in other shardings.
+        chosen = [(fitting[1].in_shardings[each], self._convention.arguments[each].ndim) for each in state]
+        with suppress(DoesNotFit):
+            return self._build(self._with_state([Spec.parse(*each, self._name) for each in chosen]))
+        return fitting
+
+    def _build(self, traced: TracedFunction) -> tuple[Plan, Loaded]:
         backend = InProcessBackend(self.mesh, self._convention, dict(self._options.xla_options))
         with _mesh_in_context({}):
-            compiled = compile_for_jax_arrays(self._traced, Mesh.of(self.mesh.shape), self._options, backend)
+            compiled = compile_for_jax_arrays(traced, Mesh.of(self.mesh.shape), self._options, backend)
         return Plan(compiled, self._name), backend.loaded[compiled.bundle.functions["call"].code]
+
+    def _with_state(self, specs: Sequence[Spec]) -> TracedFunction:
+        """Returns the function with these specs for the part of its state that is on the host."""
+        inputs, outputs = list(self._traced.inputs), list(self._traced.outputs)
+        for index, position in enumerate(self._convention.input_order[: self._traced.carried]):
+            if self._splits[position] is None:
+                inputs[index], outputs[index] = (each[index]._replace(spec=specs[index]) for each in (inputs, outputs))
+        return replace(self._traced, inputs=inputs, outputs=outputs)
 
     def with_options(self, xla_options: Mapping[str, Any]) -> "Specialization":
         """Returns the same trace, to be planned and compiled with further options for XLA."""
@@ -105,20 +142,31 @@ class Specialization:
         return [position for position, leaf in enumerate(leaves) if boundary.must_move(leaf, wanted[position])]
 
     def serves(self, leaves: Sequence[Any]) -> bool:
-        """Returns whether planning again could not spare any of these arguments a move.
+        """Returns whether a first call with these arguments would get this same plan.
 
-        It cannot if `in_shardings` asks for the move, or if the plan was made for this very sharding. Such an argument
-        still moves if its mesh has the devices in another order, for example. A plan for a sharded argument never
-        serves an unsharded one, whose bits would then depend on the calls that came before.
+        That an executable could take them is not enough, because their bits would then depend on the earlier calls.
         """
-        followed = zip(leaves, self._held, self._follows_argument, strict=True)
-        if any(follows and held and not boundary.sharding_on(self.mesh, leaf) for leaf, held, follows in followed):
-            return False
-        return not any(
-            self._follows_argument[position]
-            and boundary.sharding_on(self.mesh, leaves[position]) not in (None, self._held[position])
-            for position in self.misplaced(leaves)
-        )
+        splits = self._splits_of(leaves)
+        return splits == self._splits or (self.is_built and splits == self._splits_when_fed_back())
+
+    def _splits_of(self, leaves: Sequence[Any]) -> list[Hashable | None]:
+        """Returns all that the plan takes from each argument's sharding, or None where it is to choose one."""
+        mesh = Mesh.of(self.mesh.shape)
+
+        def split(leaf: Any, follows: bool) -> Hashable | None:
+            rank = shape_of(leaf).ndim
+            if not follows or not rank or mesh.size == 1:
+                return ()
+            held = boundary.sharding_on(self.mesh, leaf)
+            return held and Spec.parse(held, rank, self._name).resolve(mesh, self._name)
+
+        return list(map(split, leaves, self._follows_argument))
+
+    def _splits_when_fed_back(self) -> list[Hashable | None]:
+        shapes = zip(self._convention.arguments, self.loaded.in_shardings, strict=True)
+        planned = self._splits_of([shape.update(sharding=sharding) for shape, sharding in shapes])
+        state = set(self._convention.input_order[: self._traced.carried])
+        return [planned[position] if position in state else split for position, split in enumerate(self._splits)]
 
     def run(self, leaves: Sequence[Any]) -> tuple[Any, Any]:
         """Runs the executable, and returns what `jax_compat.dispatcher` expects."""

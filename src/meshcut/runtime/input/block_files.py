@@ -21,8 +21,8 @@ def block_of(whole: Any, leaf: Leaf, rank: int) -> np.ndarray:
 
 
 def write_block(file: int, offset: int, block: np.ndarray) -> None:
-    """Writes a contiguous array straight from its memory."""
-    data, done = _bytes_of(block), 0
+    """Writes an array, straight from its memory if it is contiguous."""
+    data, done = _bytes_of(np.ascontiguousarray(block)), 0
     while done < len(data):
         done += os.pwrite(file, data[done:], offset + done)
 
@@ -37,4 +37,5 @@ def read_block(file: int, offset: int, block: np.ndarray) -> None:
 
 
 def _bytes_of(block: np.ndarray) -> memoryview:
-    return block.reshape(-1, copy=False).view(np.uint8).data
+    assert block.flags.c_contiguous
+    return block.reshape(-1).view(np.uint8).data

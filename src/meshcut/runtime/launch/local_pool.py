@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import queue
 import secrets
 import selectors
 import threading
@@ -114,14 +115,27 @@ class LocalPool:
             self._loop.stop()
 
     def _wait_for(self, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
-        with self._submitting:
-            if self._is_closed:
-                raise PoolClosed("The workers have been closed. Start a new LocalPool.")
-            future = asyncio.run_coroutine_threadsafe(work(), self._loop)
+        """Runs work on the pool's thread, and cancels it if this thread is interrupted, at whatever statement.
+
+        A `concurrent.futures.Future` would not do, because an interrupt can leave its lock held.
+        """
+        begun: list[asyncio.Task[T]] = []
+        ended = queue.SimpleQueue[asyncio.Task[T]]()
+
+        def begin() -> None:
+            begun.append(self._loop.create_task(work()))
+            begun[0].add_done_callback(ended.put)
+
         try:
-            return future.result()
-        finally:
-            future.cancel()
+            with self._submitting:
+                if self._is_closed:
+                    raise PoolClosed("The workers have been closed. Start a new LocalPool.")
+                self._loop.call_soon_threadsafe(begin)
+            return ended.get().result()
+        except BaseException:
+            with contextlib.suppress(RuntimeError):  # The loop may be closed.
+                self._loop.call_soon_threadsafe(lambda: begun and begun[0].cancel())
+            raise
 
 
 class _Pool:
