@@ -56,6 +56,20 @@ says so. Elsewhere no try gets more time, and a device or link that is 25 times 
 a repeated hang within a quarter of a second of such an operation. Reports around every collective would not cure that, because XLA overlaps
 collectives with the very operations in question.
 
+**Nothing is given more time unasked now.** What was left was still a broken promise: a repeated hang beside a sort took 26 s and then 104 s, and
+one beside an operation that was predicted at 2 s took 20 s the first time.
+
+| How to tell a long operation from a hang | |
+|---|---|
+| Guess, and wait four times as long at each replay (until c319113) | The run always goes on, but the user is never told that the 10 s are gone. |
+| Split the operation | Possible for a matmul, but not for `eigh`, a sort or a user's kernel, and those are the ones that overrun. |
+| Finish all collectives before it, so that a stall inside it cannot be a wait | It gives up the overlap around every scatter and convolution, and a wedged GPU would then never be found. |
+| Ask the host whether its threads compute | It works for stand-ins only, which would then no longer rehearse a GPU. |
+| **Take it for a hang, and name `--longest-operation` in the abort** | Chosen. The user knows whether an operation takes that long, and the run does not. |
+
+Only the first and the last were built. The flag applies only where the report says that an operation may overrun. It removed the coordinator's memory of
+which steps had hung, and a word of the report. The price is that such a job fails ten times and ends, once, where it used to crawl on.
+
 Bytes on sockets still count as progress, so a slow link only delays stand-ins, and NCCL over TCP. NCCL's own keepalives would hide a
 hang for the same reason, so they are switched off. Until a function's first report, the host's threads are judged as on CPUs.
 
@@ -76,7 +90,10 @@ with them, in alternating runs on an overloaded machine. The medians' ratio is 1
 - **A thread that blocks inside Gloo** sleeps just as one that waits for a peer does. It harms nobody until that peer has arrived, and from then
   on the peers run out of work. Telling the two apart needs a wait that wakes periodically, which Gloo's does not.
 - **Gloo's memory, headers and ports** belong to jaxlib, which has no hook for its allocator, its bytes or its handshake.
-- **A single long operation** cannot report. We could split a matmul, but not cuSolver's `eigh` or a user's kernel.
+- **A single long operation** cannot report, so it needs `--longest-operation`. We could split a matmul, but not cuSolver's `eigh` or a user's kernel.
+- **A flipped bit is found only when checksums are compared,** on the jax engine. Gloo and NCCL have no hook on a message's arrival, so the comparison is a collective in
+  the module. All devices must enter it at the same place, so no device's clock can ask for it, and only predicted time can place it. A comparison after every
+  collective would close the gap, and double the number of collectives in every step. No step is reported before the comparison at its end.
 - **The memory outside XLA's pool** is taken by the driver and NCCL, and only a device can measure it. So can only a device verify the bits.
 - **`meshcut.jit` in your own loop** has no agent, lease or log. It stands in for `jax.jit`, and `meshcut train` is the cure.
 

@@ -177,6 +177,8 @@ can thus push one healthy peer out for a spare, but then has two failed links to
   twelve packets. The jax engine passed neither, since Gloo's packets of 60 kB cannot be made smaller. In the endless queue the abort comes in the first seconds.
   Every connection then resends its first packet about eight times before any answer comes, and leases tolerate a round trip of only 3 s. A least timeout of
   200 ms would halve that, but 10 ms made steps on 64 machines a quarter faster ([cluster.md](cluster.md)).
+- **That cannot be cured for every queue.** A link on which nothing has arrived for 9 s must abort, since it may be cut, and a queue can always be made deep or lossy enough
+  to look so. Windows shrink only after a round trip, which is too late for what was in flight. The only cure is to keep less in flight on every fast link, in case it turns slow.
 - A false abort on an overflowing link is improbable, not impossible. Each further second of silence was about five times rarer.
 - Nothing was measured at 64 machines, where a capped link would shrink the windows further.
 - Before Linux 6.15 the backoff cannot be limited, so silence is not counted on a connection that waits for room in its peer's window. No such kernel was tried.

@@ -18,6 +18,11 @@ A machine reports that figure for its quickest and for its slowest worker. The f
 The second is high everywhere when the neighbours of a worker wait while it waits for a remote one. The link, the disk and the batches
 are reported in the same way, as seconds a step, so the leader has one rule for all six.
 
+**On the jax engine** nothing measured a worker's waits, so a machine that only computed slowly was never named. But a CPU's module already reports on entering
+and leaving each collective, and the call that takes those reports now reads the clock. That gives the first row's figure and not the last's, since Gloo does not say
+whom it waits for. It errs towards naming nobody. Three equal machines ran for 40 s beside other load with no `slow` event. When three busy loops then shared one's core,
+it computed for 50 ms a step against 32, and its rank moved after 17 s. A GPU overlaps collectives with arithmetic, so no report marks a wait, and this cannot be done there.
+
 ## When to move
 
 A move costs a save and a restore, so we wait until the machine has cost about that much, as in ski rental. Evidence is added up as in a

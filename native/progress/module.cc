@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <string>
 
+#include "../common/clock.h"
 #include "xla/ffi/api/ffi.h"
 
 namespace ffi = xla::ffi;
@@ -18,7 +19,7 @@ namespace nb = nanobind;
 
 namespace {
 
-using Status = std::array<uint32_t, 6>;
+using Status = std::array<uint32_t, 5>;
 using Words = ffi::BufferR1<ffi::U32>;
 // The type of cuMemcpyDtoHAsync. Python looks the function up, so that building needs no CUDA.
 using CopyToHost = int (*)(void* host, const void* device, size_t bytes, void* stream);
@@ -37,14 +38,24 @@ Status latest() {
   return words;
 }
 
+// A CPU's module reports on entering and on leaving each collective, so the time between the two is spent waiting.
+constexpr size_t kIsComputing = 1;
+std::atomic<int64_t> waited_ns = 0, waiting_since_ns = 0;
+
+void time_waits(bool is_computing) {
+  const int64_t now = meshcut::now_ns(), since = waiting_since_ns.exchange(is_computing ? 0 : now);
+  if (since) waited_ns += now - since;
+}
+
 ffi::Error report_from_cpu(Words status, ffi::Result<Words>) {
-  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has six words.");
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has five words.");
   post(status.typed_data());
+  time_waits(status.typed_data()[kIsComputing]);
   return ffi::Error::Success();
 }
 
 ffi::Error report_from_gpu(void* stream, Words status, ffi::Result<Words>) {
-  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has six words.");
+  if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has five words.");
   if (!copy_to_host) return ffi::Error::Success();  // This process is not a worker, so nobody reads the mailbox.
   const int code = copy_to_host(mailbox, status.typed_data(), sizeof(Status), stream);
   return code ? ffi::Error::Internal("cuMemcpyDtoHAsync failed with error " + std::to_string(code))
@@ -67,6 +78,7 @@ NB_MODULE(_progress, module) {
   module.def("cpu_handlers", [] { return table(kReportFromCpu); });
   module.def("cuda_handlers", [] { return table(kReportFromGpu); });
   module.def("latest", latest);
+  module.def("waited_s", [] { return waited_ns / 1e9; });
   module.def("clear", [] { post(Status().data()); });
   module.def("use_cuda", [](uintptr_t pinned_memory, uintptr_t copy_function) {
     mailbox = reinterpret_cast<uint32_t*>(pinned_memory);

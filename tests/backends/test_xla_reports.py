@@ -1,6 +1,7 @@
 """The module that a worker runs reports its progress and checks its messages, whatever the target."""
 
 import functools
+import time
 from dataclasses import replace
 
 import jax
@@ -107,10 +108,10 @@ def test_straight_code_reports_by_its_predicted_time():
     assert len(points_of(chain(9), large)) >= 8
 
 
-def test_only_an_operation_that_is_predicted_to_be_long_is_given_longer():
+def test_only_an_operation_that_is_predicted_to_be_long_may_be_given_longer():
     small, large = (jax.ShapeDtypeStruct((size, size), jnp.bfloat16) for size in (1 << 14, 1 << 17))
-    assert not any(point.quiet_s for point in points_of(lambda x: x @ x, small))
-    assert any(point.quiet_s for point in points_of(lambda x: x @ x, large))
+    assert not any(point.may_overrun for point in points_of(lambda x: x @ x, small))
+    assert any(point.may_overrun for point in points_of(lambda x: x @ x, large))
 
 
 def test_no_float_is_added_on_its_way_between_gpus():
@@ -185,3 +186,15 @@ def test_only_the_report_before_an_irregular_operation_says_that_it_may_overrun(
 
     *earlier, last = points_of(sort_after_a_loop, x, np.int32(3))
     assert last.may_overrun and not any(point.may_overrun for point in earlier)
+
+
+def test_a_cpus_time_inside_collectives_is_counted_so_that_a_slow_machine_can_be_named():
+    def waited_s_after(is_computing):
+        before_s = Status.waited_s()
+        Status(0, is_computing, False, False).posted().block_until_ready()
+        time.sleep(0.05)
+        Status(0, True, False, False).posted().block_until_ready()
+        return Status.waited_s() - before_s
+
+    assert waited_s_after(is_computing=False) >= 0.05
+    assert waited_s_after(is_computing=True) == 0

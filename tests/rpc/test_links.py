@@ -8,9 +8,12 @@ import time
 
 import pytest
 
+from meshcut.backends.interface import DeviceSetup
+from meshcut.backends.xla.device import watch_links
 from meshcut.rpc import Address
 from meshcut.rpc.links import LibraryLinks, Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
 from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, limits_backoff, tcp_info, tune_for_collectives
+from meshcut.target import Target
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 from tests.rpc.test_tcp import connected_pair
 
@@ -136,5 +139,17 @@ def test_a_cut_of_one_connection_that_a_library_opened_is_found():
         time.sleep(3)
         assert cuts.empty()
         make_deaf(hidden)
+        assert cuts.get(timeout=10).peer == 1
+        monitor.stop()
+
+
+def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_the_whole_mesh():
+    """Such machines share a mesh when each shard needs two copies."""
+    times_s = {"heartbeat_s": 0.5, "silence_s": 5.0, "link_silence_s": 1.0, "wakeup_s": 0.25}
+    setup = DeviceSetup("here", b"", "127.0.0.1", "127.0.0.1", ports=None, slots=2, **times_s)
+    with socket.create_server(("127.0.0.2", 0)) as peer:
+        make_deaf(peer)
+        cuts = queue.SimpleQueue()
+        monitor = watch_links(setup, Target(), 0, [Address("127.0.0.1", 1), Address(*peer.getsockname())], cuts.put)
         assert cuts.get(timeout=10).peer == 1
         monitor.stop()

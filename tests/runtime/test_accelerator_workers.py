@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from meshcut.threads import thread_states
-from tests.runtime.commands import JOB, RANKS, files_of, train
+from tests.runtime.commands import JOB, RANKS, eventually, files_of, train
 from tests.runtime.test_faults import strike
 from tests.support.without_compiler import PREFIX
 
@@ -83,8 +83,8 @@ def test_a_kill_a_pause_and_a_deadlock_each_abort_in_time_and_change_no_bit(tmp_
         assert run.result()["state_digest"] == rehearsed["state_digest"]
 
 
-def test_a_step_that_is_only_far_longer_than_the_others_is_given_more_time(tmp_path):
-    """Its workers sleep for 12 s, which looks exactly like a deadlock. The replay waits for 26 s."""
+def test_an_operation_that_looks_like_a_hang_is_given_more_time_only_on_request(tmp_path):
+    """The workers sleep for 12 s in step 6, which looks exactly like a deadlock."""
     (tmp_path / "sitecustomize.py").write_text(
         "import os, time\n"
         "def slow_down():\n"
@@ -98,9 +98,13 @@ def test_a_step_that_is_only_far_longer_than_the_others_is_given_more_time(tmp_p
         "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and slow_down())\n"
     )
     with_sleep = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
-    with rehearse(tmp_path / "run", "--commit-every", 100, prefix=with_sleep, steps=8, mesh="data=2,model=1") as run:
-        assert run.result()["failures"] == 1
-        assert "no worker can go on" in run.events("abort")[0]["reason"]
+    short_run = {"prefix": with_sleep, "steps": 8, "mesh": "data=2,model=1"}
+    with rehearse(tmp_path / "strict", "--commit-every", 100, **short_run) as run:
+        eventually(lambda: len(run.events("failure")) >= 2)  # The replay is given no more time.
+        assert "--longest-operation" in run.events("failure")[0]["reason"]
+        assert max(step["step"] for step in run.events("step")) == 5
+    with rehearse(tmp_path / "patient", "--commit-every", 100, "--longest-operation", 26, **short_run) as run:
+        assert run.result()["failures"] == 0
 
 
 LOOPING_JOB = """

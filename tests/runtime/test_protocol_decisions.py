@@ -9,7 +9,6 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
-from meshcut.runtime.protocol.coordinator.retry_policy import RetryPolicy
 
 
 def run_without_commits(window: StepWindow) -> None:
@@ -84,16 +83,6 @@ def test_the_commit_interval_is_short_while_that_is_cheap_and_the_failure_rate_u
     interval = CheckpointInterval(now=0.0)
     interval.cost_s, interval.failures = cost_s, failures
     assert interval.interval_s(age_s) == pytest.approx(interval_s, rel=0.01)
-
-
-def test_every_uncommitted_step_that_seemed_to_hang_keeps_its_longer_wait():
-    retries = RetryPolicy()
-    for step in (1, 2, 2):
-        retries.seemed_to_hang(step)
-    retries.progress(committed=0, finished=2)
-    assert [retries.patience(step) for step in (1, 2, 3)] == [4, 16, 1]
-    retries.progress(committed=1, finished=2)
-    assert retries.patience(1) == 1
 
 
 @pytest.mark.parametrize("cut_off", ["a", "b"])

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from meshcut.runtime.protocol.coordinator.retry_policy import ALLOWED
+from meshcut.runtime.protocol.messages import Cause
 from tests.simulation.children import LoaderProcess
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
@@ -66,3 +68,18 @@ def test_on_accelerators_a_step_without_irregular_operations_aborts_in_time_howe
         while len(world.events("failure")) < failures:
             world.run(0.1)  # The oracle times each abort.
     assert [event["step"] for event in world.events("failure")] == [1, 1, 1]
+
+
+def test_a_hang_beside_a_long_operation_aborts_in_time_on_every_try_and_the_run_ends_with_advice(monkeypatch):
+    config = Scripted.coordinator_config
+    monkeypatch.setattr(Scripted, "coordinator_config", lambda *given: replace(config(*given), infers_stalls=True))
+    world = Scripted(step_s=1.0)
+    for failures in range(1, ALLOWED[Cause.HANG] + 1):
+        while len(world.running_workers()) < 4:
+            world.run(0.1)
+        began, world.worker(3).diverges = world.kernel.now, True
+        while len(world.events("failure")) < failures:
+            world.run(0.1)
+        assert world.kernel.now - began < 10
+    world.run(5)
+    assert "--longest-operation" in world.outcome(0).error

@@ -26,7 +26,7 @@ from meshcut.runtime.input.job_code import recording_imports
 from meshcut.runtime.launch.request import CHANGES
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
-from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 
 T = TypeVar("T")
 
@@ -63,6 +63,10 @@ def train(
     stall_limit: Annotated[
         float | None,
         _remembered("A spare replaces a machine whose disk or batch is stuck longer.", "SECONDS", f"{STALL_LIMIT_S:g}"),
+    ] = None,
+    longest_operation: Annotated[
+        float | None,
+        _remembered("On GPUs, one operation that takes longer is a hang.", "SECONDS", f"{Timing().deadlock_s:g}"),
     ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check that the run could start.")] = False,
     stand_in: Annotated[bool, typer.Option("--stand-in", help="Rehearse --target's run on CPUs.")] = False,
@@ -121,6 +125,7 @@ def train(
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),
+        longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()
     if secret_file and machines.addresses(coordinators)[1:]:

@@ -40,6 +40,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.address import Address
 from meshcut.rpc.links import LibraryLinks, LinkMonitor, Silence, listen_for_probes
 from meshcut.rpc.tcp import SendWindows, Share, remote_connections, tune_for_bulk
+from meshcut.target import Target
 
 T = TypeVar("T")
 
@@ -100,7 +101,8 @@ class XlaDevice:
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
         host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, None)
-        self._monitors = _Monitors(self._watch_links(rank, addresses), PausedThreads(), host, module)
+        links = watch_links(self._setup, self._bundle.target, rank, addresses, self._report_cut)
+        self._monitors = _Monitors(links, PausedThreads(), host, module)
         if rank == 0:
             self._port.close()
             self._service = start_coordination_service(
@@ -140,10 +142,11 @@ class XlaDevice:
         return self._monitors.host.sent_bytes() if self._monitors and not self._bundle.target.accelerator else 0
 
     def stalled_s(self) -> float:
-        return 0.0
+        return self.network_wait_s() or 0.0
 
-    def network_wait_s(self) -> None:
-        return None
+    def network_wait_s(self) -> float | None:
+        """Returns all the time spent in collectives, whichever peer was late. An accelerator overlaps them."""
+        return None if self._bundle.target.accelerator else Status.waited_s()
 
     def record_collectives(self, capacity: int) -> None:
         """Does nothing, because XLA does not show when its collectives run."""
@@ -197,19 +200,10 @@ class XlaDevice:
         # Until a function's first report, the host is setting up NCCL, so its threads show that progress.
         if not (self._bundle.target.accelerator and (status.reports or call.kind in self._called)):
             return idle_s
-        return max(monitors.module.stalled_s(elapsed_s, (call, status.reports)) - status.quiet_s, 0.0)
+        return monitors.module.stalled_s(elapsed_s, (call, status.reports))
 
-    def _watch_links(self, rank: int, addresses: Sequence[Address]) -> LinkMonitor:
-        def report(cut: Silence) -> None:
-            self._fault = DeviceFault(FaultKind.LINK, str(cut), cut.peer)
-
-        hosts, planned = [address.host for address in addresses], self._bundle.target.between
-        share = Share(hosts.count(hosts[rank]), planned.bytes_per_s, planned.latency_s)
-        # Gloo's packets cannot be made smaller, so resending them as soon as the native engine does would flood a link.
-        windows = SendWindows(remote_connections, share, tune_for_bulk)
-        is_one_machine = len(addresses) <= self._setup.slots and len(set(hosts)) == 1
-        links = () if is_one_machine else LibraryLinks(rank, addresses)
-        return LinkMonitor(links, windows, self._setup.link_silence_s, report)
+    def _report_cut(self, cut: Silence) -> None:
+        self._fault = DeviceFault(FaultKind.LINK, str(cut), cut.peer)
 
     def _touch(self, kind: str, work: Callable[[], T]) -> T:
         """Reads or writes blocks. In an accelerator's memory that can hang as a call can, so it is run as one."""
@@ -239,6 +233,19 @@ class XlaDevice:
     def _wake(self, _: Future) -> None:
         with self._changed:
             self._changed.notify_all()
+
+
+def watch_links(
+    setup: DeviceSetup, target: Target, rank: int, addresses: Sequence[Address], on_cut: Callable[[Silence], None]
+) -> LinkMonitor:
+    """Starts the monitor of a worker's links. It has none to watch only if the whole mesh is on this machine."""
+    hosts = [address.host for address in addresses]
+    share = Share(hosts.count(hosts[rank]), target.between.bytes_per_s, target.between.latency_s)
+    # Gloo's packets cannot be made smaller, so resending them as soon as the native engine does would flood a link.
+    windows = SendWindows(remote_connections, share, tune_for_bulk)
+    is_one_machine = len(addresses) <= setup.slots and len(set(hosts)) == 1
+    links = () if is_one_machine else LibraryLinks(rank, addresses)
+    return LinkMonitor(links, windows, setup.link_silence_s, on_cut)
 
 
 def is_communication_failure(error: BaseException) -> bool:

@@ -28,10 +28,8 @@ REPORT_S = 0.25
 """The predicted time between reports. A device may be 25 times as slow before it looks stalled."""
 COMPARE_S = 4.0
 """The predicted time for which a message may go unchecked."""
-SLACK = 10
-"""A single operation cannot report, so it may take this many times as long as predicted."""
-UNSUSPICIOUS_S = 6.0
-"""Any operation may take this long, because the coordinator waits longer before it declares a deadlock."""
+LONG_OPERATION_S = 0.6
+"""An operation cannot report. One that is predicted to take longer looks like a stall on a device 10 times as slow."""
 LAUNCH_S = 2e-6
 """The least time that an instruction takes."""
 CPU_CAUTION = 4
@@ -46,12 +44,12 @@ class Point(NamedTuple):
 
     compares: bool
     """Whether the devices first compare their checksums."""
-    quiet_s: int = 0
-    """The time for which the instruction may keep the device from reporting, before that counts as a stall."""
     is_pinned: bool = True
     """Whether XLA must keep the report in its place. At the start of a body, any place in that body will do."""
     may_overrun: bool = False
-    """Whether an operation whose time is hard to predict comes before the next report. Only then may a stall be one."""
+    """Whether an operation that is long, or hard to predict, comes before the next report. `--longest-operation`
+    applies only there.
+    """
 
 
 class Reports:
@@ -76,7 +74,7 @@ class Reports:
         is_pinned, ready, words = point.is_pinned and blocks, token.ready, token.status
         if is_pinned:
             ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
-        status = Status(*words)._replace(quiet_s=point.quiet_s, may_overrun=point.may_overrun)
+        status = Status(*words)._replace(may_overrun=point.may_overrun)
         words = status._replace(is_computing=self._is_on_cpu).posted()
         if is_pinned:
             ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
@@ -92,12 +90,13 @@ class Reports:
             own_s = 0.0 if reports_itself else whole_s
             compares = unchecked_s is not None and unchecked_s + whole_s > COMPARE_S
             is_long_loop = reports_itself and whole_s > COMPARE_S
-            may_overrun = not reports_itself and (_is_irregular(instruction) or _quiet_s(instruction, own_s) > 0)
+            is_long_operation = isinstance(instruction, Compute) and own_s > LONG_OPERATION_S
+            may_overrun = not reports_itself and (_is_irregular(instruction) or is_long_operation)
             is_due = unreported_s + whole_s > REPORT_S or (may_overrun and reporter is None)
             if position == 0:
-                points[instruction] = Point(compares_first, _quiet_s(instruction, own_s), whole_s > REPORT_S)
+                points[instruction] = Point(compares_first, whole_s > REPORT_S)
             elif compares or (is_due and instruction.operands):
-                points[instruction] = Point(compares, _quiet_s(instruction, own_s))
+                points[instruction] = Point(compares)
                 unreported_s, unchecked_s = 0.0, None if compares else unchecked_s
             reporter = None if reports_itself else instruction if instruction in points else reporter
             if may_overrun and reporter:
@@ -143,7 +142,3 @@ def _is_irregular(instruction: Instruction) -> bool:
     name = name_of(instruction.op)
     is_users = wraps_code(instruction.op) or not getattr(RULES.get(name), "__module__", "").startswith("meshcut.")
     return is_users or name.startswith(IRREGULAR_NAMES) or instruction.rule.work.kind in IRREGULAR_WORK
-
-
-def _quiet_s(instruction: Instruction, seconds: float) -> int:
-    return max(math.ceil(SLACK * seconds - UNSUSPICIOUS_S), 0) if isinstance(instruction, Compute) else 0

@@ -85,7 +85,7 @@ class Runner:
         """Runs a function to its end. It cannot be interrupted."""
         results, count = self._functions.call(name, blocks), self._output_counts[name]
         agreed, intact = map(self.view, results[count:])  # See ShardMapCollectives.final_checks.
-        if fault := Status(0, 0, False, not agreed, not intact).fault(name):
+        if fault := Status(0, False, not agreed, not intact).fault(name):
             raise FailedCheck(fault)
         return results[:count]
 

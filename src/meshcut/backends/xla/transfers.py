@@ -154,7 +154,7 @@ class _ReportedWaits:
     def run(self, collective: Collective, block: jax.Array) -> jax.Array:
         if not self.is_enabled:
             return collective(block)
-        waiting = Status(*available_after(self.status, block))._replace(is_computing=False, quiet_s=0).posted()
+        waiting = Status(*available_after(self.status, block))._replace(is_computing=False).posted()
         received = collective(available_after(block, waiting))
         self.status = Status(*available_after(waiting, received))._replace(is_computing=True).posted()
         return received

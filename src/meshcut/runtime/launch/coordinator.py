@@ -39,6 +39,7 @@ def coordinator_setup(
         num_coordinators=max(len(cluster.coordinators), 1),
         stall_limit_s=policy.stall_limit_s,
         infers_stalls=bundle.target.accelerator is not None,
+        longest_operation_s=policy.longest_operation_s,
         stops_on_nan=policy.on_nan == "stop",
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),

@@ -5,7 +5,7 @@ from msgspec import UNSET
 
 from meshcut import checkpoint
 from meshcut.runtime.launch.request import Cluster, Training
-from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -18,6 +18,7 @@ class Policy(msgspec.Struct, frozen=True):
     init_from: str | None = None
     step_deadline_s: float = STEP_DEADLINE_S
     stall_limit_s: float = STALL_LIMIT_S
+    longest_operation_s: float = Timing().deadlock_s
     copies: int = 2
 
     def describe(self, field: str) -> str:

@@ -14,6 +14,7 @@ from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
+from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -66,6 +67,8 @@ class Training:
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
     """A machine that is stuck on its disk or on a batch for longer hands its ranks to a spare."""
+    longest_operation_s: float | UnsetType = UNSET
+    """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
 
     @property
     def job_file(self) -> str | None:
@@ -89,6 +92,9 @@ class Training:
             raise BadInput(f"--step-deadline is {self.step_deadline_s:g}. Give it in seconds, above 0.")
         if self.stall_limit_s is not UNSET and not self.stall_limit_s > 0:
             raise BadInput(f"--stall-limit is {self.stall_limit_s:g}. Give it in seconds, above 0.")
+        least_s = Timing().deadlock_s
+        if self.longest_operation_s is not UNSET and not self.longest_operation_s >= least_s:
+            raise BadInput(f"--longest-operation is {self.longest_operation_s:g}. Give at least {least_s:g} seconds.")
         if self.on_nan not in (UNSET, *ON_NAN):
             raise BadInput(f"--on-nan is {self.on_nan!r}. Choose among: {', '.join(ON_NAN)}.")
         if unknown := sorted(self.allow_changes - set(CHANGES)):

@@ -15,23 +15,26 @@ for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progre
 
 
 class Status(NamedTuple):
-    """Six 32-bit words, which are traced scalars in the module and integers in the worker."""
+    """Five 32-bit words, which are traced scalars in the module and integers in the worker."""
 
     reports: Any
     """How many reports the current call has made."""
-    quiet_s: Any
-    """The time for which the operation that comes next may keep the module from reporting."""
     is_computing: Any
     """Whether the device is sure not to be waiting in a collective. Only a CPU, which overlaps none, can tell."""
     diverged: Any
     damaged: Any
     may_overrun: Any = False
-    """Whether an operation whose time is hard to predict comes before the next report."""
+    """Whether an operation that is long, or hard to predict, comes before the next report."""
 
     @staticmethod
     def latest() -> "Status":
         """Returns the latest report of this process's device. It never waits for the device."""
         return Status(*_progress.latest())
+
+    @staticmethod
+    def waited_s() -> float:
+        """Returns the time that this process's CPU device has spent inside collectives, by its reports."""
+        return _progress.waited_s()
 
     @staticmethod
     def forget() -> None:

@@ -34,7 +34,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     timing: Timing = Timing()
     stall_limit_s: float = STALL_LIMIT_S
     infers_stalls: bool = False
-    """Whether one operation that takes far longer than predicted looks like a stall, as it does on accelerators."""
+    """Whether one long operation looks like a stall, as it does on accelerators."""
+    longest_operation_s: float = Timing().deadlock_s
+    """How long such an operation may take before it counts as one."""
     stops_on_nan: bool = True
     machine: str = ""
     """The name of the machine that this coordinator runs on."""

@@ -494,10 +494,8 @@ class Coordinator:
 
     @property
     def _excused_s(self) -> float:
-        """The part of a stall that is ignored, because this very step seemed to hang before and may only be slow."""
-        if not (self._config.infers_stalls and self._state):
-            return 0.0
-        return (self._retries.patience(self._state.window.finished + 1) - 1) * self._timing.deadlock_s
+        """The part of a stall that is ignored beside a long operation. It is 0 unless the user has asked for more."""
+        return max(self._config.longest_operation_s - self._timing.deadlock_s, 0.0) if self._config.infers_stalls else 0
 
     def _tick(self) -> None:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
@@ -508,11 +506,7 @@ class Coordinator:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
-            if self._config.infers_stalls and stall.may_overrun and not stall.silent_link:
-                self._retries.seemed_to_hang(stall.step)
-                self._save_before = stall.step - 1  # Otherwise each slow step would replay all the earlier ones.
-            deadlock = Fault(Cause.HANG, "no worker can go on with the step, so one has diverged or is blocked")
-            self._fail(stall.silent_link or deadlock)
+            self._fail(stall.silent_link or self._deadlock(stall))
         if self.generation:
             self._watch_stragglers()
         is_short = self._membership.missing_slots or self._membership.missing_machines
@@ -520,6 +514,14 @@ class Coordinator:
             self._waiting.because(self._now, self._membership.describe_shortage())
         elif self._log_queue.idle:
             self._waiting.over()
+
+    def _deadlock(self, stall: m.Stall) -> Fault:
+        reason = "no worker can go on with the step, so one has diverged or is blocked"
+        if self._config.infers_stalls and stall.may_overrun:
+            limit_s = self._timing.deadlock_s + self._excused_s
+            reason += f", or is in a single operation that takes over {limit_s:g} s. If that is meant to be, "
+            reason += "raise --longest-operation, and accept that a hang there is found as much later"
+        return Fault(Cause.HANG, reason)
 
     def _watch_stragglers(self) -> None:
         """Reports slow machines and a slow commit log, and acts on those that have reached the stall limit."""

@@ -37,8 +37,6 @@ class RetryPolicy:
 
     def __init__(self) -> None:
         self._counts: dict[Cause, int] = {}
-        self._hangs: dict[int, int] = {}
-        """How often each uncommitted step has seemed to hang. A replay is as slow as the first try."""
         self._first_at = 0.0
         self._furthest = (-1, -1)
 
@@ -54,14 +52,6 @@ class RetryPolicy:
             return STORAGE_BACKOFF_S
         return 0.0 if cause in ALLOWED else min(max(0.5 * (self.count(cause) - 2), 0.0), MAX_BACKOFF_S)
 
-    def seemed_to_hang(self, step: int) -> None:
-        """Notes that a step was given up because it showed no progress."""
-        self._hangs[step] = self._hangs.get(step, 0) + 1
-
-    def patience(self, step: int) -> int:
-        """Returns the factor by which to wait longer for a step that seemed to hang before, in case it is only slow."""
-        return 4 ** self._hangs.get(step, 0)
-
     def progress(self, committed: int, finished: int) -> None:
         """Resets the counts if the run has committed or finished a step that it had never reached. Replay does not
         count.
@@ -70,7 +60,6 @@ class RetryPolicy:
         if furthest != self._furthest:
             self._furthest = furthest
             self._counts.clear()
-            self._hangs = {step: count for step, count in self._hangs.items() if step > committed}
 
     def add(self, now: float, fault: Fault, step: int) -> str | None:
         """Counts a failure. Returns the message with which the run should end, or None if it should try again."""
