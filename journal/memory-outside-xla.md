@@ -68,5 +68,9 @@ worker's `VmHWM` over four calls on two workers, in MB:
 The last row explains the excess of the first two: a first call maps 0.8 to 1.3 MB more of the libraries' shared pages (`RssFile`), which
 belong to the idle worker. Without them, every row is within `peak_bytes`.
 
+With thousands of tiny leaves, a worker's highest memory comes while XLA loads the code. For 12,000 that go in and come out, it was 539 MB
+of a bound of 562, and grew by 35.6 kB a leaf where the bound grew by 34.9. The estimate for loading had left out the arrays' descriptions,
+and now has them. A pool's worker also checks the idle estimate before its first call, as a training worker does.
+
 A worker used to load one bundle after another, and held the old one's constants while it loaded the new one's. Rather than hunt
 for all that a bundle leaves behind, each gets new workers, as on the jax engine. A load on two workers then takes 0.07 s.

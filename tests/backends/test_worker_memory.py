@@ -11,6 +11,7 @@ import psutil
 import pytest
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.backends.executable import Leaf
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import Options, compile_function
@@ -91,6 +92,12 @@ def test_a_worker_that_is_larger_than_estimated_takes_no_step(tmp_path, monkeypa
     with train(tmp_path, "--engine", engine, mesh="data=2,model=1") as command:
         assert "Raise that variable by at least" in command.refusal(exit_code=1)
         assert not command.events("step")
+
+
+def test_a_pools_worker_that_is_larger_than_estimated_makes_no_call(monkeypatch):
+    monkeypatch.setenv("MESHCUT_IDLE_MIB", "0")
+    with meshcut.jit(jnp.sin, {"data": 2}) as sine, pytest.raises(meshcut.MeshcutError, match="Raise that variable"):
+        sine(np.ones(4, np.float32))
 
 
 def _large(dtype: str, megabytes: int = 24) -> np.ndarray:

@@ -58,11 +58,12 @@ def worker_bounds(executables: Collection[Executable], held_bytes: int) -> Memor
 
     code = [each.loaded_bytes for each in executables]
     idle = idle_bytes() + (LAPACK_BYTES if any(each.uses_lapack for each in executables) else 0) + sum(code)
-    # Loading code briefly takes about as much again, but the worker has no state yet.
-    process_bytes = idle + max(peak_bytes, constants + max(code) * 5 // 4)
     # Of `peak_bytes`, the constants and some of the objects that describe arrays exist as soon as the code is loaded.
     descriptions = ARRAY_OVERHEAD_BYTES * max(len(each.inputs) + len(each.outputs) for each in executables)
-    return MemoryBounds(peak_bytes, process_bytes, process_bytes - peak_bytes + constants + descriptions // 2)
+    loaded = constants + descriptions // 2
+    # Loading code briefly takes about as much again, but the worker has no state yet.
+    process_bytes = idle + max(peak_bytes, loaded + max(code) * 5 // 4)
+    return MemoryBounds(peak_bytes, process_bytes, process_bytes - peak_bytes + loaded)
 
 
 def idle_bytes() -> int:

@@ -23,7 +23,7 @@ from meshcut.runtime.input.block_files import read_block, write_block
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import Endpoint, Message
-from meshcut.runtime.worker.device import fault_of, open_device
+from meshcut.runtime.worker.device import check_idle_memory, fault_of, open_device
 
 
 class LoadBundle(Message, frozen=True):
@@ -86,7 +86,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     requests = RequestQueue[Request](channel)
     device, file = open_device(setup), os.open(setup.batches_path, os.O_RDWR)
     channel.send(Listening(device.endpoint, device.survives_abort))
-    generation = 0
+    generation, is_new = 0, True
     while True:
         try:
             match requests.next():
@@ -94,6 +94,9 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
                     bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
                     device.load(bundle)
                     device.connect(setup.agent, generation, rank, endpoints, slot=rank)
+                    if is_new and bundle.loaded_process_bytes and not bundle.target.accelerator:
+                        check_idle_memory(bundle)
+                    is_new = False
                     channel.send(Returned())
                 case Call() as call:
                     channel.send(_call(device, bundle, file, call))
