@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property, wraps
+from functools import wraps
 from typing import Any
 
 import jax
@@ -42,7 +42,7 @@ class Call:
         self._is_donated = [number in donated for number in range(len(args)) if number not in static]
         self._is_donated += [name in parameters.donated_names for name in self.kwargs]
 
-    @cached_property
+    @property  # In Python 3.11 a cached property takes a global lock, which a forked child could find held.
     def signature(self) -> tuple[Any, ...]:
         """Everything about the call that can change the traced program."""
         static = [*self._static_args.items(), *self._static_kwargs.items()]

@@ -117,14 +117,14 @@ class PartitionedFunction:
         return self._by_process.setdefault(os.getpid(), _PerProcess())
 
     def _plan(self, call: Call) -> Plan:
-        if plan := self._plans.get(call.signature):
+        if plan := self._plans.get(signature := call.signature):
             return plan
         with self._own.planning:
-            if not (plan := self._plans.get(call.signature)):
+            if not (plan := self._plans.get(signature)):
                 shardings = call.shardings_of_arguments(self._in_shardings), self._out_shardings
                 function = call.bind(self._function)
                 compiled = compile_function(function, call.arguments, self._mesh, *shardings, self._options)
-                plan = self._plans[call.signature] = Plan(compiled, getattr(self._function, "__name__", "function"))
+                plan = self._plans[signature] = Plan(compiled, getattr(self._function, "__name__", "function"))
         return plan
 
     def _run(self, plan: Plan, inputs: list[np.ndarray]) -> list[np.ndarray]:
