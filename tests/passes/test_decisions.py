@@ -217,9 +217,9 @@ def test_a_group_of_one_example_meets_its_own_sum_and_mean(total):
 
 
 def test_an_element_meets_the_median_that_it_is():
-    """One pass looks for NaNs, and one sorts. A third may compute the errors again only if nothing is magnified."""
+    """One pass looks for NaNs, and one sorts. No third one computes the errors again."""
     assert copies_of_the_errors(lambda h: 1e-8 / (abs(h - jnp.median(h, 0)) + 1e-8)) == 2
-    assert copies_of_the_errors(lambda h: (h - jnp.median(h, 0)) ** 2) == 3
+    assert copies_of_the_errors(lambda h: (h - jnp.median(h, 0)) ** 2) == 2
 
 
 @pytest.mark.parametrize("function", [jnp.log, jnp.square, jnp.reciprocal, lambda e: jnp.tanh(e / 3 + 1)])
@@ -285,6 +285,9 @@ def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
 
 def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):
     monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
+    monkeypatch.setattr("meshcut.passes.decisions.find_meetings", lambda flow: [])
+    monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
+    monkeypatch.setattr("meshcut.passes.materialize.find_forks", lambda flow: [])
     function = tied_gradient(TIES["maximum"], scanned)
     with pytest.raises(AssertionError):
         assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))

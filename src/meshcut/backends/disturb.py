@@ -96,15 +96,20 @@ def _shared_arrays(instructions: list[Instruction]) -> set[Array]:
     """Returns the arrays with several readers, apart from gradients that lead to no decision.
 
     Derivatives cancel exactly, as `g + g * tanh(x)` does where tanh is -1, and a huge Jacobian may follow that zero.
+    A sum of a whole array leads no further, or clipping by the norm would count as a decision about every gradient.
     """
     examined: set[Array] = set()
     for each in reversed(instructions):
-        is_light = not (isinstance(each, Compute) and each.rule.is_heavy)
+        is_light = not (isinstance(each, Compute) and (each.rule.is_heavy or _sums_everything(each)))
         if (isinstance(each, Compute) and examined_by(each.op)) or (is_light and not examined.isdisjoint(each.results)):
             examined.update(each.operands)
     readers = Counter(array for each in instructions for array in set(each.operands))
     made = ((array, each.source.is_backward) for each in instructions for array in each.results)
     return {array for array, is_backward in made if readers[array] > 1 and (array in examined or not is_backward)}
+
+
+def _sums_everything(instruction: Compute) -> bool:
+    return instruction.op.name == "reduce_sum" and not instruction.op.results[0].rank
 
 
 def _is_exact(instruction: Compute, result: Array) -> bool:
@@ -117,12 +122,19 @@ def _may_fuse(instruction: Compute) -> bool:
 
 
 def _untouched(instruction: Compute, operands: list[Any], block: jax.Array) -> Any:
-    """Returns where an addition of zeros or a multiplication by 1 or -1 has only passed an operand on."""
-    if instruction.op.name == "reduce_sum":
-        return jnp.count_nonzero(operands[0], instruction.op.params["axes"]) <= 1
+    """Returns where an addition of zeros, or a multiplication or division by 1 or -1, has only passed an operand on."""
+    if name_of(instruction.op) == "reduce_sum":
+        terms, axes = operands[0], instruction.op.params["axes"]
+        if per_stage := instruction.op.params.get("per_stage"):
+            (stage,) = per_stage.stage_dims
+            terms = terms[None] if stage is None else jnp.moveaxis(terms, stage, 0)
+            axes = tuple(axis + 1 for axis in axes)
+        return jnp.broadcast_to(jnp.count_nonzero(terms, axes) <= 1, block.shape)
     if instruction.op.name == "dot_general" and is_inner_product(instruction.op):
         first, second = ((operand != 0).astype(np.float32) for operand in operands)
         return lax.dot_general(first, second, instruction.op.params["dimension_numbers"]) <= 1
+    if name_of(instruction.op) == "div" and jnp.shape(operands[0]) == block.shape:
+        return abs(block) == abs(operands[0])
     is_exact = False
     if name_of(instruction.op) in ("add", "add_any", "sub", "mul"):
         for operand in operands:

@@ -25,6 +25,8 @@ FRAMEWORKS = frozenset(
 
 _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
 """The entry that JAX's transposition leaves in the name stack of each equation that it makes."""
+_RECOMPUTED = "rematted_computation"
+"""The scope in which `jax.checkpoint` repeats the forward pass."""
 _FRONT_END = os.path.dirname(__file__) + os.sep
 
 
@@ -51,11 +53,12 @@ def source_of(equation: Any, caller: Source) -> Source:
     # The type matters, because a scope that the user names "transpose" is an equal tuple.
     is_transposed = any(type(each) is type(_TRANSPOSE) and each == _TRANSPOSE for each in info.name_stack.stack)
     phase = Phase.BACKWARD if is_transposed else caller.phase
+    is_recomputed = caller.is_recomputed or any(each.name == _RECOMPUTED for each in info.name_stack.stack)
     if not (stack := _model_frames(info.traceback) if info.traceback else ()):
-        return caller.in_phase(phase)
+        return caller.in_phase(phase, is_recomputed)
     if stack[0] not in caller.stack:  # JAX may start a nested jaxpr's tracebacks at the function that it traced.
         stack = caller.stack + stack
-    return Source(stack[-1].file, stack[-1].line, phase, stack)
+    return Source(stack[-1].file, stack[-1].line, phase, stack, is_recomputed)
 
 
 @lru_cache(maxsize=1 << 14)

@@ -38,7 +38,7 @@ def recomputed(ops: Sequence[Op], renaming: Renaming) -> list[Op]:
     """Returns copies of `ops` that belong to the backward pass. Their results are added to `renaming`."""
     copies = [op.clone(renaming) for op in ops]
     for copy in copies:
-        mark_backward(copy)
+        mark_backward(copy, is_recomputed=True)
     return copies
 
 

@@ -125,9 +125,11 @@ class Source:
     phase: Phase = Phase.FORWARD
     stack: tuple[Frame, ...] = field(default=(), compare=False, repr=False)
     """The calls in model code that led to the line, from the outermost to the line itself."""
+    is_recomputed: bool = field(default=False, compare=False, repr=False)
+    """Whether it is in the backward pass only to repeat forward code, and is no derivative."""
 
-    def in_phase(self, phase: Phase) -> "Source":
-        return Source(self.file, self.line, phase, self.stack)
+    def in_phase(self, phase: Phase, is_recomputed: bool = False) -> "Source":
+        return Source(self.file, self.line, phase, self.stack, is_recomputed)
 
     @property
     def is_backward(self) -> bool:

@@ -46,10 +46,10 @@ def infer_phases(region: Region) -> None:
             infer_phases(inner)
 
 
-def mark_backward(op: Op) -> None:
+def mark_backward(op: Op, is_recomputed: bool = False) -> None:
     """Puts an operation, and all that is nested in it, in the backward pass."""
     for each in Region([], [op], []).walk():
-        each.source = each.source.in_phase(Phase.BACKWARD)
+        each.source = each.source.in_phase(Phase.BACKWARD, is_recomputed or each.source.is_recomputed)
 
 
 def _waits(region: Region) -> Iterator[_Wait]:

@@ -59,7 +59,7 @@ def decide_once(graph: Region, is_users_own: bool = False) -> bool:
 
     It raises PassDoesNotApply if no path leads from one copy to the other, unless the user wrote both.
     """
-    if not has_copies(graph.walk()) or not (is_users_own or Decisions(graph).examined):
+    if not has_copies(graph.walk()):
         return False
     has_changed = False
     while True:

@@ -7,12 +7,13 @@ has the same `Op.origin`. Copies of a rounded value may differ in their last bit
    `h_again == max(h)` may find none.
 2. Two copies of a decision read the same bits. Otherwise a router may choose one expert in the forward pass, and
    another in the backward pass, which then applies its choice to rows that were arranged by the first.
+3. No other operation combines two copies of one value either, unless that is known to be harmless (meetings.py).
 
 A decision that only the backward pass needs, such as the mask of a ReLU, may thus be made from recomputed values alone.
 It is made once, and differs from one device's no more than it would after any change in the order of a sum.
 
-The first rule also holds where a cancellation is magnified, as in `sqrt(e - min(e))`. Such an operation counts as a
-decision that has no outcome.
+The first rule also holds where a cancellation is magnified, as in `1 / (x[:, None] - x + 1e-9)`. Such an operation
+counts as a decision that has no outcome.
 
 decide_once.py repairs a graph that breaks these rules.
 """
@@ -28,7 +29,9 @@ import numpy as np
 from meshcut.ir import Cond, Op, Region, Value
 from meshcut.ir.verify import InvalidGraph
 from meshcut.passes.float_flow import FloatFlow
+from meshcut.passes.meetings import find_meetings
 from meshcut.rules.rounding import (
+    constant_gain,
     examined_by,
     is_float,
     name_of,
@@ -40,14 +43,13 @@ from meshcut.rules.rounding import (
 MOST_ROUNDINGS = 5
 """How many roundings a tie is followed through. `floor((x - min) / (max - min) * bins)` has three."""
 HARMLESS_FACTOR = 16
-"""The most by which a cancellation may be multiplied before its last bits count as a decision. The input of a softmax
-may be multiplied by the square of this."""
+"""The most by which a cancellation may be multiplied before its last bits count as a decision."""
 _NEUTRAL = {"add": 0.0, "sub": 0.0, "mul": 1.0}
 """The basic operations, each with the operand that makes it exact."""
 
 
 class Conflict(NamedTuple):
-    """Two copies of a value that must have the same bits for the sake of a decision, but need not."""
+    """Two copies of a value that must have the same bits for the sake of an operation, but need not."""
 
     decision: Op
     first: Value
@@ -61,7 +63,7 @@ def mark_originals(graph: Region) -> None:
 
 
 def verify_decisions(graph: Region, made_by: str) -> None:
-    """Raises InvalidGraph if a pass has broken one of the two rules, or has hidden where a decision came from."""
+    """Raises InvalidGraph if a pass has broken one of the rules, or has hidden where a decision came from."""
     ops = list(graph.walk())
     unmarked = (op for op in ops if op.origin is None and op.primitive and examined_by(op))
     if op := next(unmarked, None):
@@ -89,44 +91,33 @@ class Decisions(FloatFlow):
     def __init__(self, graph: Region):
         super().__init__(graph)
         found = ((op, examined_by(op) or self._magnified_ties(op)) for op in self.nests)
-        self.examined = {op: values for op, values in found if values and not self._whole.issuperset(values)}
+        self.examined = {op: values for op, values in found if values and not self.whole.issuperset(values)}
         """The operands whose last bits could flip each decision."""
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
-        vectors = (self.cancellation_in(result) for result in op.results if result.rank <= 1)
-        if any(known and op in known.meetings for known in vectors):
-            return op.operands  # One number for each example is cheap to store, whatever is done with it afterwards.
         if not (found := {value: known for value in op.operands if (known := self.cancellation_in(value))}):
             return []
         if singular := [value for value in singular_operands(op) if value in found]:
             return singular
-        zeros = {value: known for value, known in found.items() if known.is_zero}
-        if name_of(op) in ("exp", "exp2"):
-            return [value for value, known in zeros.items() if any(map(self._is_scaled_up, known.meetings))]
+        zeros = [value for value, known in found.items() if known.is_zero]
         return [value for value in zeros if self._may_scale_up(op, value)]
 
     def _may_scale_up(self, op: Op, value: Value) -> bool:
         """Returns whether an operation multiplies a value by what may be huge, as a low temperature does."""
         if name_of(op) not in ("div", "mul") or value not in zeros_kept_from(op):
             return False
-        if (gain := _constant_gain(op)) is not None:
+        if (gain := constant_gain(op)) is not None:
             return gain > HARMLESS_FACTOR
         factor = op.operands[1] if op.operands[0] is value else op.operands[0]
         if name_of(op) == "div":
-            return factor not in self._whole
-        return not factor.rank or (factor.type.size < value.type.size and factor not in self._whole)
-
-    def _is_scaled_up(self, meeting: Op) -> bool:
-        """Returns whether a huge factor comes before the cancellation, as the temperature in `softmax(e / 1e-8)`."""
-        parts = {part for value in meeting.operands for part in self._made_from(value, self._maps)}
-        makers = filter(None, map(self.producers.get, parts))
-        return any((_constant_gain(op) or 1) > HARMLESS_FACTOR**2 for op in makers)
+            return factor not in self.whole
+        return not factor.rank or (factor.type.size < value.type.size and factor not in self.whole)
 
     def conflicts(self) -> Iterator[Conflict]:
-        """Yields what breaks the first rule, or else the second. Repairing the first often repairs the second too."""
+        """Yields what breaks the first of the rules that is broken. Repairing it often repairs the later ones too."""
         mixed = [conflict for decision in self.examined if (conflict := self._mixed_copies(decision))]
-        yield from mixed or self._repeated_decisions()
+        yield from mixed or list(self._repeated_decisions()) or map(Conflict._make, find_meetings(self))
 
     def _mixed_copies(self, decision: Op) -> Conflict | None:
         """Returns the two copies that are nearest to the decision. Merging them may cut off all the others."""
@@ -137,17 +128,17 @@ class Decisions(FloatFlow):
         pairs = [
             (first, second)
             for values in copies.values()
-            for first, second in combinations(sorted(values, key=self._position), 2)
-            if self._both_run(first, second)
+            for first, second in combinations(sorted(values, key=self.position), 2)
+            if self.both_run(first, second)
         ]
-        return Conflict(decision, *max(pairs, key=lambda pair: self._position(pair[1]))) if pairs else None
+        return Conflict(decision, *max(pairs, key=lambda pair: self.position(pair[1]))) if pairs else None
 
     def _repeated_decisions(self) -> Iterator[Conflict]:
         earlier: dict[Hashable, list[Value]] = defaultdict(list)
         for decision in (op for op in self.examined if op.origin is not None):
             for outcome in filter(self._used.__contains__, outcomes_of(decision)):
                 copies = earlier[decision.origin, decision.results.index(outcome)]
-                first = next((each for each in copies if self._both_run(each, outcome)), None)
+                first = next((each for each in copies if self.both_run(each, outcome)), None)
                 if first is None:
                     copies.append(outcome)
                 elif self._rounded_sources(self.producers[first]) != self._rounded_sources(decision):
@@ -167,7 +158,7 @@ class Decisions(FloatFlow):
         waiting += [(value, op, MOST_ROUNDINGS) for op in self._searches_for(decision) for value in self.examined[op]]
         while waiting:
             value, user, roundings = waiting.pop()
-            if value.constant is not None or value in self._whole or not is_float(value):
+            if value.constant is not None or value in self.whole or not is_float(value):
                 continue
             users.setdefault(value, set()).add(user)
             if least_roundings.get(value, MOST_ROUNDINGS + 1) <= roundings:
@@ -176,7 +167,7 @@ class Decisions(FloatFlow):
             if cancellation := self.cancellation_in(value):
                 waiting += [(operand, op, 0) for op in cancellation.meetings for operand in op.operands]
             if (op := self.producers.get(value)) is None:
-                waiting += [(source, value, roundings) for source in self._links.get(value, ())]
+                waiting += [(source, value, roundings) for source in self.links.get(value, ())]
             elif self.passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:
                 waiting += [(operand, op, roundings) for operand in op.operands]
         return users
@@ -197,8 +188,8 @@ class Decisions(FloatFlow):
                 continue
             seen.add(value)
             if (op := self.producers.get(value)) is None:
-                waiting += self._links.get(value, ())
-                waiting += [self._updates[value]] if value in self._updates and value not in own_params else []
+                waiting += self.links.get(value, ())
+                waiting += [self.updates[value]] if value in self.updates and value not in own_params else []
             elif name_of(op) != "dot_general":
                 waiting += op.operands
                 yield from others & {op}
@@ -222,12 +213,12 @@ class Decisions(FloatFlow):
         waiting, seen = list(values), set(known)
         while waiting:
             value = waiting.pop()
-            if value in seen or value.constant is not None or value in self._whole or not is_float(value):
+            if value in seen or value.constant is not None or value in self.whole or not is_float(value):
                 continue
             seen.add(value)
             yield value
             if (op := self.producers.get(value)) is None:
-                waiting += [*self._links.get(value, ()), *([self._updates[value]] if value in self._updates else [])]
+                waiting += [*self.links.get(value, ()), *([self.updates[value]] if value in self.updates else [])]
             elif value not in outcomes_of(op) and not self.may_vary_itself(value):
                 waiting += op.operands
 
@@ -256,33 +247,19 @@ class Decisions(FloatFlow):
         """
         found, inexact = set[Value](), set[Value]()
         for op in self.nests:
-            operands = [value for value in op.operands if self._scalar(value) != _NEUTRAL.get(name_of(op), np.nan)]
+            operands = [value for value in op.operands if self.scalar(value) != _NEUTRAL.get(name_of(op), np.nan)]
             reads_inexact = any(self._is_linked_to(value, inexact) for value in op.operands)
             for result in filter(is_float, op.results):
                 is_basic = name_of(op) in _NEUTRAL and result.dtype in (np.float32, np.float64)
                 if is_basic and (len(operands) < 2 or not reads_inexact):
                     found.add(result)
-                if self.is_rounded(result) or (reads_inexact and result not in self._whole):
+                if self.is_rounded(result) or (reads_inexact and result not in self.whole):
                     inexact.add(result)
         return found
 
     def _is_linked_to(self, value: Value, others: set[Value]) -> bool:
-        sources = self._links.get(value, ())
-        return value in others or value in self._updates or any(self._is_linked_to(each, others) for each in sources)
-
-    def _scalar(self, value: Value) -> float | None:
-        """Returns the one number that fills an array, if the program plainly says so."""
-        if value not in self._whole:
-            return None
-        if value.constant is not None:
-            return None if value.rank else float(value.constant)
-        if (op := self.producers.get(value)) is None:
-            return self._scalar(sources[0]) if len(sources := self._links[value]) == 1 else None
-        is_same = name_of(op) in ("broadcast_in_dim", "convert_element_type", "reshape")
-        return self._scalar(op.operands[0]) if is_same or (name_of(op) == "sub" and self._is_zero(op)) else None
-
-    def _is_zero(self, subtraction: Op) -> bool:
-        return self._scalar(subtraction.operands[1]) == 0
+        sources = self.links.get(value, ())
+        return value in others or value in self.updates or any(self._is_linked_to(each, others) for each in sources)
 
     @cached_property
     def _used(self) -> set[Value]:
@@ -292,10 +269,10 @@ class Decisions(FloatFlow):
     def _positions(self) -> dict[Op, int]:
         return {op: position for position, op in enumerate(self.nests)}
 
-    def _position(self, value: Value) -> int:
+    def position(self, value: Value) -> int:
         return self._positions[self.producers[value]]
 
-    def _both_run(self, first: Value, second: Value) -> bool:
+    def both_run(self, first: Value, second: Value) -> bool:
         """Returns False for copies in two branches of one conditional."""
         nests = zip(self.nests[self.producers[first]], self.nests[self.producers[second]], strict=False)
         return not any(isinstance(op, Cond) and op is other and one is not two for (op, one), (other, two) in nests)
@@ -304,11 +281,3 @@ class Decisions(FloatFlow):
 def _least_size(views: set[Hashable]) -> int:
     """Tells an array from a threshold that is broadcast to its shape."""
     return min((view.type.size for view in views if isinstance(view, Value)), default=0)
-
-
-def _constant_gain(op: Op) -> float | None:
-    """Returns the size of the constant that an operation multiplies by, if that is what it does."""
-    factors = {"mul": op.operands, "div": op.operands[1:]}.get(name_of(op), [])
-    for size in (abs(complex(each.constant)) for each in factors if each.constant is not None and not each.rank):
-        return size if name_of(op) == "mul" else 1 / size if size else np.inf
-    return None

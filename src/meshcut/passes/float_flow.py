@@ -5,6 +5,7 @@ Whole numbers are exact. So is a *cancellation*, in which an element meets itsel
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Hashable
 from functools import cached_property
 from typing import NamedTuple
@@ -21,7 +22,6 @@ from meshcut.rules.rounding import (
     is_inner_product,
     name_of,
     only_moves,
-    picks_elements,
     wraps_code,
     zeros_kept_from,
 )
@@ -51,9 +51,9 @@ class FloatFlow:
         self.nests: dict[Op, Nest] = {}
         """The place of each operation that applies a primitive, in program order."""
         self.producers: dict[Value, Op] = {}
-        self._links: dict[Value, list[Value]] = {}
+        self.links: dict[Value, list[Value]] = {}
         """A value that no primitive defines is another name for these values."""
-        self._updates: dict[Value, Value] = {}
+        self.updates: dict[Value, Value] = {}
         """What each carry holds after the first trip."""
         self._add_region(graph, ())
         self._cancellations: dict[Value, Cancellation | None] = {}
@@ -68,7 +68,7 @@ class FloatFlow:
                 for inner in op.regions:
                     self._link(inner.params, op.operands)
                     self._add_region(inner, (*nest, (op, inner)))
-                    self._updates.update(zip(op.split_operands(inner.params)[1], op.body.results, strict=False))
+                    self.updates.update(zip(op.split_operands(inner.params)[1], op.body.results, strict=False))
                 self._link(op.results, op.body.results)
             elif isinstance(op, Cond):
                 for inner in op.regions:
@@ -81,69 +81,66 @@ class FloatFlow:
 
     def _link(self, values: list[Value], sources: list[Value]) -> None:
         for value, source in zip(values, sources, strict=True):
-            self._links.setdefault(value, []).append(source)
+            self.links.setdefault(value, []).append(source)
 
     def is_rounded(self, value: Value) -> bool:
         """Returns whether the operation that defines a value may round it."""
         op = self.producers.get(value)
         is_computed = op is not None and arithmetic_of(op) is not Arithmetic.EXACT
-        return is_computed and is_float(value) and value not in self._whole
+        return is_computed and is_float(value) and value not in self.whole
 
     def passes_elements(self, op: Op) -> bool:
         """Returns whether an element of an operation's result may be made from a single element of each operand."""
         return is_elementwise(op) or wraps_code(op) or _accumulates(op) or self._selects(op)
 
     def _selects(self, op: Op) -> bool:
-        return arithmetic_of(op) is Arithmetic.EXACT or self._masks(op)
+        return arithmetic_of(op) is Arithmetic.EXACT or self.masks(op)
 
     def _moves(self, op: Op) -> bool:
-        return only_moves(op) or self._masks(op)
+        return only_moves(op) or self.masks(op)
 
-    def _masks(self, op: Op) -> bool:
+    def masks(self, op: Op) -> bool:
         """A sum passes one element on if a mask hides the others, as in `sum(logits * one_hot(label))`."""
         match name_of(op):
             case "mul":
-                return any(value.rank and value in self._whole for value in op.operands)
+                return any(value.rank and value in self.whole for value in op.operands)
             case "dot_general":  # Labels that arrive as floats are not known to be whole.
-                return is_inner_product(op) or not self._whole.isdisjoint(op.operands)
+                return is_inner_product(op) or not self.whole.isdisjoint(op.operands)
             case "reduce_sum":
-                parts = self._made_from(op.operands[0], lambda op: only_moves(op) or name_of(op) == "reduce_sum")
+                parts = self.made_from(op.operands[0], lambda op: only_moves(op) or name_of(op) == "reduce_sum")
                 terms = filter(None, map(self.producers.get, parts))
                 is_masked = any(name_of(each) in ("mul", "select_n") and len(set(each.operands)) > 1 for each in terms)
                 return is_masked or op.operands[0].type.size == op.results[0].type.size
         return False
 
-    def _made_from(self, value: Value, passes: Callable[[Op], bool]) -> set[Value]:
+    def made_from(self, value: Value, passes: Callable[[Op], bool]) -> set[Value]:
         """Returns a value, and the floats that lead to it through operations of one kind."""
         found, waiting = set[Value](), [value]
         while waiting:
             value = waiting.pop()
-            if value in found or value.constant is not None or value in self._whole or not is_float(value):
+            if value in found or value.constant is not None or value in self.whole or not is_float(value):
                 continue
             found.add(value)
             op = self.producers.get(value)
-            waiting += self._links.get(value, ()) if op is None else op.operands if passes(op) else ()
+            waiting += self.links.get(value, ()) if op is None else op.operands if passes(op) else ()
         return found
 
     def views_of(self, value: Value, passes: Callable[[Op], bool] = only_moves) -> set[Hashable]:
         """Returns the arrays whose elements a value merely rearranges. Copies of one array count as the same."""
-        found = self._made_from(value, passes)
+        found = self.made_from(value, passes)
         producers = filter(None, map(self.producers.get, found))
         return {*found, *(op.origin for op in producers if op.origin is not None)}
 
     def cancellation_in(self, value: Value) -> Cancellation | None:
         """Returns the cancellation that makes some of a value's elements exact, if there may be one."""
         if value not in self._cancellations:
-            self._cancellations[value] = _merged([self.cancellation_in(each) for each in self._links.get(value, ())])
+            self._cancellations[value] = _merged([self.cancellation_in(each) for each in self.links.get(value, ())])
         return self._cancellations[value]
 
     def _cancellation_by(self, op: Op) -> Cancellation | None:
         name = name_of(op)
         if name in ("sub", "div") and self._meet(op, self._selects):
             met = Cancellation(frozenset([op]), is_zero=name == "sub", fills_rows=self._meet(op, self._moves))
-            return _merged([met, *map(self.cancellation_in, op.operands)])
-        if name in ("add", "div", "mul", "sub") and self._meets_own_element(op):
-            met = Cancellation(frozenset([op]), is_zero=name in ("add", "sub"), fills_rows=False)
             return _merged([met, *map(self.cancellation_in, op.operands)])
         if not (known := _merged(list(map(self.cancellation_in, op.operands)))):
             return None
@@ -153,7 +150,7 @@ class FloatFlow:
         others = [value for value in op.operands if is_float(value) and not self.cancellation_in(value)]
         if name == "add":  # The other term may be an epsilon for each row.
             others = [value for value in others if value.type.size == op.results[0].type.size]
-        are_fixed = all(not value.rank or value.constant is not None or value in self._whole for value in others)
+        are_fixed = all(not value.rank or value.constant is not None or value in self.whole for value in others)
         if only_moves(op) or (is_elementwise(op) and are_fixed):
             is_shifted = name in ("add", "add_any", "log", "sub")
             return known._replace(is_zero=is_shifted or (known.is_zero and arithmetic_of(op) is Arithmetic.EXACT))
@@ -164,54 +161,37 @@ class FloatFlow:
         first, second = op.operands
         return bool(views := self.views_of(second, passes)) and not views.isdisjoint(self.views_of(first, passes))
 
-    def _meets_own_element(self, op: Op) -> bool:
-        """Returns whether an array meets an element that was picked from it, as in `log(e) - log(min(e))`."""
-        return any(
-            not self.views_of(array, self._maps).isdisjoint(self.views_of(other, self._maps))
-            for value, other in (op.operands, op.operands[::-1])
-            for array in self._picked_from.get(value, ())
-            if other is not value
-        )
+    def scalar(self, value: Value) -> float | None:
+        """Returns the one number that fills an array, if the program plainly says so."""
+        if value.constant is not None:
+            is_number = not value.rank and (value in self.whole or np.issubdtype(value.dtype, np.integer))
+            return float(value.constant) if is_number else None
+        if value not in self.whole:
+            return None
+        if (op := self.producers.get(value)) is None:
+            return self.scalar(sources[0]) if len(sources := self.links[value]) == 1 else None
+        is_same = name_of(op) in ("broadcast_in_dim", "convert_element_type", "reshape")
+        return self.scalar(op.operands[0]) if is_same or (name_of(op) == "sub" and self._is_zero(op)) else None
 
-    def _maps(self, op: Op) -> bool:
-        """Returns whether each element of an operation's result is a function of one element of one array."""
-        return (is_elementwise(op) and len(self._varying_arrays(op)) <= 1) or self._selects(op)
-
-    def _varying_arrays(self, op: Op) -> set[Value]:
-        arrays = {value for value in op.operands if value.rank and value.constant is None and is_float(value)}
-        return arrays - self._whole
+    def _is_zero(self, subtraction: Op) -> bool:
+        return self.scalar(subtraction.operands[1]) == 0
 
     @cached_property
-    def _picked_from(self) -> dict[Value, set[Value]]:
-        """The arrays from which each value's inputs were picked, as a maximum is picked from its operand."""
-        found: dict[Value, set[Value]] = {}
-
-        def add_links(value: Value) -> None:
-            if value not in found and value in self._links:
-                for source in self._links[value]:
-                    add_links(source)
-                found[value] = set().union(*(found.get(source, ()) for source in self._links[value]))
-
+    def users(self) -> dict[Value, list[Op | Value]]:
+        """The operations that read each value, and its other names."""
+        users: dict[Value, list[Op | Value]] = defaultdict(list)
         for op in self.nests:
-            for value in op.operands:
-                add_links(value)
-            arrays = set().union(*(found.get(value, ()) for value in op.operands))
-            if (sums_groups := self._sums_groups(op)) or picks_elements(op):
-                arrays.update(filter(is_float, op.operands))
-            # A median is the mean of two picks, which may be the same element. A carry may still hold zero.
-            others = (value for value in self._varying_arrays(op) if value not in self._updates)
-            mixes_picks = bool(arrays) and is_elementwise(op) and all(map(found.get, others))
-            if arrays and (sums_groups or mixes_picks or self._maps(op)):
-                found.update(dict.fromkeys(filter(is_float, op.results), arrays))
-        return found
-
-    def _sums_groups(self, op: Op) -> bool:
-        """Returns whether an operation sums groups of elements. The sum of a group of one is a pick of that element."""
-        is_masked_sum = name_of(op) in ("dot_general", "reduce_sum") and op.results[0].rank <= 1 and self._masks(op)
-        return is_masked_sum or _accumulates(op)
+            for operand in op.operands:
+                users[operand].append(op)
+        for name, sources in self.links.items():
+            for source in sources:
+                users[source].append(name)
+        for param, update in self.updates.items():
+            users[update].append(param)
+        return users
 
     @cached_property
-    def _whole(self) -> set[Value]:
+    def whole(self) -> set[Value]:
         """The floats that hold whole numbers, such as masks and counts. Their sums are the same in any order."""
         found = set[Value]()
 
@@ -221,7 +201,7 @@ class FloatFlow:
             if value.constant is not None:
                 holds = value.type.size <= _LARGEST_INSPECTED_CONSTANT and _holds_whole_numbers(value.constant)
             else:
-                holds = value in self._links and value not in self._updates and all(map(is_whole, self._links[value]))
+                holds = value in self.links and value not in self.updates and all(map(is_whole, self.links[value]))
             found.update([value] if holds else [])
             return holds
 

@@ -1,18 +1,19 @@
-"""Stores the values that XLA or the partitioner could otherwise compute twice on the way to one decision.
+"""Stores the values that XLA or the partitioner could otherwise compute twice on the way to a decision or a meeting.
 
 A graph may have a single copy of `h` in `h == max(h)`, and the executable still have two. XLA may repeat a cheap
 operation inside each of its users, and round it differently in each. And if `h` is a partial sum, each user may add up
 its terms in another order. A "materialize" operation completes the sum and stores it, which rules out both.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from jax import lax
 
 from meshcut.ir import Barrier, Identity, Op, Region, Value
 from meshcut.passes.decisions import Decisions
+from meshcut.passes.meetings import find_forks
 from meshcut.rules.ops.elementwise import MATERIALIZE
-from meshcut.rules.rounding import is_elementwise, outcomes_of
+from meshcut.rules.rounding import is_elementwise, name_of, outcomes_of
 
 Users = dict[Value, list[Op | None]]
 _RESHAPING = ("broadcast_in_dim", "reshape", "squeeze", "transpose")
@@ -21,10 +22,11 @@ _RESHAPING = ("broadcast_in_dim", "reshape", "squeeze", "transpose")
 def materialize_decided_values(graph: Region) -> None:
     """Adds the operations. Only `AddReshardPoints` calls this, so that no other pass has to see through them."""
     decisions = Decisions(graph)
-    if not decisions.examined:
+    chosen = set(_needed_by_meetings(decisions))
+    if not (decisions.examined or chosen):
         return
     users = {value: each for region in graph.walk_regions() for value, each in region.users().items()}
-    chosen = {value for decision in decisions.examined for value in _needed_by(decision, decisions, users)}
+    chosen |= {value for decision in decisions.examined for value in _needed_by(decision, decisions, users)}
     for region in graph.walk_regions():
         ops: list[Op] = []
         stored = {value: Value(value.type, value.name) for value in region.users() if value in chosen}
@@ -37,15 +39,26 @@ def materialize_decided_values(graph: Region) -> None:
         region.ops = ops or region.ops
 
 
+def _needed_by_meetings(decisions: Decisions) -> Iterator[Value]:
+    """Yields the values that meet a sum or a selection of their own elements, and the terms of such differences."""
+    for fork, meeting in find_forks(decisions):
+        terms = _fusible_terms([meeting], decisions) if name_of(meeting) in ("add", "sub") else []
+        yield from (value for value in (fork, *terms) if _is_storable(value) and decisions.is_computed(value))
+
+
+def _fusible_terms(meetings: Iterable[Op], decisions: Decisions) -> list[Value]:
+    """In `e * e - min(e) ** 2`, a fused multiply-add would round one square and not the other."""
+    terms = decisions.sources_of(value for op in meetings for value in op.operands)
+    return [value for value in terms if decisions.is_rounded(value) and is_elementwise(decisions.producers[value])]
+
+
 def _needed_by(decision: Op, decisions: Decisions, users: Users) -> Iterator[Value]:
     """Yields the values to store for the sake of one decision."""
     examined = decisions.examined[decision]
     cone = decisions.cone(decision)
     forks = [value for value, on_the_way in cone.items() if len(on_the_way) > 1]
-    # In `e * e - min(e) ** 2`, a fused multiply-add would round one square and not the other.
     meetings = {op for known in filter(None, map(decisions.cancellation_in, cone)) for op in known.meetings}
-    terms = decisions.sources_of(value for op in meetings for value in op.operands)
-    forks += [value for value in terms if decisions.is_rounded(value) and is_elementwise(decisions.producers[value])]
+    forks += _fusible_terms(meetings, decisions)
     # Other code reads these from memory, and may repeat the decision.
     saved = [
         value

@@ -54,6 +54,7 @@ _ZERO_AT_ZERO = (
 _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
 _SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
 """Each of these has an infinite slope, or no value, at 0 or 1."""
+_MATMULS = {"conv_general_dilated", "dot_general", "ragged_dot_general"}
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
 """These choose pivots, signs or an order for their vectors."""
@@ -106,6 +107,11 @@ def only_moves(op: Op) -> bool:
     return name_of(op) in _COPIES and arithmetic_of(op) is Arithmetic.EXACT
 
 
+def is_in_place(op: Op) -> bool:
+    """Returns whether each element of an operation's result is made from at most one element of each operand."""
+    return is_elementwise(op) or only_moves(op)
+
+
 def picks_elements(op: Op) -> bool:
     """Returns whether an operation takes elements from an array by their order, or by indices that are computed."""
     return name_of(op) in _PICKS or name_of(op) in ("dynamic_slice", "gather")
@@ -125,6 +131,26 @@ def is_inner_product(matmul: Op) -> bool:
     first, second = matmul.operands
     rank = len(contracted) + len(batch) + (matmul.name == "per_stage")
     return first is not second and max(first.rank, second.rank) <= rank
+
+
+def constant_gain(op: Op) -> float | None:
+    """Returns the size of the constant that an operation multiplies by, if that is what it does."""
+    factors = {"mul": op.operands, "div": op.operands[1:]}.get(name_of(op), [])
+    for size in (abs(complex(each.constant)) for each in factors if each.constant is not None and not each.rank):
+        return size if name_of(op) == "mul" else 1 / size if size else np.inf
+    return None
+
+
+def multiplies_matrices(op: Op) -> bool:
+    """Returns whether an operation is a matmul or a convolution, or a kernel that has one."""
+    return name_of(op) in _MATMULS or (wraps_code(op) and any(map(_has_matmul, jaxprs_in_params(op.params))))
+
+
+def _has_matmul(code: Jaxpr) -> bool:
+    return any(
+        equation.primitive.name in _MATMULS or any(map(_has_matmul, jaxprs_in_params(equation.params)))
+        for equation in code.eqns
+    )
 
 
 def singular_operands(op: Op) -> list[Value]:

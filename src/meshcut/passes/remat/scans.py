@@ -26,7 +26,9 @@ from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.decide_once import decide_once, is_settled
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
+from meshcut.passes.harmless import Harmless
 from meshcut.passes.simplify import Simplify
+from meshcut.rules.rounding import is_float
 
 SMALL_FRACTION = 1 / 64
 """An activation stays saved if it is at most this fraction of the carries, as norms and routing decisions are."""
@@ -129,7 +131,7 @@ def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: 
     """Returns the small values and the outcomes that are not to be recomputed.
 
     A small value is dropped if keeping it would oblige `decide_once` to keep a large one. That holds for a maximum that
-    a recomputed array is compared with, and for anything behind a decision that only the backward pass needs.
+    a recomputed array meets, and for anything behind a decision that only the backward pass needs.
     """
     returned = [*(carry.update for carry in forward.carries), *(row for row, _ in forward.outputs if row not in rows)]
     needed, behind_needed, behind_others = set(slice_for(forward.body.ops, returned)), set[Value](), set[Value]()
@@ -140,7 +142,19 @@ def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: 
         elif decides or not behind_needed.isdisjoint(op.operands):
             behind_needed.update(op.results)
     settled = {value for value in rows & behind_needed if value in decisions.producers and is_settled(value, decisions)}
-    return settled | (small - behind_others - decisions.in_cones)
+    return settled | (small - behind_others - decisions.in_cones - _statistics(forward, small, decisions))
+
+
+def _statistics(forward: Scan, small: set[Value], decisions: Decisions) -> set[Value]:
+    """Returns the values in a scan's body that a recomputed large array could meet exactly, such as a row's sum."""
+    harmless, found = Harmless(decisions), set[Value]()
+    for op in forward.body.ops:
+        is_mixed = op.primitive is not None and (harmless.is_dense_matmul(op) or harmless.is_mean_of_many(op))
+        is_derived = not (is_mixed or found.isdisjoint(op.operands))
+        for result in filter(is_float, op.results):
+            if is_derived or (result not in small and decisions.may_vary([result])):
+                found.add(result)
+    return found
 
 
 def rematerialize(pair: ScanPair) -> None:

@@ -1,0 +1,203 @@
+"""Lists the few ways in which two copies of a rounded value may be combined. meetings.py forbids all others.
+
+- **In a derivative.** A gradient from one copy is multiplied by a slope from another, as with `jax.checkpoint`. The
+  error stays relative to the product, and adding up such products rounds anyway.
+- **Through the mean of many elements of a large array**, as in batch normalization, if any division by their spread
+  has a fair epsilon. The mean equals an element only if all are equal, and no sharding keeps the order of that sum.
+- **Through a dense matmul of a large array, whose result is added to it or multiplies it**, as in a residual connection
+  or a gate. Subtracting the two, or dividing them, is not among these.
+- **In a softmax of large logits**, if no temperature may make them huge, and nothing magnifies an error afterwards.
+
+A small array, such as one number for each example, is cheap to store, so only the first of these applies to it.
+"""
+
+from collections.abc import Callable, Hashable, Iterable
+from functools import cached_property
+
+from meshcut.ir import Op, Value
+from meshcut.passes.float_flow import FloatFlow
+from meshcut.rules.ops.elementwise import ROUND_TERMS
+from meshcut.rules.rounding import (
+    constant_gain,
+    is_float,
+    is_in_place,
+    multiplies_matrices,
+    name_of,
+    only_moves,
+    singular_operands,
+)
+
+SMALL_FRACTION = 1 / 16
+"""An array is small if it is a vector, or at most this fraction of an array that it was made from."""
+MANY = 16
+"""The least number of terms in a mean that is let be."""
+LEAST_EPSILON = 9e-7
+"""The least constant that counts as keeping a variance away from zero. Flax's default is 1e-6."""
+MOST_GAIN = 256
+"""The largest constant by which a softmax or a centred array may be multiplied."""
+_DERIVATIVES = {"add_any", "conv_general_dilated", "div", "dot_general", "mul"}
+_BOUNDED = {"abs", "add", "convert_element_type", "exp", "exp2", "is_finite", "neg", "reduce_sum", "square", "sub"}
+"""These turn a last bit in a probability or its logarithm into no more than a last bit."""
+
+
+def is_derivative(op: Op) -> bool:
+    """Returns whether an operation multiplies a gradient by a slope, or adds up such products."""
+    return op.source.is_backward and not op.source.is_recomputed and name_of(op) in _DERIVATIVES
+
+
+class Harmless:
+    """Recognises the harmless cases in one graph."""
+
+    def __init__(self, flow: FloatFlow):
+        self.flow = flow
+        self._bounded: set[Value] = set()
+        """The values that follow a softmax, and that lead to nothing which could magnify an error."""
+        self._spared: set[Value] = set()
+        """The same for the values that follow the subtraction of a mean."""
+
+    @cached_property
+    def small(self) -> set[Value]:
+        """The results of operations that are cheap to store."""
+        largest: dict[Value, int] = {}
+
+        def size_behind(value: Value) -> int:
+            sources = self.flow.links.get(value, ())
+            return largest.get(value) or max(map(size_behind, sources), default=value.type.size)
+
+        for op in self.flow.nests:
+            arrays = [value for value in op.operands if is_float(value) and value not in self.flow.whole]
+            sizes = [op.operands[0].type.size] if multiplies_matrices(op) else list(map(size_behind, arrays))
+            largest.update((result, max([result.type.size, *sizes])) for result in op.results)
+        return {value for value, size in largest.items() if value.rank <= 1 or value.type.size <= SMALL_FRACTION * size}
+
+    def is_dense_matmul(self, op: Op) -> bool:
+        """Returns whether an operation is a matmul, and not a mask or an inner product that is written as one."""
+        return multiplies_matrices(op) and not self.flow.masks(op)
+
+    def is_mean_of_many(self, op: Op) -> bool:
+        """Returns whether an operation divides a sum by a constant number of terms."""
+        count = self.flow.scalar(op.operands[1]) if name_of(op) == "div" else None
+        if not (count and count >= MANY):
+            return False
+        parts = self.flow.made_from(op.operands[0], self._keeps_sum)
+        is_mean = any(name_of(each) == "reduce_sum" for each in self._makers(parts))
+        return is_mean and self._holds_from(self._centred_by(op), self._spares_a_difference, self._spared)
+
+    def _centred_by(self, mean: Op) -> list[Value]:
+        """Returns the large results of the operations that read a mean as it is."""
+        found, seen, waiting = list[Value](), set[Value](), list(mean.results)
+        while waiting:
+            if (value := waiting.pop()) in seen:
+                continue
+            seen.add(value)
+            for user in self.flow.users[value]:
+                if isinstance(user, Value):
+                    waiting.append(user)
+                elif _keeps_number(user) or name_of(user) == "neg":
+                    waiting += user.results
+                elif not is_derivative(user):
+                    found += [result for result in user.results if result not in self.small]
+        return found
+
+    def _spares_a_difference(self, op: Op, value: Value) -> bool:
+        """Returns whether an operation has a bounded slope in a value that may be a last bit away from zero."""
+        if (constant_gain(op) or 1) > MOST_GAIN:
+            return False
+        factors = [each for each in op.operands if each is not value] if name_of(op) in ("div", "mul") else []
+        scales = self._makers(part for each in factors for part in self.flow.made_from(each, self._makes_a_scale))
+        poles = [operand for each in (op, *scales) for operand in singular_operands(each)]
+        return all(map(self._has_epsilon, poles))
+
+    def _makes_a_scale(self, op: Op) -> bool:
+        return only_moves(op) or (name_of(op) in ("convert_element_type", "mul") and op.results[0] in self.small)
+
+    def _has_epsilon(self, value: Value) -> bool:
+        """Returns whether a value is a count, or a sum with a fair constant, or the square root of one."""
+        parts = self.flow.made_from(value, lambda op: _keeps_number(op) or name_of(op) == "sqrt")
+        makers = [op for op in self._makers(parts) if not (_keeps_number(op) or name_of(op) == "sqrt")]
+        return not parts or (bool(makers) and all(map(_adds_epsilon, makers)))
+
+    def _keeps_sum(self, op: Op) -> bool:
+        """Returns whether an operation moves a sum, changes its precision, or adds a tile's part of it to a carry."""
+        accumulates = name_of(op) == "add" and op.operands[0] in self.flow.updates
+        return accumulates or only_moves(op) or name_of(op) in ("convert_element_type", ROUND_TERMS)
+
+    def is_softmax(self, meeting: Op, value: Value) -> bool:
+        """Returns whether a value that meets itself in an operation does so only as a softmax's logits."""
+        op = self.flow.producers.get(value)
+        is_logit = op is not None and value not in self.small and _identity(op) in self._in_softmaxes
+        return is_logit and self._holds_from(meeting.results, self._is_bounded_in, self._bounded)
+
+    @cached_property
+    def _in_softmaxes(self) -> set[Hashable]:
+        """The operations from the logits to `exp(logits - max(logits))`, in each softmax without a steep factor."""
+        flow, found = self.flow, set[Hashable]()
+        for op in (op for op in flow.nests if name_of(op) in ("exp", "exp2")):
+            makers = self._makers(flow.made_from(op.operands[0], is_in_place))
+            subtracted = (each.operands[1] for each in makers if name_of(each) == "sub")
+            shifts = [
+                self._makers(flow.made_from(value, lambda op: _keeps_number(op) or name_of(op) == "max"))
+                for value in subtracted
+            ]
+            is_shifted = any(name_of(each) == "reduce_max" for shift in shifts for each in shift)
+            if is_shifted and not any(map(self._may_be_steep, makers)):
+                found.update(map(_identity, (op, *makers)))
+        return found
+
+    def _makers(self, values: Iterable[Value]) -> list[Op]:
+        return list(filter(None, map(self.flow.producers.get, values)))
+
+    def _may_be_steep(self, op: Op) -> bool:
+        """Returns whether an operation applies a temperature that is low, or that the graph does not show."""
+        if name_of(op) not in ("div", "mul"):
+            return False
+        if (gain := constant_gain(op)) is not None:
+            return gain > MOST_GAIN
+        return name_of(op) == "div" or self.flow.whole.isdisjoint(op.operands)
+
+    def _holds_from(self, values: list[Value], holds: Callable[[Op, Value], bool], known: set[Value]) -> bool:
+        """Tests each use of some values and of what follows from them, as far as a dense matmul or a derivative."""
+        seen, waiting = set[Value](), list(values)
+        while waiting:
+            if (value := waiting.pop()) in seen or value in known or not is_float(value):
+                continue
+            seen.add(value)
+            for user in self.flow.users[value]:
+                if isinstance(user, Value):
+                    waiting.append(user)
+                elif not (is_derivative(user) or self.is_dense_matmul(user)):
+                    if not holds(user, value):
+                        return False
+                    waiting += user.results
+        known |= seen
+        return True
+
+    def _is_bounded_in(self, op: Op, value: Value) -> bool:
+        name = name_of(op)
+        if name in _BOUNDED or self._keeps_sum(op) or multiplies_matrices(op):
+            return True
+        if name == "mul" or (name == "div" and value is not op.operands[1]):
+            return (constant_gain(op) or 1) <= MOST_GAIN
+        if name == "integer_pow" and op.params["y"] > 0:
+            return True
+        return self._is_sum_of_exponentials(value)
+
+    def _is_sum_of_exponentials(self, value: Value) -> bool:
+        """Returns whether a value is a softmax's denominator, which is far from zero since one term is about 1."""
+        passes = {"abs", "reduce_sum"}
+        parts = self.flow.made_from(value, lambda op: self._keeps_sum(op) or name_of(op) in passes)
+        names = {name_of(op) for op in self._makers(parts) if not self._keeps_sum(op)}
+        return "reduce_sum" in names and names <= {"exp", "exp2", *passes}
+
+
+def _identity(op: Op) -> Hashable:
+    return op if op.origin is None else op.origin
+
+
+def _keeps_number(op: Op) -> bool:
+    return only_moves(op) or name_of(op) == "convert_element_type"
+
+
+def _adds_epsilon(op: Op) -> bool:
+    scalars = (each.constant for each in op.operands if each.constant is not None and not each.rank)
+    return name_of(op) == "add" and any(abs(complex(each)) >= LEAST_EPSILON for each in scalars)

@@ -1,0 +1,265 @@
+"""Finds every operation in which a rounded value may meet itself with other last bits.
+
+On one device an element can meet itself exactly: `e - min(e)` is 0 for one example, and so is `total[group] - e` in a
+group of one. A program may rely on that in endless ways, so this module does not look for them. It follows values
+through all operations, and reports each *meeting* that is not on the short list in harmless.py.
+
+`find_meetings` follows the copies that a pass has made. `find_forks` follows values that the graph computes once, but
+that the executable may compute once for each reader. Sets of values are integers with a bit for each, since a residual
+connection makes them as large as the graph.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator
+from functools import cached_property, reduce
+from itertools import permutations
+from operator import or_
+from typing import TYPE_CHECKING, NamedTuple
+
+from meshcut.ir import Op, Value
+from meshcut.passes.harmless import Harmless, is_derivative
+from meshcut.rules.rounding import is_float, is_in_place, multiplies_matrices, name_of, only_moves, picks_elements
+
+if TYPE_CHECKING:
+    from meshcut.passes.decisions import Decisions
+
+
+class Meeting(NamedTuple):
+    """An operation that two copies of a value reach."""
+
+    op: Op
+    first: Value
+    second: Value
+
+
+class _Copies(NamedTuple):
+    """A set of copies, with one bit for each."""
+
+    members: int = 0
+    others: int = 0
+    """The other copies of those same values."""
+
+    def __or__(self, other: "_Copies") -> "_Copies":
+        return _Copies(self.members | other.members, self.others | other.others)
+
+    def only(self, bits: int) -> "_Copies":
+        return _Copies(self.members & bits, self.others & bits)
+
+    def clashes(self, other: "_Copies") -> int:
+        """Returns the copies in either set of which the other set has a different one."""
+        unshared = self.members ^ other.members
+        return unshared & ((self.members & other.others) | (other.members & self.others))
+
+
+class _Reach(NamedTuple):
+    """The copies that a value is made from."""
+
+    direct: _Copies = _Copies()
+    """Those that have not been through a dense matmul."""
+    every: _Copies = _Copies()
+
+    @property
+    def members(self) -> int:
+        return self.direct.members | self.every.members
+
+    def __or__(self, other: "_Reach") -> "_Reach":
+        return _Reach(self.direct | other.direct, self.every | other.every)
+
+
+def find_meetings(flow: "Decisions") -> Iterator[Meeting]:
+    """Yields the meetings that may change an answer. Repairing them may uncover others that lie further on."""
+    return _Meetings(flow).harmful()
+
+
+class _Meetings:
+    def __init__(self, flow: "Decisions"):
+        self.flow = flow
+        self._harmless = Harmless(flow)
+        groups: dict[Hashable, list[Value]] = defaultdict(list)
+        for op in (op for op in flow.nests if op.origin is not None):
+            for position, result in enumerate(op.results):
+                # The maximum of a large array is exact, but it is the cheaper of the two to store.
+                shrinks = any(operand.type.size > result.type.size for operand in op.operands)
+                if is_float(result) and result not in flow.whole and (shrinks or flow.may_vary_itself(result)):
+                    groups[op.origin, position].append(result)
+        self._copies_of = {value: group for group in groups.values() if len(group) > 1 for value in group}
+        self._values = sorted(self._copies_of, key=flow.position)
+        # A carry holds the previous trip's values, which are other values, so those get the lower half of the bits.
+        self._bits = {value: 1 << (len(self._values) + number) for number, value in enumerate(self._values)}
+        self._small_bits = self._in_any_trip(self._harmless.small.intersection(self._values))
+        self._varying_bits = self._in_any_trip(filter(flow.may_vary_itself, self._values))
+        self._reaches: dict[Value, _Reach] = {}
+
+    def _in_any_trip(self, values: Iterable[Value]) -> int:
+        bits = sum(map(self._bits.__getitem__, values))
+        return bits | bits >> len(self._values)
+
+    def harmful(self) -> Iterator[Meeting]:
+        for op in self.flow.nests if self._values else ():
+            operands = [self._reach(value) for value in dict.fromkeys(op.operands)]
+            passed = self._passed_on(op, operands)
+            if (clash := self._clash(op, operands)) & self._varying_bits:
+                first, second = self._nearest_copies(clash, reduce(or_, operands).members)
+                if not self._harmless.is_softmax(op, second):
+                    yield Meeting(op, first, second)
+                passed = _Reach()
+            self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
+
+    def _own(self, value: Value, shift: int = 0) -> _Reach:
+        if value not in self._bits:
+            return _Reach()
+        own = _Copies(self._bits[value] >> shift, sum(map(self._bits.__getitem__, self._others(value))) >> shift)
+        return _Reach(own, own if value in self._from_arguments else _Copies())
+
+    def _others(self, value: Value) -> list[Value]:
+        """Returns a value's other copies. Code that the user wrote twice, side by side, is twice on one device too."""
+
+        def place(copy: Value) -> Hashable:
+            op = self.flow.producers[copy]
+            return self.flow.nests[op], op.source.is_recomputed
+
+        return [
+            each for each in self._copies_of[value] if place(each) != place(value) and self.flow.both_run(each, value)
+        ]
+
+    @cached_property
+    def _from_arguments(self) -> set[Value]:
+        """The values that depend on the step's arguments, unlike a table of sines that every layer reads."""
+        found, waiting = set[Value](), list(self.flow.graph.params)
+        while waiting:
+            if (value := waiting.pop()) not in found:
+                found.add(value)
+                for user in self.flow.users[value]:
+                    waiting += [user] if isinstance(user, Value) else user.results
+        return found
+
+    def _reach(self, value: Value) -> _Reach:
+        if value not in self._reaches:
+            parts = [self._reach(source) for source in self.flow.links.get(value, ())]
+            if value in self.flow.updates:
+                sources = self.flow.sources_of([self.flow.updates[value]])
+                parts += [self._own(source, shift=len(self._values)) for source in sources]
+            self._reaches[value] = reduce(or_, parts, _Reach())
+        return self._reaches[value]
+
+    def _passed_on(self, op: Op, operands: list[_Reach]) -> _Reach:
+        """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
+        reach = reduce(or_, operands, _Reach())
+        if not reach.members or is_derivative(op):
+            return _Reach()
+        if not reach.direct.members & ~self._small_bits:
+            return reach
+        if self._harmless.is_mean_of_many(op):
+            return _Reach(*(copies.only(self._small_bits) for copies in reach))
+        return reach._replace(direct=_Copies()) if self._harmless.is_dense_matmul(op) else reach
+
+    def _clash(self, op: Op, operands: list[_Reach]) -> int:
+        """Returns the copies that meet in an operation."""
+        operands = [each for each in operands if each.members]
+        if len(operands) < 2 or name_of(op) == "add_any":
+            return 0
+        is_negated = any(name_of(each) == "neg" for each in filter(None, map(self.flow.producers.get, op.operands)))
+        is_residual = (name_of(op) in ("add", "mul") and not is_negated) or only_moves(op) or multiplies_matrices(op)
+        distant = self._small_bits if is_residual else -1
+        return reduce(
+            or_,
+            (
+                one.direct.clashes(other.direct) | (distant & self._distant_clashes(one, other))
+                for one, other in permutations(operands, 2)
+            ),
+        )
+
+    def _distant_clashes(self, one: _Reach, other: _Reach) -> int:
+        return one.direct.clashes(other.every) & one.every.clashes(other.every)
+
+    def _nearest_copies(self, clash: int, present: int) -> tuple[Value, Value]:
+        """Returns the copies that are the last to be computed. Merging them may cut off all the others."""
+        count = len(self._values)
+        bit = clash.bit_length() - 1
+        shift = 0 if bit >= count else count
+        last = self._values[bit % count]
+        other = next(each for each in self._others(last) if present & self._bits[each] >> shift)
+        first, second = sorted((other, last), key=self.flow.position)
+        return first, second
+
+
+def find_forks(flow: "Decisions") -> Iterator[tuple[Value, Op]]:
+    """Yields each value with several readers that meets a sum or a selection of its elements, and where they meet."""
+    return _Forks(flow).harmful()
+
+
+class _Paths(NamedTuple):
+    """The values with several readers that a value is made from."""
+
+    every: int = 0
+    pooled: int = 0
+    """Those whose elements were summed or selected on the way."""
+
+    def __or__(self, other: "_Paths") -> "_Paths":
+        return _Paths(self.every | other.every, self.pooled | other.pooled)
+
+    def without(self, bits: int) -> "_Paths":
+        return _Paths(self.every & ~bits, self.pooled & ~bits)
+
+
+class _Forks:
+    def __init__(self, flow: "Decisions"):
+        self.flow = flow
+        self._harmless = Harmless(flow)
+        self._forks: list[Value] = []
+        self._argument_bits = 0
+        self._paths: dict[Value, _Paths] = {}
+
+    def harmful(self) -> Iterator[tuple[Value, Op]]:
+        for op in self.flow.nests:
+            floats = [] if is_derivative(op) else list(filter(is_float, dict.fromkeys(op.operands)))
+            operands = list(map(self._paths_to, floats))
+            pairs = () if only_moves(op) else permutations(operands, 2)
+            met = reduce(or_, (one.pooled & other.every for one, other in pairs), 0)
+            paths = reduce(or_, operands, _Paths()).without(met)
+            while met:
+                fork = self._forks[met.bit_length() - 1]
+                met &= ~self._paths[fork].every  # Storing it cuts off the values that it is made from.
+                if not self._harmless.is_softmax(op, fork):
+                    yield fork, op
+            for result in filter(is_float, op.results):
+                self._define(result, self._passed_on(op, result, paths))
+
+    def _passed_on(self, op: Op, result: Value, paths: _Paths) -> _Paths:
+        if not paths.every or self._harmless.is_mean_of_many(op):
+            return _Paths()
+        large = (value for value in op.operands if is_float(value) and not self._is_small(value))
+        if self._harmless.is_dense_matmul(op) and any(self._paths[value].every for value in large):
+            return _Paths()
+        if not self._is_small(result):
+            paths = paths.without(self._argument_bits)
+        return paths if is_in_place(op) and not picks_elements(op) else _Paths(paths.every, paths.every)
+
+    def _is_small(self, value: Value) -> bool:
+        return value.rank <= 1 or value in self._harmless.small
+
+    def _paths_to(self, value: Value) -> _Paths:
+        if value not in self._paths:
+            self._define(value, reduce(or_, map(self._paths_to, self.flow.links.get(value, ())), _Paths()))
+        return self._paths[value]
+
+    def _define(self, value: Value, paths: _Paths) -> None:
+        is_small = self._is_small(value)
+        if (is_small or value in self.flow.producers) and len(set(self.flow.users[value])) > 1:
+            # A small argument has fixed bits, but the same function of it may be computed on both sides.
+            is_argument = is_small and value.rank > 0 and not self.flow.is_computed(value)
+            if is_argument or self._may_differ(value):
+                paths |= _Paths(bit := 1 << len(self._forks))
+                self._argument_bits |= bit if is_argument else 0
+                self._forks.append(value)
+        self._paths[value] = paths
+
+    def _may_differ(self, value: Value) -> bool:
+        """Returns whether two readers may round a value differently. XLA does not repeat a maximum over an axis.
+
+        Gradients are left out, because every clipped gradient meets the norm of them all.
+        """
+        flow = self.flow
+        parts = flow.made_from(value, lambda op: is_in_place(op) and not flow.is_rounded(op.results[0]))
+        sources = (flow.producers[part].source for part in parts if flow.is_rounded(part))
+        return any(source.is_recomputed or not source.is_backward for source in sources)

@@ -1,0 +1,166 @@
+"""Checks that an element still meets itself exactly after a rewrite, however the program spells that."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+
+from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
+from meshcut.passes.tiling.temporaries import Temporary
+from tests.passes.support import as_written, draw
+from tests.passes.test_decisions import (
+    BATCH,
+    EXAMPLES,
+    GROUPS,
+    REWRITES,
+    WEIGHTS,
+    WIDTH,
+    assert_as_unfused,
+    in_microbatches,
+    scanned,
+)
+
+
+@pytest.fixture(autouse=True)
+def disturbed(monkeypatch):
+    monkeypatch.setenv("MESHCUT_DISTURB", "1")
+
+
+def is_near(difference):
+    """Returns 1 for an exact zero and nearly 0 for a last bit, without a comparison or a singular function."""
+    for _ in range(9):
+        difference = jnp.tanh(difference * 12)
+    return (1 - difference**2) ** 2
+
+
+def first_only(e):
+    return jnp.where((jnp.arange(len(e)) == 1).reshape(-1, *[1] * (e.ndim - 1)), e, 0)
+
+
+def by_group(e):
+    return jax.ops.segment_max(e, GROUPS, 3)[GROUPS]
+
+
+def largest_in_a_loop(e):
+    return lax.scan(lambda most, row: (jnp.maximum(most, row), None), e[0] * 0, e)[0]
+
+
+DIFFERENCES = {
+    "maximum": lambda e: e - e.max(0),
+    "negated": lambda e: e + (-e).max(0),
+    "ratio": lambda e: e / e.max(0) - 1,
+    "one term": lambda e: first_only(e).sum(0) - e,
+    "running maximum": lambda e: lax.cummax(e, 0) - e,
+    "group": lambda e: by_group(e) - e,
+    "sorted": lambda e: jnp.sort(e, 0)[1] - e,
+    "rolled": lambda e: jnp.roll(jnp.roll(e, 1, 0) + 0 * e.max(), -1, 0) - e,
+    "clipped": lambda e: jnp.clip(e, None, e.min(0)) - e,
+    "window": lambda e: lax.reduce_window(e, -jnp.inf, lax.max, (3, *[1] * (e.ndim - 1)), (1,) * e.ndim, "SAME") - e,
+    "loop": lambda e: largest_in_a_loop(e) - e,
+    "branch": lambda e: lax.cond(WEIGHTS.sum() * e.sum() < 1e30, lambda: e.max(0), lambda: e.min(0)) - e,
+}
+"""Each is exactly zero for some elements of a positive array."""
+
+
+def weighted(difference, errors_of):
+    def loss(weights, x):
+        errors = errors_of(scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights))
+        return (errors * lax.stop_gradient(is_near(difference(errors)))).sum()
+
+    return jax.value_and_grad(loss)
+
+
+SIZES = {"small": lambda h: (h**2).mean((1, 2)) + 0.1, "large": lambda h: h**2 * 1.3 + 0.1}
+
+
+@pytest.mark.parametrize(
+    ("name", "size"), [(name, ("small", "large")[number % 2]) for number, name in enumerate(DIFFERENCES)]
+)
+def test_an_example_meets_itself_across_microbatches(name, size):
+    assert_as_unfused(weighted(DIFFERENCES[name], SIZES[size]), [in_microbatches])
+
+
+def in_each_layer(difference, stack):
+    def layer(x, w):
+        e = jnp.exp(x @ w).reshape(EXAMPLES, -1).T
+        return x + (e * is_near(lax.stop_gradient(difference(e)))).T.reshape(x.shape) @ w
+
+    return jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean())
+
+
+@pytest.mark.parametrize("rewrite", ["scans", "segments", "scans in stages"])
+def test_a_recomputed_array_meets_the_sum_of_its_own_copy(rewrite):
+    stack, rewrites = REWRITES[rewrite]
+    assert_as_unfused(in_each_layer(DIFFERENCES["one term"], stack), rewrites)
+
+
+def test_a_loops_carry_meets_its_own_maximum_across_microbatches():
+    def loss(weights, x):
+        inputs = lax.scan(lambda x, w: (x * 0.9 + jnp.tanh(x @ w), x), x, weights)[1]
+        return (inputs * lax.stop_gradient(is_near(inputs - inputs.max(1, keepdims=True)))).sum()
+
+    assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
+
+
+def saved_by_recomputation(activation):
+    function = jax.grad(lambda weights, x: scanned(lambda x, w: x + activation(x @ w), x, weights).sum())
+    graph = run_passes(as_written(function, WEIGHTS, BATCH).graph, [RematerializeScans((0,))])
+    return [row.type.size for row, _ in next(op for op in graph.ops if op.name == "scan").outputs]
+
+
+def test_a_sum_is_recomputed_with_its_array_and_a_mean_is_kept():
+    assert saved_by_recomputation(lambda h: h * lax.rsqrt((h**2).sum((1, 2), keepdims=True))) == [BATCH.size]
+    assert EXAMPLES in saved_by_recomputation(lambda h: h * lax.rsqrt((h**2).mean((1, 2), keepdims=True)))
+
+
+def matmuls_in_tiles(function):
+    """Returns how often the matmul is computed when the rows are tiled, which is once if its result is stored."""
+    graph = as_written(lambda w, x: function(x @ w).sum(), WEIGHTS[0], draw(64, WIDTH)).graph
+    graph = run_passes(graph, [Microbatch(2, ((1, 0),))])
+    return sum(op.name == "dot_general" for op in graph.walk())
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda h: jax.nn.relu((h - h.mean(0)) / jnp.sqrt(h.var(0) + 1e-5)),
+        lambda h: jax.nn.softmax(h / 0.07, 0) ** 2,
+        lambda h: jax.nn.log_softmax(h, 0) * np.eye(64, WIDTH),
+        lambda h: (jax.nn.logsumexp(h, 0) - h) ** 2,
+    ],
+)
+def test_a_large_array_is_not_stored_for_a_normalization_or_a_softmax(function):
+    assert matmuls_in_tiles(function) > 1
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda h: (1 - jax.nn.softmax(h, 0)) ** 1.5,
+        lambda h: jnp.sqrt(jax.nn.logsumexp(h, 0) - h),
+        lambda h: jax.nn.softmax(h * 1e8, 0) ** 2,
+        lambda h: jax.nn.softmax(h / WEIGHTS[0, 0], 0) ** 2,
+        lambda h: (h - h.sum(0)) ** 2,
+        lambda h: (h - h.mean(0)) / (h.std(0) + 1e-8),
+        lambda h: (h - h.mean(0)) * lax.rsqrt((h**2).mean(0) - h.mean(0) ** 2 + 1e-12),
+    ],
+)
+def test_a_large_array_is_stored_for_anything_else(function):
+    assert matmuls_in_tiles(function) == 1
+
+
+def test_tiles_meet_the_maximum_of_the_same_tiles():
+    def function(w, x):
+        h = jnp.tanh(x @ x.T @ w) * 1.7
+        return jnp.sin(h + (-h).max(0)).sum()
+
+    variant = as_written(function, draw(32, 48), draw(32, 4))
+    position = next(n for n, op in enumerate(variant.graph.ops) if op.name == "tanh")
+    graph = variant.then(TileTemporaries((Temporary(0, position, 0, 4),))).graph
+    assert sum(op.name == "tanh" for op in graph.walk()) == 1
+
+
+def test_a_value_that_meets_its_own_sum_is_computed_once_for_both():
+    graph = as_written(lambda e: jnp.sin(jnp.cumsum(h := jnp.exp(e)) - h), draw(8)).graph
+    assert any(op.name == "materialize" for op in run_passes(graph, [AddReshardPoints()]).ops)
