@@ -71,6 +71,7 @@ def totals(records: Mapping[int, Record], failing: set[Kind]) -> dict[str, Any]:
         "by_pass_on_a_mesh": by_pass(on_a_mesh),
         "never_on_a_mesh": [name for name, count in by_pass(on_a_mesh).items() if not count],
         "falsely_refused_seeds": seeds_of({Kind.FALSELY_REFUSED}),
+        "ill_conditioned_seeds": seeds_of({Kind.ILL_CONDITIONED}),
         "runaway_seeds": seeds_of({Kind.RUNAWAY}),
         "failed_seeds": seeds_of(failing),
     }

@@ -6,6 +6,7 @@ user who tries several caps would, and lets one case's plan prove that another's
 
 import contextlib
 import enum
+import functools
 import math
 import os
 import tempfile
@@ -28,7 +29,7 @@ from meshcut.report.plan import Plan
 from meshcut.target import Link, Target
 from tests.fuzz.cases import precision
 from tests.fuzz.models.model import Model, draw_model
-from tests.fuzz.models.reference import Sample, draw_samples
+from tests.fuzz.models.reference import Sample, draw_samples, rounding_spreads
 from tests.support import native
 from tests.support.partitioned import QUICK_COMPILE
 
@@ -49,6 +50,8 @@ class Kind(enum.StrEnum):
     """These two only announce what is about to happen, so that a hang can be blamed on the right one."""
     CLEAN = "clean"
     WRONG = "wrong"
+    ILL_CONDITIONED = "ill-conditioned"
+    """The results missed the tolerance, but random rounding errors move the reference itself about as far."""
     OVER_THE_CAP = "over the cap"
     ERROR = "error"
     REFUSED = "refused"
@@ -152,12 +155,13 @@ def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Itera
     with _own_cache(), precision(model.dtype == "float64"):
         warnings.filterwarnings("ignore", ".*does not divide|Some donated buffers")
         finished: list[Outcome] = []
+        judge = functools.partial(_judge, samples, functools.cache(lambda: rounding_spreads(model, samples)))
         uncapped_bytes, fixed = None, WORKER_BYTES if setup.engine else 0
         for case in cases:
             if case.cap_share and not uncapped_bytes:
                 continue
             cap_bytes = fixed + int(case.cap_share * (uncapped_bytes - fixed)) if case.cap_share else None
-            for outcome in _run_case(model, setup, case, cap_bytes, samples):
+            for outcome in _run_case(model, setup, case, cap_bytes, samples, judge):
                 if outcome.kind != Kind.REFUSED:
                     yield outcome
             finished.append(outcome)
@@ -177,7 +181,21 @@ def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
     return refusal
 
 
-def _run_case(model: Model, setup: Setup, case: Case, cap: int | None, samples: list[Sample]) -> Iterator[Outcome]:
+def _judge(samples: list[Sample], spreads: Callable[[], Any], results: list[Any], case: Case) -> tuple[Kind, list[str]]:
+    """Returns the verdict on the results for all the samples, and a line for each mismatch."""
+
+    def mismatches(spreads: list[Any]) -> list[str]:
+        each = zip(samples, results, spreads, strict=True)
+        return [line for sample, got, spread in each for line in sample.mismatches(got, bool(case.disturbance), spread)]
+
+    if not (missed := mismatches([None] * len(samples))):
+        return Kind.CLEAN, []
+    return (Kind.WRONG, wrong) if (wrong := mismatches(spreads())) else (Kind.ILL_CONDITIONED, missed)
+
+
+def _run_case(
+    model: Model, setup: Setup, case: Case, cap: int | None, samples: list[Sample], judge: Callable[..., Any]
+) -> Iterator[Outcome]:
     outcome = Outcome(Kind.COMPILING, case, cap_bytes=cap)
     yield outcome
     try:
@@ -189,11 +207,12 @@ def _run_case(model: Model, setup: Setup, case: Case, cap: int | None, samples: 
             outcome, kind=Kind.RUNNING, passes=passes, plan_hash=plan.plan_hash, peak_bytes=plan.peak_bytes
         )
         yield outcome
-        is_disturbed = bool(case.disturbance)
-        if wrong := [line for sample in samples for line in sample.mismatches(call(*sample.arguments), is_disturbed)]:
-            yield replace(outcome, kind=Kind.WRONG, detail="\n".join([*wrong[:8], *plan.compiled.bundle.rewrites]))
-        else:
-            yield replace(outcome, kind=Kind.OVER_THE_CAP if cap and plan.peak_bytes > cap else Kind.CLEAN)
+        kind, lines = judge([list(map(np.array, call(*sample.arguments))) for sample in samples], case)
+        if kind != Kind.WRONG and cap and plan.peak_bytes > cap:
+            kind = Kind.OVER_THE_CAP
+        yield replace(
+            outcome, kind=kind, detail="\n".join([*lines[:8], *plan.compiled.bundle.rewrites]) if lines else ""
+        )
     except Exception as error:
         if isinstance(error, DoesNotFit) and cap:
             yield replace(outcome, kind=Kind.REFUSED, detail=str(error).splitlines()[0])

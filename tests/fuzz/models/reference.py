@@ -4,8 +4,12 @@ No fixed tolerance suits a step that takes decisions: near a tie, one last bit m
 the reference is run again with every input float nudged by several roundings, in opposite pairs so that one of each
 pair crosses any boundary that is near. Inputs for which a result then jumps are discarded. For the rest, a leaf's
 tolerance is a small multiple of how far it moved. All of this is settled before Meshcut is asked for anything.
+
+Nudges miss the few samples whose results depend on how an intermediate value is rounded. So a mismatch is also held
+against a costlier measurement, which likewise reads nothing from Meshcut: the reference under random rounding errors.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import jax
@@ -13,12 +17,14 @@ import numpy as np
 
 from meshcut.frontend.job import named_leaves
 from tests.fuzz.models.model import Model
+from tests.fuzz.models.rounding import with_random_rounding
 from tests.support.partitioned import QUICK_COMPILE
 
 SAMPLES = 2
 MOST_DRAWS = 6
 MOVEMENTS_ALLOWED = 4
 LOGIT_ROUNDINGS = 16
+RANDOM_ROUNDINGS = 64
 UNFUSED = QUICK_COMPILE | {"xla_disable_hlo_passes": "fusion"}
 """Makes XLA compute each value once. With fusion, plain `jax.jit` loses the gradients of some of these maxima too."""
 UNFUSED.pop(
@@ -53,9 +59,11 @@ class Sample(NamedTuple):
     disturbed_tolerances: dict[str, float]
     """These also allow for the noise that the test mode adds."""
 
-    def mismatches(self, leaves: list[Any], is_disturbed: bool) -> list[str]:
-        """Returns a line for each leaf of the results that is wrong."""
+    def mismatches(self, leaves: list[Any], is_disturbed: bool, spreads: dict[str, float] | None = None) -> list[str]:
+        """Returns a line for each leaf of the results that is wrong, even allowing for any `spreads` that are given."""
         lines, tolerances = [], self.disturbed_tolerances if is_disturbed else self.tolerances
+        if spreads:
+            tolerances = {name: max(tolerances[name], MOVEMENTS_ALLOWED * spreads[name]) for name in tolerances}
         for (name, wanted), got in zip(self.wanted.items(), map(np.asarray, leaves), strict=True):
             if (got.shape, got.dtype) != (wanted.shape, wanted.dtype):
                 lines.append(f"{name} is {got.dtype}{list(got.shape)}, and not {wanted.dtype}{list(wanted.shape)}")
@@ -72,6 +80,17 @@ def draw_samples(model: Model, seed: int) -> list[Sample]:
         if len(samples) < SAMPLES and (sample := _sample(step, model.draw_inputs(rng), PRECISIONS[model.dtype], rng)):
             samples.append(sample)
     return samples
+
+
+def rounding_spreads(model: Model, samples: list[Sample]) -> list[dict[str, float]]:
+    """Returns how far random rounding errors move each leaf of each sample's reference."""
+    step = jax.jit(with_random_rounding(model.step), compiler_options=UNFUSED)
+    spreads = [dict.fromkeys(sample.wanted, 0.0) for sample in samples]
+    for sample, spread in zip(samples, spreads, strict=True):
+        for seed in np.arange(RANDOM_ROUNDINGS, dtype=np.uint32):
+            for (name, wanted), leaf in zip(sample.wanted.items(), step(seed, *sample.arguments), strict=True):
+                spread[name] = max(spread[name], _distance(np.asarray(leaf), wanted))
+    return spreads
 
 
 def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np.random.Generator) -> Sample | None:
@@ -96,7 +115,7 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
         direction = jax.tree.map(lambda leaf: rng.uniform(-1, 1, leaf.shape), arguments)
         for amount in (precision.nudge, -precision.nudge):
             for name, leaf in run(nudged(direction, amount)).items():
-                if not (movement := _distance(leaf, wanted[name])) <= precision.most_movement * sizes[name]:
+                if not (movement := _distance(leaf, wanted[name])) <= precision.most_movement * sizes[name] < math.inf:
                     return None
                 tolerances[name] = max(tolerances[name], MOVEMENTS_ALLOWED * movement)
     disturbed = {name: precision.disturbed_slack * max(tolerances[name], drift * sizes[name]) for name in sizes}
@@ -104,4 +123,6 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
 
 
 def _distance(one: np.ndarray, other: Any) -> float:
-    return float(np.abs(one.astype(np.float64) - other).max())
+    """Returns the largest difference between two elements, which is infinite if either is a NaN."""
+    distance = float(np.abs(one.astype(np.float64) - other).max())
+    return math.inf if math.isnan(distance) else distance
