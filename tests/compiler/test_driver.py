@@ -18,6 +18,7 @@ from meshcut.backends.cpu import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
+from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
@@ -208,10 +209,11 @@ def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
     """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
     cap_bytes = compile_job(layers_job(), AS_WRITTEN).peak_bytes
     as_written = Variant.as_written(trace_job(layers_job())["step"], Mesh.of(MESH), meshcut.Target())
-    wasteful = best_candidate(as_written, 10**9)
-    monkeypatch.setattr(Frontier, "best", lambda self, budget_bytes: wasteful)
+    wasteful, best = best_candidate(as_written, 10**9), Frontier.best
+    monkeypatch.setattr(Frontier, "best", lambda self, budget_bytes: wasteful if budget_bytes else best(self, None))
     monkeypatch.setattr(Frontier, "best_of_each", lambda self, budget_bytes: [wasteful])
-    assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes == cap_bytes
+    monkeypatch.setattr(SmallestPlans, "_candidates", lambda self, root: iter([wasteful]))
+    assert compile_job(layers_job(), dataclasses.replace(AS_WRITTEN, memory=cap_bytes)).peak_bytes == cap_bytes
 
 
 def test_saving_memory_in_init_or_evaluate_never_causes_a_refusal():

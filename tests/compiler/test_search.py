@@ -2,6 +2,8 @@
 
 import dataclasses
 import os
+import re
+from functools import partial
 
 import jax
 import jax.numpy as jnp
@@ -21,6 +23,7 @@ from meshcut.passes import PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+from meshcut.units import parse_bytes
 from tests.passes.support import as_written, draw
 
 
@@ -133,3 +136,27 @@ def test_a_cap_that_fits_with_one_example_in_each_microbatch_needs_no_flag():
     mesh = jax.sharding.Mesh(np.reshape(jax.devices()[:4], (2, 2)), ("data", "model"))
     step = meshcut.jit(jax.value_and_grad(loss), mesh, (None, jax.P("data")), memory=350_000)
     assert step.plan(np.zeros((27, 32, 32), np.float32), np.zeros((12, 96, 32), np.float32)).peak_bytes <= 350_000
+
+
+def planned_peak(step, shapes, cap_bytes, **flags):
+    """Returns whether a function fits under a cap on four devices, and its peak or else the cap that is suggested."""
+    mesh = jax.sharding.Mesh(np.reshape(jax.devices()[:4], (2, 2)), ("data", "model"))
+    try:
+        return True, meshcut.jit(step, mesh, (None, jax.P("data")), memory=cap_bytes, **flags).plan(*shapes).peak_bytes
+    except meshcut.DoesNotFit as refusal:
+        return False, parse_bytes(re.search(r"raise the cap to (.*) with", str(refusal))[1])
+
+
+def test_every_refusal_suggests_the_same_cap_and_that_cap_fits():
+    def loss(w, x):
+        def layer(carry, w):
+            y = jnp.tanh(carry[0] @ w)
+            return (carry[0] + 0.1 * y, 0.9 * carry[1] + y.mean((0, 1))), None
+
+        return sum((each**2).mean() for each in jax.lax.scan(layer, (x, jnp.ones(32)), w)[0])
+
+    shapes = np.zeros((10, 32, 32), np.float32), np.zeros((4, 288, 32), np.float32)
+    planned = partial(planned_peak, jax.value_and_grad(loss), shapes)
+    fits, suggested_bytes = planned(1000)
+    assert not fits and planned(int(0.8 * suggested_bytes)) == (False, suggested_bytes)
+    assert planned(suggested_bytes)[0] and planned(int(1.03 * suggested_bytes))[0]

@@ -236,3 +236,19 @@ def test_attention_whose_query_is_also_its_value_is_tiled():
     step = jax.value_and_grad(lambda w, x: (jax.lax.scan(layer, x, w)[0] ** 2).mean())
     shapes = jax.ShapeDtypeStruct((3, 64, 64), "f4"), jax.ShapeDtypeStruct((2, 16384, 64), "f4")
     assert meshcut.jit(step, {"data": 2}, (None, jax.P("data")), memory="200MB").plan(*shapes).peak_bytes <= 200e6
+
+
+def with_shared_arrays(x, w, decay):
+    """Attention with four heads, which share one dropout mask and one differentiable matrix of decays."""
+    q = (x @ w).reshape(*x.shape[:2], 4, -1)
+    probs = jax.nn.softmax(jnp.einsum("bshd,bthd->bhst", q, q)) * jnp.exp(-jnp.abs(decay[:, None] - decay))
+    probs *= jax.random.bernoulli(jax.random.key(0), 0.9, (1, 1, *probs.shape[2:]))
+    return (jnp.einsum("bhst,bthd->bshd", probs, q) ** 2).mean()
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_arrays_that_all_heads_share_are_tiled_with_the_scores(dim):
+    function, arguments = jax.grad(with_shared_arrays, (1, 2)), (draw(2, 96, 4), draw(4, 4), draw(96))
+    tiled = around_largest(as_written(function, *arguments), dim, trips=16)
+    assert largest(tiled.graph) < 96 * 96
+    assert_unchanged(tiled, function, arguments)

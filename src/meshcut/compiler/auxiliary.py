@@ -30,7 +30,7 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
     return Variant.as_written(function, mesh, step.target, QUICK, boundary)
 
 
-def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: int | None) -> Candidate:
+def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: float | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
     as_written = auxiliary_variant(name, function, step)
     root = rerolled(as_written, cap_bytes, is_auxiliary=True) if step.may_rewrite else as_written.frozen()

@@ -1,10 +1,11 @@
 """Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
+import logging
 import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
 from meshcut.backends.interface import BuildingBackend, HeldBytes
@@ -15,9 +16,15 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
 from meshcut.spmd.traffic import traffic
+from meshcut.target import Target
+from meshcut.units import describe_bytes
+
+logger = logging.getLogger(__name__)
 
 BATCHES_AHEAD = 2
 """How many batches a worker may hold besides the one that it is using."""
+TRANSFER_EFFORT = 2
+"""Packing, masking and unpacking one array of a collective is about as much code as this many other instructions."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
 
@@ -38,30 +45,42 @@ class Builder:
     backend: BuildingBackend
     numerics: dict[str, str]
     cap_bytes: int | None
-    _builds: list[tuple[str, PlannedFunction, Future[Executable]]] = field(default_factory=list)
-    """The builds so far. Another candidate for the step usually leaves `init` as it was."""
+    room_bytes: float | Literal["cap"] | None = "cap"
+    """The memory that the auxiliary functions are planned for."""
+    _builds: dict[tuple[str, str], list[tuple[PlannedFunction, Future[Executable]]]] = field(default_factory=dict)
+    """The builds so far, by the function's name and the numerics. Two candidates usually have the same `init`."""
 
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
-        return self.build_planned({main_name(self.traced): candidate.lower()})
+        logger.info("Compiling the plan with XLA, to certify its memory")
+        built = self.build_planned({main_name(self.traced): candidate.lower()})
+        sizes = map(describe_bytes, (candidate.estimated_bytes, built.bundle.peak_bytes))
+        logger.debug("Built a plan with %d rewrites: estimated at %s, needs %s", len(candidate.rewrites), *sizes)
+        return built
 
-    def without_cap(self) -> "Builder":
-        """Returns a builder whose auxiliary functions ignore the cap.
+    def build_without_overlap(self, candidate: Candidate) -> Built:
+        """Builds a candidate whose transfers run beside no arithmetic, which saves their extra copies."""
+        plain = replace(candidate, overlaps=False) if candidate.overlaps else candidate
+        return self.without_pipelining(candidate.target).build(plain)
+
+    def without_pipelining(self, target: Target) -> "Builder":
+        """Returns a builder that does not let XLA pipeline collectives. It does so on GPUs, and that takes memory."""
+        return replace(self, numerics=self.numerics | UNPIPELINED) if target.platform == "cuda" else self
+
+    def with_room(self, room_bytes: float | None) -> "Builder":
+        """Returns a builder whose auxiliary functions are planned for this much memory, whatever the cap is.
 
         Saving memory in one can cost message buffers, which all functions share, and so raise the step's peak.
         """
-        return replace(self, cap_bytes=None)
-
-    def without_pipelining(self) -> "Builder":
-        """Returns a builder for GPUs that does not let XLA pipeline collectives, which takes memory."""
-        return replace(self, numerics=self.numerics | UNPIPELINED, _builds=[])
+        return replace(self, room_bytes=room_bytes)
 
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         main = planned[main_name(planned)]
         functions, building = {}, {}
+        room_bytes = self.cap_bytes if self.room_bytes == "cap" else self.room_bytes
         for name in dict.fromkeys([*planned, *self.traced]):
-            functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.cap_bytes).lower()
+            functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, room_bytes).lower()
             building[name] = self.start(name, functions[name])
         # The figures are worked out while XLA compiles.
         mesh, target = main.problem.mesh, main.target
@@ -94,12 +113,19 @@ class Builder:
 
     def start(self, name: str, planned_function: PlannedFunction) -> Future[Executable]:
         """Starts building a function in the background, unless the same program has been started already."""
-        for earlier_name, earlier, build in self._builds:
-            if earlier_name == name and earlier.hash == planned_function.hash:
+        builds = self._builds.setdefault((name, repr(self.numerics)), [])
+        for earlier, build in builds:
+            if earlier.hash == planned_function.hash:
                 return build
         build = self.backend.build(planned_function.device_function, self.numerics)
-        self._builds.append((name, planned_function, build))
+        builds.append((planned_function, build))
         return build
+
+
+def build_effort(candidate: Candidate) -> int:
+    """Returns a count that XLA's time for a candidate is roughly proportional to, at some 5 ms each."""
+    instructions = candidate.lower().program.main.walk()
+    return sum(1 + TRANSFER_EFFORT * len(getattr(each, "transfers", ())) for each in instructions)
 
 
 def plan_hash(functions: Mapping[str, PlannedFunction]) -> str:

@@ -12,6 +12,7 @@ import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -20,17 +21,17 @@ from meshcut.backends import xla_options
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
-from meshcut.compiler.building import Builder, plan_hash
+from meshcut.compiler.building import Builder, Built, plan_hash
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.mesh_search import with_inner_axis
 from meshcut.compiler.named_boundary import with_named_boundary
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
-from meshcut.compiler.planned_function import main_name
+from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.proposals import starting_point
-from meshcut.compiler.proposals.rerolling import may_fit_unrolled
 from meshcut.compiler.refusal import refusal
-from meshcut.compiler.search import search
+from meshcut.compiler.search import FIRST_BUDGET, search
+from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, as_target
@@ -83,10 +84,8 @@ def compile_function(
 @_without_garbage_collection()
 def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend) -> Compiled:
     """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
-    if options.replay is None:
-        with own_settings(traced.settings):
-            traced = with_named_boundary(traced, mesh, options)
-    return _search(Builder({"call": traced}, "jax", backend, {}, options.cap_bytes()), mesh, options)
+    builder = Builder({"call": traced}, "jax", backend, {}, options.cap_bytes())
+    return _search(builder, mesh, options, names_boundary=True)
 
 
 def accelerator_of(options: Options) -> Accelerator | None:
@@ -149,32 +148,40 @@ def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_
     return Compiled(bundle, entry.plan_file, cap_bytes, lambda: planned)
 
 
-def _search(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
+def _search(builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False) -> Compiled:
+    cap_bytes = builder.cap_bytes
     with own_settings(builder.traced[main_name(builder.traced)].settings):
-        return _plan_and_build(builder, mesh, options)
-
-
-def _plan_and_build(builder: Builder, mesh: Mesh, options: Options) -> Compiled:
-    functions, cap_bytes = builder.traced, builder.cap_bytes
-    if options.replay is not None:
-        planned = PlanFile.decode(options.replay).replay(functions, mesh)
-        built = builder.build_planned(planned)
+        if options.replay is None:
+            built = _plan_and_build(builder, mesh, options, names_boundary)
+        else:
+            built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
-            built = builder.without_cap().build_planned(planned)  # As the search does before it gives up.
-    else:
-        memo = cache.SOLUTIONS if options.cache else None
-        as_written = Variant.as_written(functions[main_name(functions)], mesh, options.target, memo=memo)
-        root = with_inner_axis(starting_point(as_written, options, cap_bytes))
+            raise refusal(built, cap_bytes)
+        return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
-        def unrolled(peak_bytes: int) -> Variant | None:
-            if cap_bytes is None or not may_fit_unrolled(root, peak_bytes, cap_bytes):
-                return None
-            return with_inner_axis(starting_point(as_written, options, may_roll=False))
 
-        built = search(root, builder, cap_bytes, unrolled)
-    if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes and options.target.platform == "cuda":
-        unpipelined = builder.without_pipelining().build_planned(built.functions)
-        built = min(built, unpipelined, key=lambda each: each.bundle.peak_bytes)
-    if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
-        raise refusal(built, cap_bytes)
-    return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
+def _plan_and_build(builder: Builder, mesh: Mesh, options: Options, names_boundary: bool) -> Built:
+    function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
+    as_written = partial(
+        Variant.as_written, mesh=mesh, target=options.target, memo=cache.SOLUTIONS if options.cache else None
+    )
+    smallest = SmallestPlans(as_written(function), options, builder, names_boundary)
+    if names_boundary:
+        function = with_named_boundary(function, mesh, options, cap_bytes and FIRST_BUDGET * cap_bytes)
+
+    def root(may_roll: bool) -> Variant:
+        return with_inner_axis(starting_point(as_written(function), options, cap_bytes, may_roll))
+
+    return search(root, builder, smallest)
+
+
+def _build_again(builder: Builder, planned: dict[str, PlannedFunction]) -> Built:
+    """Builds a stored plan in each of the ways that a search may have, until one fits."""
+    main = planned[main_name(planned)]
+    unpipelined = builder.without_pipelining(main.target)
+    builds = []
+    for each in (builder, builder.with_room(None), unpipelined, unpipelined.with_room(main.estimated_bytes)):
+        builds.append(each.build_planned(planned))
+        if builder.cap_bytes is None or builds[-1].bundle.peak_bytes <= builder.cap_bytes:
+            break
+    return min(builds, key=lambda each: each.bundle.peak_bytes)

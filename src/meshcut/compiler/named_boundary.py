@@ -15,8 +15,8 @@ from dataclasses import replace
 
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.options import Options
+from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import starting_point
-from meshcut.compiler.search import FIRST_BUDGET
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
@@ -24,13 +24,19 @@ from meshcut.ir import Spec
 from meshcut.sharding import Mesh, Sharding
 
 
-def with_named_boundary(function: TracedFunction, mesh: Mesh, options: Options) -> TracedFunction:
+def with_named_boundary(
+    function: TracedFunction, mesh: Mesh, options: Options, budget_bytes: float | None
+) -> TracedFunction:
     """Returns the function with no dimension of an argument or a result left open."""
-    if not any(None in leaf.spec.dims for leaf in (*function.inputs, *function.outputs)):
+    if not function.has_open_boundary:
         return function
-    cap_bytes = options.cap_bytes()
     root = starting_point(Variant.as_written(function, mesh, options.target), options)
-    candidate = best_candidate(root, None if cap_bytes is None else FIRST_BUDGET * cap_bytes)
+    return with_boundary_of(best_candidate(root, budget_bytes))
+
+
+def with_boundary_of(candidate: Candidate) -> TracedFunction:
+    """Returns a candidate's function, with each open dimension fixed as near as possible to the candidate's choice."""
+    function, mesh = candidate.function, candidate.problem.mesh
     sharded = candidate.problem.sharded(candidate.strategies, candidate.target)
     inputs = _fixed(function.inputs, [sharded.shardings[param] for param in sharded.graph.params], mesh)
     return replace(function, inputs=inputs, outputs=_fixed(function.outputs, sharded.result_shardings, mesh))

@@ -49,6 +49,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     predicted_s: float
     may_rewrite: bool = True
     optimality_gap: float = 1.0
+    estimated_bytes: float = 0.0
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -63,6 +64,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             candidate.predicted_s,
             candidate.may_rewrite,
             candidate.optimality_gap,
+            candidate.estimated_bytes,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -79,6 +81,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             variant.target,
             self.overlaps,
             self.predicted_s,
+            self.estimated_bytes,
             optimality_gap=self.optimality_gap,
             may_rewrite=self.may_rewrite,
             earlier_graphs=variant.earlier_graphs,

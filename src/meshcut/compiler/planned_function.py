@@ -36,7 +36,7 @@ class Candidate:
     predicted_s: float = 0.0
     """The solver's sum of costs for one call. It steers the search, until the program exists and has a timeline."""
     estimated_bytes: float = 0.0
-    """The planner's estimate of the peak memory. It is not a bound, and is not stored with the plan."""
+    """The planner's estimate of the peak memory. It is not a bound."""
     optimality_gap: float = 1.0
     """The most of `predicted_s` that other shardings of the same graph could save, within the same memory budget."""
     may_rewrite: bool = True

@@ -12,8 +12,6 @@ from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_at_least, describe_bytes
 
 ARRAYS_LISTED = 5
-CAP_MARGIN = 1.05
-"""The suggested cap is this much above the need, since under another cap the search may not find the same plan."""
 
 
 def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
@@ -46,7 +44,7 @@ def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> It
     for other in alternatives(explanation, suspect_annotations(explanation), cap_bytes / scale):
         if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
-    raise_the_cap = f"raise the cap to {describe_at_least(int(CAP_MARGIN * bundle.peak_bytes))} with --memory."
+    raise_the_cap = f"raise the cap to {describe_at_least(bundle.peak_bytes)} with --memory."
     if (accelerator := bundle.target.accelerator) and bundle.peak_bytes > accelerator.usable_bytes:
         usable = describe_bytes(accelerator.usable_bytes)
         raise_the_cap = f"use a larger device, since {usable} is all that one {accelerator.name} has for arrays."

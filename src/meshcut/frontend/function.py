@@ -33,6 +33,11 @@ class TracedFunction:
     settings: Settings = ()
     """The settings of JAX that the function is compiled under."""
 
+    @property
+    def has_open_boundary(self) -> bool:
+        """Whether the annotations leave a dimension of some input or output to the planner."""
+        return any(None in leaf.spec.dims for leaf in (*self.inputs, *self.outputs))
+
     def boundary(self, mesh: Mesh) -> Boundary:
         """Returns the constraints on the inputs and outputs, as the planner takes them."""
         return Boundary(

@@ -48,7 +48,12 @@ def propose_loops(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     """Yields a variant that loops over the largest temporaries, until what is left would fit with room to spare."""
     # A loop cannot span two branches, so an activation that passes between them must first be recomputed in the second.
     for each in (variant, *in_branches(variant)):
-        if temporaries := _Chooser(each, budget_bytes).choose():
+        chooser = _Chooser(each, budget_bytes)
+        temporaries = chooser.choose()
+        if (left_bytes := chooser.profile.max()) > budget_bytes:
+            # No tiling reaches the budget. More loops and trips than suit what is left would save next to nothing.
+            temporaries = _Chooser(each, left_bytes).choose()
+        if temporaries:
             yield each.then(TileTemporaries(temporaries))
 
 

@@ -46,13 +46,19 @@ def propose_microbatches(variant: Variant, budget_bytes: float) -> Iterator[Vari
         yield from _with_more(variant, replace(cut, count=1)) if cut.batch else ()
 
 
-def with_most_microbatches(variant: Variant) -> Iterator[Variant]:
-    """Yields the variant with one example in each microbatch, and then with two, where the step allows that."""
-    batch = batch_of(variant.function) if variant.may_rewrite and variant.may_microbatch else ()
-    examples = min((variant.graph.params[index].shape[dim] for index, dim in batch), default=0)
-    for count in (each for each in (examples, examples // 2) if each > 1):
-        with contextlib.suppress(BadInput):
-            yield with_microbatches(variant, count)
+def with_any_microbatches(variant: Variant) -> list[Iterator[Variant]]:
+    """Returns, for each way to cut the step, its variants with each count that divides it evenly, the largest first."""
+    if not (variant.may_rewrite and variant.may_microbatch):
+        return []
+    batch, arrays = batch_of(variant.function), arrays_of(variant.graph)
+
+    def with_each_count(cut: Microbatch) -> Iterator[Variant]:
+        for count in divisors(min(arrays[index].shape[dim] for index, dim in cut.batch))[::-1]:
+            with contextlib.suppress(PassDoesNotApply):
+                yield _split(variant, replace(cut, count=count))
+
+    cuts = dict.fromkeys([Microbatch(2, batch), *microbatch_choices(variant.graph, batch)])
+    return [with_each_count(cut) for cut in cuts if cut.batch]
 
 
 def _with_more(variant: Variant, fewer: Microbatch) -> Iterator[Variant]:

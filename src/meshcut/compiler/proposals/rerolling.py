@@ -43,7 +43,7 @@ class _Copies(NamedTuple):
     """The same, but counted once for each trip of the loops around them."""
 
 
-def rerolled(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False) -> Variant:
+def rerolled(variant: Variant, cap_bytes: float | None, is_auxiliary: bool = False) -> Variant:
     """Returns the variant with each family of repeated layers rerolled, as far as that pays."""
     least_operations = LEAST_AUXILIARY_OPERATIONS if is_auxiliary else LEAST_OPERATIONS
     if sum(1 for _ in variant.graph.walk()) < least_operations:
@@ -58,7 +58,7 @@ def rerolled(variant: Variant, cap_bytes: int | None, is_auxiliary: bool = False
         variant = rolled
 
 
-def may_fit_unrolled(root: Variant, peak_bytes: int, cap_bytes: int) -> bool:
+def may_fit_unrolled(root: Variant, peak_bytes: float, cap_bytes: float) -> bool:
     """Returns whether a plan from a rerolled `root` misses the cap by no more than its stacked copies take."""
     if not any(isinstance(each, Reroll) for each in root.rewrites):
         return False
@@ -98,7 +98,7 @@ def _annotations(variant: Variant) -> dict[Value, tuple[SubAxes | None, ...]]:
     return {leaf: constraint.dims for leaf, constraint in leaves}
 
 
-def _holds_little(rolled: Variant, before: _Copies, cap_bytes: int | None) -> bool:
+def _holds_little(rolled: Variant, before: _Copies, cap_bytes: float | None) -> bool:
     added_bytes = _copies_in(rolled.graph).held_bytes - before.held_bytes
     return cap_bytes is None or _device_share(rolled) * added_bytes <= MOST_MEMORY * cap_bytes
 

@@ -19,7 +19,8 @@ when it differentiates it, so the copy may have to be brought in through scans, 
     }                                                   }
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Container, Iterable
 
 import msgspec
 
@@ -97,21 +98,50 @@ class TileTemporaries(Pass, frozen=True, tag="LoopOverPieces"):
 def members_around(sites: Sites, temporary: Value) -> dict[Site, None]:
     """Returns the sites that a loop around a temporary may take in.
 
-    They are those that touch it or a large array connected to it. Light work on a path from one of them to another
-    joins too, as on the row sums of a softmax, unless the path starts with the result of a matmul. That result is the
-    loop's output, and following it would lead along the residual stream through the whole model.
+    They are those that touch it or a large array connected to it, and those of a smaller temporary that only they use.
+    Light work on a path from one of them to another joins too, as on the row sums of a softmax, unless the path starts
+    with the result of a matmul. That result is the loop's output, and following it would lead along the residual stream
+    through the whole model.
     """
-    members: dict[Site, None] = {}
-    waiting = [temporary]
-    for value in waiting:
-        for site, _ in sites.ports[value]:
-            if site not in members and (site.is_link or sites.rule(site)):
-                members[site] = None
-                arrays = (each for each in site.values if each.constant is None)
-                waiting += [each for each in arrays if each.type.size >= LARGE_FRACTION * temporary.type.size]
+    members = _connected(sites, temporary, LARGE_FRACTION * temporary.type.size, skipped={})
+    members |= _smaller_temporaries(sites, members, temporary)
     after = _light_closure(sites, [site for site in members if _is_light(sites, site)], forward=True)
     before = _light_closure(sites, members, forward=False)
     return members | dict.fromkeys(site for site in after if site in before)
+
+
+def _connected(sites: Sites, start: Value, least_size: float, skipped: Container[Site]) -> dict[Site, None]:
+    """Returns the sites that can be reached from an array through arrays of at least the given size."""
+    found: dict[Site, None] = {}
+    waiting = [start]
+    for value in waiting:
+        for site, _ in sites.ports[value]:
+            if site not in found and site not in skipped and (site.is_link or sites.rule(site)):
+                found[site] = None
+                waiting += [each for each in _arrays_at([site]) if each.type.size >= least_size]
+    return found
+
+
+def _smaller_temporaries(sites: Sites, members: dict[Site, None], temporary: Value) -> dict[Site, None]:
+    """Returns the sites around arrays such as a dropout mask that all the heads of one attention share.
+
+    Such an array is as large as the temporary's two longest dimensions, and clearly larger than what its matmuls read.
+    One that leads to another large array, as a causal mask does that several layers share, is left to be copied.
+    """
+    large_size = LARGE_FRACTION * temporary.type.size
+    at_matmuls = [each.type.size for each in _arrays_at(site for site in members if not _is_light(sites, site))]
+    operand_size = max((size for size in at_matmuls if size < large_size), default=0)
+    least_size = max(math.prod(sorted(temporary.shape)[-2:]), operand_size / LARGE_FRACTION)
+    found: dict[Site, None] = {}
+    for value in dict.fromkeys(each for each in _arrays_at(members) if least_size <= each.type.size < large_size):
+        around = _connected(sites, value, least_size, skipped=members)
+        if all(each.type.size < large_size for each in _arrays_at(around)):
+            found |= around
+    return found
+
+
+def _arrays_at(sites: Iterable[Site]) -> list[Value]:
+    return [each for site in sites for each in site.values if each.constant is None]
 
 
 def _is_light(sites: Sites, site: Site) -> bool:
