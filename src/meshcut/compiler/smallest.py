@@ -39,7 +39,7 @@ logger = logging.getLogger(__name__)
 DOUBT = 1.5
 """The estimate of memory is taken to be at most this multiple of the truth. It counts arrays that XLA fuses away."""
 MOST_EFFORT = 16_000
-"""The limit on one sequence, in the operations of its variants and the `build_effort` of its plans. It is a minute or so."""
+"""The limit on one sequence, in its variants' operations and its plans' `build_effort`. It is a minute or so."""
 MOST_PLANS = 10
 """The same limit for small functions, in starts and in plans."""
 
