@@ -30,7 +30,7 @@ from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.refusal import refusal
-from meshcut.compiler.search import FIRST_BUDGET, search
+from meshcut.compiler.search import search
 from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
@@ -167,7 +167,7 @@ def _plan_and_build(builder: Builder, mesh: Mesh, options: Options, names_bounda
     )
     smallest = SmallestPlans(as_written(function), options, builder, names_boundary)
     if names_boundary:
-        function = with_named_boundary(function, mesh, options, cap_bytes and FIRST_BUDGET * cap_bytes)
+        function = with_named_boundary(function, mesh, options)
 
     def root(may_roll: bool) -> Variant:
         return with_inner_axis(starting_point(as_written(function), options, cap_bytes, may_roll))

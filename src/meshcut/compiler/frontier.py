@@ -16,6 +16,8 @@ from meshcut.planner.solver import Solution
 
 FINALISTS = 6
 """The most candidates that are lowered to programs, so that their timelines can rank them."""
+FIRST_BUDGET = 0.87
+"""The first budget, as a fraction of the cap. The rest is for what the estimate cannot see, such as scratch space."""
 
 
 class Point(NamedTuple):

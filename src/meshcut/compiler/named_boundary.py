@@ -13,7 +13,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 
-from meshcut.compiler.frontier import best_candidate
+from meshcut.compiler.frontier import FIRST_BUDGET, best_candidate
 from meshcut.compiler.options import Options
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import starting_point
@@ -24,14 +24,13 @@ from meshcut.ir import Spec
 from meshcut.sharding import Mesh, Sharding
 
 
-def with_named_boundary(
-    function: TracedFunction, mesh: Mesh, options: Options, budget_bytes: float | None
-) -> TracedFunction:
+def with_named_boundary(function: TracedFunction, mesh: Mesh, options: Options) -> TracedFunction:
     """Returns the function with no dimension of an argument or a result left open."""
     if not function.has_open_boundary:
         return function
     root = starting_point(Variant.as_written(function, mesh, options.target), options)
-    return with_boundary_of(best_candidate(root, budget_bytes))
+    cap_bytes = options.cap_bytes()
+    return with_boundary_of(best_candidate(root, None if cap_bytes is None else FIRST_BUDGET * cap_bytes))
 
 
 def with_boundary_of(candidate: Candidate) -> TracedFunction:

@@ -124,7 +124,7 @@ class SmallestPlans:
         """Returns the plan that the function would get with no cap."""
         function = self.as_written.function
         if self.names_boundary:
-            function = with_named_boundary(function, self.as_written.mesh, self.options, None)
+            function = with_named_boundary(function, self.as_written.mesh, replace(self.options, memory=None))
         return Frontier(self._root(function)).best(None)
 
     def _lean_root(self, may_roll: bool) -> Variant:
@@ -146,14 +146,15 @@ def _smallest_of(variant: Variant) -> Candidate:
 
 
 def _starts(root: Variant) -> Iterator[list[Variant]]:
-    """Yields the most extreme start of each kind, and then the next of each."""
-    for starts in zip_longest(*with_any_microbatches(root), [root], _with_any_stages(root)):
+    """Yields the most extreme start of each kind, and then the next of each. Stages seldom help, so they wait."""
+    for starts in zip_longest(*with_any_microbatches(root), [root], chain([None], _with_any_stages(root))):
         yield [start for start in starts if start]
 
 
 def _with_any_stages(root: Variant) -> Iterator[Variant]:
-    for stages in divisors(root.mesh.size)[::-1] if root.may_rewrite and root.may_pipeline else ():
-        with contextlib.suppress(BadInput):
+    """Yields the variant in more and more stages, until it has too few layers."""
+    with contextlib.suppress(BadInput):
+        for stages in divisors(root.mesh.size) if root.may_rewrite and root.may_pipeline else ():
             yield with_stages(root, stages, None)
 
 

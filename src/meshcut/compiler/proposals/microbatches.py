@@ -53,9 +53,12 @@ def with_any_microbatches(variant: Variant) -> list[Iterator[Variant]]:
     batch, arrays = batch_of(variant.function), arrays_of(variant.graph)
 
     def with_each_count(cut: Microbatch) -> Iterator[Variant]:
-        for count in divisors(min(arrays[index].shape[dim] for index, dim in cut.batch))[::-1]:
-            with contextlib.suppress(PassDoesNotApply):
-                yield _split(variant, replace(cut, count=count))
+        examples = min(arrays[index].shape[dim] for index, dim in cut.batch)
+        for fewest in _with_more(variant, replace(cut, count=1)):  # If these are not possible, more are not either.
+            for count in divisors(examples)[:0:-1]:
+                with contextlib.suppress(PassDoesNotApply):
+                    yield _split(variant, replace(cut, count=count))
+            yield fewest
 
     cuts = dict.fromkeys([Microbatch(2, batch), *microbatch_choices(variant.graph, batch)])
     return [with_each_count(cut) for cut in cuts if cut.batch]
