@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from meshcut.backends.executable import Bundle
 from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
+from meshcut.compiler.frontier import FIRST_BUDGET
 from meshcut.errors import DoesNotFit
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
 from meshcut.planner.explain.explanation import Explanation
@@ -53,7 +54,8 @@ def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> It
         yield f"Scratch, constants and message buffers alone take {describe_bytes(buffer_bytes)}, so {raise_the_cap}"
         return
     devices = bundle.mesh.size
-    while devices * cap_bytes < bundle.mesh.size * bundle.peak_bytes and devices < 1 << 20:
+    # Buffers do not shrink with the arrays, so the larger mesh must leave room for them.
+    while devices * FIRST_BUDGET * cap_bytes < bundle.mesh.size * bundle.peak_bytes and devices < 1 << 20:
         devices *= 2
     yield (
         f"If its arrays split further, it needs about {devices:,} devices or a smaller batch; otherwise {raise_the_cap}"
