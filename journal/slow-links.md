@@ -165,7 +165,8 @@ that is cut off, and it doubles after each failure. So a cut was reported after 
 | **Treat every socket as a `Link` from its dial, and probe a peer that has not called** | Chosen. The same ages feed the same leases as in a step, and the monitor inherits them. The timeout is only for slow peers. |
 
 With one link cut during a first recovery and another during the next, the last abort now comes after 7.6 s. A connect that takes under 0.2 s takes no sample, and one
-under a second opens no probe.
+under a second opens no probe. A thread that blocked while connecting was also found only by its peers' timeout, because connecting was excused as a whole. The dialer's
+loop now advances the progress counter, so the agent finds that after 5 s.
 
 Both ends now find the cut, so which is heard first is a race, and it may always go the same way. That is the coordinator's problem, and not the dialer's. A fault says
 which worker found it, and of a link's two ends the coordinator blames the one that has had more failed links since the run last got further. A machine that is cut off

@@ -308,6 +308,8 @@ class Device(Protocol):
     """The address at which peers reach this device, in the backend's own format."""
     survives_abort: bool
     """Whether the device can connect again after an abort. If not, its worker is replaced."""
+    connect_may_block: bool
+    """Whether `connect` may sleep for long without changing `progress_counter`. If not, such a sleep is a hang."""
 
     def load(self, bundle: Bundle) -> None:
         """Makes a bundle the one to run. Raises BadInput if this machine cannot reproduce its results."""

@@ -433,10 +433,12 @@ def test_a_finished_connection_is_watched_while_another_peer_is_late():
             assert fault_of(connecting[0])[::2] == ("connect", 1)
 
 
-def test_a_worker_that_dials_a_late_peer_waits_for_it():
+def test_a_worker_that_dials_a_late_peer_waits_for_it_and_shows_that_it_is_not_hung():
     with Ranks(PAIR, 1) as ranks:
         ranks.load([summing(PAIR.sub_axes, 8)])
         early = start_connecting(ranks, 1, ranks.addresses)
         time.sleep(6)
+        wakeups = ranks.transports[1].progress().wakeups
+        wait_until(lambda: ranks.transports[1].progress().wakeups > wakeups)
         start_connecting(ranks, 0, ranks.addresses).result(timeout=60)
         early.result(timeout=60)

@@ -34,6 +34,7 @@ class CpuDevice:
     """Runs executables on the C++ transport. After an abort it keeps its loaded code, and connects again."""
 
     survives_abort = True
+    connect_may_block = False
 
     def __init__(self, setup: DeviceSetup, platform: Platform) -> None:
         self._platform = platform

@@ -74,6 +74,7 @@ class XlaDevice:
     """Runs executables on `jax.distributed`. It connects once, and cannot be used again after an abort."""
 
     survives_abort = False
+    connect_may_block = True
 
     def __init__(self, setup: DeviceSetup, platform: Platform) -> None:
         self._setup, self._platform = setup, platform

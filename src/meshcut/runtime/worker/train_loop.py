@@ -95,7 +95,8 @@ class Worker:
         self._shards.owner = start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
-        with self._agent_link.blocking_io(), span("connect", start.step + 1):
+        may_block = self._agent_link.blocking_io if self._device.connect_may_block else contextlib.nullcontext
+        with may_block(), span("connect", start.step + 1):
             self._device.connect(self._program.id, generation, rank, start.endpoints, join.machine_ranks.index(rank))
         # On an accelerator the bound is on the device's memory, and XLA's pool enforces it.
         if not self._is_memory_limited and not self._bundle.target.accelerator:

@@ -65,7 +65,7 @@ class Progress(NamedTuple):
     sent_bytes: int
     """The payload sent in all generations, without headers and checksums."""
     wakeups: int
-    """A count that grows several times a second while a collective waits, unless the thread is frozen."""
+    """A count that grows several times a second while a collective or `connect` waits, unless the thread is frozen."""
     stalled_s: float
     """The time spent waiting for peers in all generations. The slowest worker has the least."""
     network_wait_s: float
@@ -139,6 +139,7 @@ class Transport:
         self._links: list[Link] = []
         self._monitor: LinkMonitor | None = None
         self._connecting: LinkAges | None = None
+        self._dial_wakeups = 0
         self._stop_dialing: Callable[[], object] | None = None
         self._aborted_through = -1
         self._abort = TransportFault("aborted", "the transport is not connected", None)
@@ -230,7 +231,8 @@ class Transport:
         sequence, collective, peer, since_ns = generation.progress() if generation else (0, 0, None, 0)
         waited_s = 0.0 if peer is None else max(time.monotonic() - since_ns / 1e9, 0.0)
         status = self._status
-        totals = status.sent_bytes(), status.wakeups(), status.stalled_ns() / 1e9, status.network_wait_ns() / 1e9
+        wakeups = status.wakeups() + self._dial_wakeups
+        totals = status.sent_bytes(), wakeups, status.stalled_ns() / 1e9, status.network_wait_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
 
     def longest_silence(self) -> Silence | None:
@@ -317,6 +319,7 @@ class Transport:
         try:
             while not dialing.done() and (left_s := began_at + timeout_s - time.monotonic()) > 0:
                 await asyncio.wait([dialing], timeout=min(left_s, SAMPLE_S))
+                self._dial_wakeups += 1
                 if not dialing.done() and (silence := ages.sample()) and silence.seconds >= silence_s:
                     cut = silence
                     break
