@@ -2,7 +2,7 @@
 
 The fixture was made with the command below. Never regenerate it with a later version.
 
-    meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine node0
+    meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
 """
 
 import shutil
