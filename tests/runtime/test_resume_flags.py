@@ -5,7 +5,11 @@ import pytest
 import safetensors.numpy
 
 from meshcut import checkpoint
-from tests.runtime.commands import train
+from meshcut.runtime.launch.prepare import prepare_run
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.run_record import record_run
+from meshcut.target import Target
+from tests.runtime.commands import JOB, train
 
 pytestmark = pytest.mark.processes
 
@@ -23,6 +27,19 @@ def test_a_resume_keeps_saving_and_evaluating_as_before_until_it_is_told_otherwi
     assert evaluated == [3, 6, 9, 10]
     assert kept_after(13, "--keep", 3, "--commit-every", "auto", "--eval-every", "never") == [8, 10, 13]
     assert evaluated == [3, 6, 9, 10]
+
+
+def test_only_a_resume_for_other_machines_is_told_that_the_plan_was_not_made_for_them(tmp_path):
+    def notes_for(workers_per_machine: int) -> list[str]:
+        notes: list[str] = []
+        options = {"target": Target.for_machines(workers_per_machine)}
+        training = Training(JOB, {"data": 2, "model": 2}, 1, tmp_path, compiler_options=options)
+        record_run(training, Cluster(), prepare_run(training, Cluster(), training.job_source, notes.append))
+        return [note for note in notes if "keeps the plan" in note]
+
+    assert not notes_for(2) and checkpoint.open_log(tmp_path).run.target.inner_axis
+    assert not notes_for(2)
+    assert notes_for(4)
 
 
 def test_a_run_that_ended_before_its_first_commit_still_starts_from_its_weights(tmp_path):

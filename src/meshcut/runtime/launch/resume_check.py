@@ -100,7 +100,9 @@ class ResumeCheck:
             options = dataclasses.replace(options, numerics=recorded.numerics)
         if "plan" in training.allow_changes or recorded.schema.mesh != Mesh.of(training.mesh) or options.replay:
             return compiler.compile_job(job, options)
-        if options.target not in (Target(), recorded.target):
+        # The planner chooses the inner axis, and records it in the target, unless the user has named one.
+        inner_axis = options.target.inner_axis or recorded.target.inner_axis
+        if options.target != Target() and dataclasses.replace(options.target, inner_axis=inner_axis) != recorded.target:
             self._say(
                 "The run keeps the plan that it has, which was made for another --workers-per-machine, --links or "
                 "--target. To plan for these, add --allow-change plan."
