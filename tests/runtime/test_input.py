@@ -148,6 +148,30 @@ def test_allowing_another_mesh_does_not_excuse_a_forgotten_setting_that_changes_
         assert "--set first=100" in run.refusal()
 
 
+STUCK_IN_BUILD = """
+import os, pathlib, subprocess, sys, time
+def build(mesh):
+    if "train" in sys.argv:
+        subprocess.run("(trap '' TERM; exec setsid env -i tail -f /dev/null) &", shell=True)
+        if os.fork():
+            pathlib.Path(__file__).with_name("started").touch()
+    time.sleep(3600)
+"""
+
+
+def test_what_build_has_started_ends_with_a_command_that_is_killed_before_build_returns(tmp_path):
+    (tmp_path / "job.py").write_text(STUCK_IN_BUILD)
+    with train(tmp_path / "run", job=tmp_path / "job.py", mesh="data=1") as run:
+        family = eventually(lambda: run.family() if (tmp_path / "started").exists() else None)
+        run.process.kill()
+        try:
+            eventually(lambda: all(map(is_gone, family)), 60)
+        finally:
+            for process in family:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+
+
 def test_a_command_leaves_alone_the_children_that_it_inherits_from_a_shell():
     script = f"sleep 60 >/dev/null & echo $!; exec {sys.executable} -m meshcut.cli --version"
     server = psutil.Process(int(subprocess.check_output(script, shell=True).split()[0]))

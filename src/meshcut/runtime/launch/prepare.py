@@ -46,7 +46,7 @@ def _prepare(
     if not source.accelerator:  # A stored plan brings its own target.
         replayed = compiler.accelerator_of(compiler.Options(**training.compiler_options))
         source = replace(source, accelerator=log.run.target.accelerator if log.run and not replayed else replayed)
-    with orphans.ended_with_this_process(), recording_imports(), as_target(source.accelerator):
+    with orphans.ended_with_this_command(), recording_imports(), as_target(source.accelerator):
         job, text = _build_job(training, source, policy)
         data_sample = sample_first_batch(job)
     code = None if text is None else JobCode.capture(source.path, text)

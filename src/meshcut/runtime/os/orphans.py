@@ -4,14 +4,18 @@ A job's `batch` may use a process pool, whose members wait for work for ever whe
 group would not hold those that call `setsid`, and would escape the signals that a terminal sends to the command. So the
 fork server and the agent are subreapers: the kernel makes them the parents of their descendants' orphans.
 
-The command itself has no such ancestor. If the job's code starts processes there, this module is run as a process that
-waits for the command to end.
+The command itself has no such ancestor. So this module is also run as a process, the watcher, which waits for the
+command to end and then ends what the job's code has started there. Once that code has returned, those processes are
+listed. While it runs they are known by a mark: a random limit on file locks, which Linux ignores, and which they
+inherit through `fork`, `exec` and `setsid` alike, whatever they do to their environment and their descriptors.
 """
 
 import atexit
 import contextlib
 import ctypes
 import os
+import resource
+import secrets
 import select
 import signal
 import sys
@@ -27,6 +31,8 @@ CLEANUP_S = 2.0
 shared memory that the others leave."""
 
 _PR_SET_CHILD_SUBREAPER = 36
+_RLIMIT_LOCKS = 10
+_MARK_VARIABLE = "MESHCUT_PROCESS_MARK"
 _watchers: set[int] = set()
 
 
@@ -59,6 +65,22 @@ def ended_with_this_process() -> Iterator[None]:
     finally:
         adopt(False)
         _end_later(_with_descendants(_children(os.getpid()) - before))
+
+
+@contextlib.contextmanager
+def ended_with_this_command() -> Iterator[None]:
+    """Does `ended_with_this_process`, and also covers a kill during the block, in a process that has no subreaper."""
+    soft, hard = resource.getrlimit(_RLIMIT_LOCKS)
+    mark = 2**61 + secrets.randbits(61)
+    with contextlib.ExitStack() as stack:
+        if hard == resource.RLIM_INFINITY and (handles := _open_handles([os.getpid()], stack)):
+            watcher = processes.start_module(__name__, handles, {_MARK_VARIABLE: str(mark)}, in_own_session=True)
+            stack.callback(watcher.wait)
+            stack.callback(watcher.kill)
+            stack.callback(resource.setrlimit, _RLIMIT_LOCKS, (soft, hard))
+            resource.setrlimit(_RLIMIT_LOCKS, (mark, hard))
+        with ended_with_this_process():
+            yield
 
 
 def end_at_exit() -> None:
@@ -125,12 +147,32 @@ def _kill_tree(pid: int) -> None:
 
 
 def main() -> None:
-    """Waits for the process of the first pidfd to end, and then kills those of the others and their descendants."""
+    """Waits for the process of the first pidfd to end, and then kills those of the others, or those with the mark."""
     command, *others = map(int, sys.argv[1:])
     _await_end(command, None)
-    pids = {handle: read_status(f"/proc/self/fdinfo/{handle}", "Pid") for handle in others}
+    _end(others)
+    if mark := int(os.environ.get(_MARK_VARIABLE, 0)):
+        seen = {os.getpid()}
+        while marked := _marked(mark) - seen:  # One of them may have started another since the last look.
+            seen |= marked
+            with contextlib.ExitStack() as stack:
+                _end(_open_handles(sorted(marked), stack))
+
+
+def _marked(mark: int) -> set[int]:
+    found = set()
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if str(mark) in Path("/proc", name, "limits").read_text().split():
+                found.add(int(name))
+    return found
+
+
+def _end(handles: list[int]) -> None:
+    """Kills the processes of these pidfds and their descendants. Those that ignore SIGTERM get some time first."""
+    pids = {handle: read_status(f"/proc/self/fdinfo/{handle}", "Pid") for handle in handles}
     deadline = time.monotonic() + CLEANUP_S
-    for handle in sorted(others, key=lambda handle: _ignores_sigterm(pids[handle])):
+    for handle in sorted(handles, key=lambda handle: _ignores_sigterm(pids[handle])):
         patience_s = max(deadline - time.monotonic(), 0.0) if _ignores_sigterm(pids[handle]) else 0.0
         if not _await_end(handle, patience_s):
             _kill_tree(pids[handle])
