@@ -95,3 +95,13 @@ def test_a_machine_that_is_cut_off_is_replaced_even_if_it_always_names_its_peer_
         membership.suspect(m.Fault(m.Cause.LINK, "cut", suspect=1 - rank, found_by=rank), is_recurring=failures > 0)
         membership.assign()
     assert {member.status.machine for member in membership.working} == set("abc") - {cut_off}
+
+
+def test_one_stall_of_the_disk_does_not_lengthen_the_commit_interval_but_a_slow_disk_does():
+    interval = CheckpointInterval(now=0.0)
+    for began_at, settled_at in [(1.0, 1.1), (2.0, 42.0), (3.0, 42.1)]:  # The stall holds up two saves.
+        interval.time_save(began_at, settled_at)
+        assert interval.interval_s(settled_at) == interval.SHORTEST_S
+    for began_at in (50.0, 70.0):
+        interval.time_save(began_at, began_at + 10)
+    assert interval.interval_s(80.0) == 15

@@ -227,14 +227,14 @@ class WorkerProcess(ChildProcess):
     def _run_generation(self, generation: int, rank: int, start: m.Start) -> None:
         self._all_reduce(generation, -1, 0)  # Connecting.
         state = self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
-        step, saved = start.step, False
+        step = start.step
         while True:
-            if self._await_turn(generation, step, saved) == "save":
+            if self._await_turn(generation, step) == "save":
                 self._snapshot[0], self._snapshot_of = state, (rank, Save(generation, step))
-                self._saving = saved = True
+                self._saving = True
                 self.start_thread(self._write, rank, Save(generation, step))
                 continue
-            step, saved = step + 1, False
+            step += 1
             if step == self.world.raises_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
             self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
@@ -244,11 +244,11 @@ class WorkerProcess(ChildProcess):
             metrics = m.StepMetrics(step, {}) if rank == 0 else None
             self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s))
 
-    def _await_turn(self, generation: int, step: int, saved: bool) -> str:
+    def _await_turn(self, generation: int, step: int) -> str:
         def turn() -> str | None:
             now = self.clock.read()
-            if step in self.lease.current.saves and not saved:
-                return "save" if self.lease.allows(now, generation, 0) and not self._saving else None
+            if self.lease.owes_save(step):
+                return "save" if not self._saving and self.lease.begin_save(now, generation, step) else None
             return "step" if self.lease.allows(now, generation, step + 1) else None
 
         return self._wait(turn, generation)

@@ -2,10 +2,11 @@
 
 import pytest
 
+from meshcut.checkpoint.shards.shard_file import ShardFile
 from meshcut.runtime.protocol import events as s
 from tests.simulation.agent import BATCHES_AHEAD
 from tests.simulation.children import LoaderProcess
-from tests.simulation.test_scripted_faults import Scripted
+from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 
 
 def reported_steps(world: Scripted) -> list[int]:
@@ -154,17 +155,56 @@ def test_an_agent_whose_new_child_cannot_load_commits_every_step_before_it_gives
     assert [(event["host"], event["exit_code"]) for event in world.events("agent_quit")] == [("host1", 1)]
 
 
-def test_a_stop_just_after_a_failed_save_commits_the_next_step():
-    world = Scripted(commit_every=5)
+def assert_latest_commit_is_whole(world: Scripted, step: int) -> None:
+    """Each of the two machines must be able to read every shard from its own disk, or from the shared one."""
+    commit = world.open_log().latest
+    assert commit.step == step == reported_steps(world)[-1]
+    for host in ("host0", "host1"):
+        for rank, checksum in commit.shards.items():
+            ShardFile(world.machines[host].open_shards().local_copy(commit.save, rank), checksum).verify()
+
+
+def failed_at_step_5(copies: int | None) -> Scripted:
+    """Returns a world in which the save of step 5 has failed on one machine, and the next batch does not come."""
+    world = Scripted(commit_every=5, copies=copies)
     world.machines["host1"].stuck_batch, world.machines["host1"].disk_errors = 6, 1
     world.run(3)
+    assert len(world.events("save_failed")) == 1
+    return world
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_stop_just_after_a_failed_save_saves_that_step_again(copies):
+    world = failed_at_step_5(copies)
     world.machines["host1"].disk_errors = 0
     world.coordinator_hosts[0].coordinator.feed(s.Stop())
     world.run(1)
-    world.machines["host1"].stuck_batch = None
-    world.run(1)
     assert len(world.events("save_failed")) == 1
-    assert reported_steps(world)[-1] == world.outcome(0).committed_step == 6
+    assert (world.outcome(0).committed_step, world.outcome(0).error) == (5, None)
+    assert_latest_commit_is_whole(world, 5)
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("stopped", ["coordinator", "agent"])
+def test_a_last_save_that_fails_is_tried_until_the_disk_is_back(stopped, copies):
+    world = failed_at_step_5(copies)
+    (world.machines["host0"].agent if stopped == "agent" else world.coordinator_hosts[0].coordinator).feed(s.Stop())
+    world.run(3)
+    assert len(world.events("save_failed")) == 3 and not world.events("agent_quit")
+    world.machines["host1"].disk_errors, world.machines["host1"].stuck_batch = 0, None
+    world.run(2)
+    assert world.commits == [5] and world.events("agent_quit")
+    assert_latest_commit_is_whole(world, 5)
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_failed_save_is_deleted_only_once_it_cannot_be_tried_again(copies):
+    world = failed_at_step_5(copies)
+    shards = world.machines["host0"].open_shards()
+    (save,) = shards.saves()
+    world.machines["host1"].disk_errors, world.machines["host1"].stuck_batch = 0, 7
+    world.run(1)
+    assert save not in shards.saves()
 
 
 def test_a_stop_just_after_a_failed_save_ends_with_an_error_if_no_batch_comes():
@@ -183,3 +223,37 @@ def test_an_agent_that_is_stopped_just_after_a_failed_save_leaves_even_if_no_bat
     world.machines["host1"].agent.feed(s.Stop())
     world.run(8)
     assert [event["host"] for event in world.events("agent_quit")] == ["host1"]
+
+
+def with_broken_spares() -> Scripted:
+    """Returns a world in which one working machine has just gone, and neither spare has the data."""
+    world = Scripted(hosts=4, last_step=10**6)
+    world.machines["host2"].has_data = world.machines["host3"].has_data = False
+    world.run(3)
+    world.machines["host1"].power_off()
+    return world
+
+
+@pytest.mark.parametrize("away_s", [6, 7, 8, 900])
+def test_spares_without_the_data_do_not_end_a_run_that_would_have_waited(away_s):
+    world = with_broken_spares()
+    world.run(away_s)
+    assert 2 <= len([event for event in world.events("failure") if event["cause"] == "error"]) < 50
+    world.machines["host1"].power_on()
+    assert_goes_on(world)
+
+
+def test_a_spare_that_is_given_its_data_later_is_used():
+    world = with_broken_spares()
+    world.run(200)
+    assert "the job raised on host2, host3" in world.events("waiting")[-1]["reason"]
+    committed, world.machines["host3"].has_data = world.commits[-1], True
+    world.run(65)
+    assert world.commits[-1] > committed
+
+
+def test_a_batch_that_raises_everywhere_ends_the_run_even_while_a_machine_is_away():
+    world = with_broken_spares()
+    world.machines["host0"].has_data = False
+    world.run(60)
+    assert "no data" in world.outcome(0).error

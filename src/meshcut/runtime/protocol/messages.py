@@ -234,6 +234,8 @@ class Status(Message, frozen=True):
     nan_changes: dict[int, NanChanges] = {}
     """For each unacknowledged step, the changes summed over the machine's workers."""
     saves: tuple[SaveReport, ...] = ()
+    save_retries: int = 0
+    """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
     fault: Fault | None = None
 
 
@@ -262,6 +264,8 @@ class Grant(msgspec.Struct, frozen=True):
     """The last step that every worker in the mesh has finished."""
     settled: int
     """All saves up to this step have been committed or abandoned."""
+    save_retries: int = 0
+    """How often a failed save has been asked for again. It only grows while `run_until` is the one step to save."""
 
 
 class Assignment(Message, frozen=True):
@@ -321,6 +325,8 @@ class Lease(Message, frozen=True):
     lease_until: float
     run_until: int
     saves: tuple[int, ...]
+    save_retries: int = 0
+    """When this grows, the worker saves its step again."""
 
 
 class Join(Message, frozen=True):

@@ -29,6 +29,7 @@ class WorkerLease:
         """The latest lease, or None between generations."""
         self._rank = 0
         self._finished = 0
+        self._last_save: tuple[int, int, int] | None = None
 
     def holds(self, generation: int) -> bool:
         """Returns whether the worker has joined this generation and has not aborted it."""
@@ -40,6 +41,21 @@ class WorkerLease:
         return (
             lease is not None and lease.generation == generation and now < lease.lease_until and step <= lease.run_until
         )
+
+    def begin_save(self, now: float, generation: int, step: int) -> bool:
+        """Returns whether the worker may now begin the save that `owes_save`, and if so notes that it has."""
+        lease = self.current
+        if lease is None or not self.allows(now, generation, step):
+            return False
+        self._last_save = generation, step, lease.save_retries
+        return True
+
+    def owes_save(self, step: int) -> bool:
+        """Returns whether the lease asks for a save of this step, or for another try at it, that has not been begun."""
+        lease = self.current
+        if lease is None or step not in lease.saves:
+            return False
+        return self._last_save != (lease.generation, step, lease.save_retries)
 
     def handle(self, now: float, event: LeaseEvent) -> list[Effect]:
         """Applies one event or message, and returns the effects that the caller must carry out in order."""

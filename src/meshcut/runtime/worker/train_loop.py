@@ -111,17 +111,16 @@ class Worker:
                 self._initialise(generation, rank)
         nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
-        step, saved = start.step, False
+        step = start.step
         while True:
             with span("wait", step + 1):
-                turn = self._await_turn(generation, step, saved)
+                turn = self._await_turn(generation, step)
             if turn == "save":
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
                     self._snapshot.save(rank, checkpoint.Save(generation, step), views, self._sent_bytes, self._busy_s)
-                saved = True
             else:
-                step, saved = step + 1, False
+                step += 1
                 began_s = self._own_clock()
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, self._own_clock() - began_s))
@@ -131,15 +130,14 @@ class Worker:
         network_wait_s = self._device.network_wait_s()
         return 0.0 if network_wait_s is None else time.monotonic() - network_wait_s
 
-    def _await_turn(self, generation: int, step: int, saved: bool) -> Literal["save", "step"]:
+    def _await_turn(self, generation: int, step: int) -> Literal["save", "step"]:
         """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""
         lease = self._agent_link.lease
 
         def turn() -> Literal["save", "step"] | None:
             now = time.monotonic()
-            if lease.current and step in lease.current.saves and not saved:
-                # Asking for step 0 checks only that the lease is current.
-                return "save" if lease.allows(now, generation, 0) and not self._snapshot.in_use else None
+            if lease.owes_save(step):
+                return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
 
         return self._agent_link.wait(turn, generation)

@@ -396,7 +396,8 @@ class Agent:
         lease, sent = progress.lease(self._lease_until), self._sent_lease
         assert sent is not None
         renewed = lease.lease_until - sent.lease_until >= self._timing.heartbeat_s / 2
-        if renewed or lease.run_until > sent.run_until or not set(lease.saves) <= set(sent.saves):
+        has_new_save = not set(lease.saves) <= set(sent.saves) or lease.save_retries > sent.save_retries
+        if renewed or lease.run_until > sent.run_until or has_new_save:
             self._sent_lease = lease
             self._effects += [s.ToChild(child.id, lease) for child in self._processes.by_rank.values()]
 
@@ -458,6 +459,7 @@ class Agent:
             metrics=tuple(metrics for metrics in progress.metrics if metrics.step <= progress.finished),
             nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
             saves=tuple(progress.saves.values()),
+            save_retries=progress.grant.save_retries,
             fault=progress.fault,
             costs=progress.costs,
         )

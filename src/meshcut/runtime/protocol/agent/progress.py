@@ -124,10 +124,12 @@ class MachineProgress:
 
     def lease(self, lease_until: float) -> Lease:
         """Returns the lease for this machine's workers, which carries the current grant."""
-        return Lease(self.generation, lease_until, self.grant.run_until, self.grant.saves)
+        return Lease(self.generation, lease_until, self.grant.run_until, self.grant.saves, self.grant.save_retries)
 
     def set_grant(self, now: float, grant: Grant) -> None:
         """Takes the leader's latest grant, and forgets the reports that it acknowledges."""
+        if grant.save_retries > self.grant.save_retries:
+            self.saves = {}
         if grant != self.grant:
             self.grant, self.moved_at = grant, now
             self.metrics = [metrics for metrics in self.metrics if metrics.step > grant.finished]

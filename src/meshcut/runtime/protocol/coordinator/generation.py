@@ -47,7 +47,7 @@ class GenerationState:
             if step > self.window.finished:
                 self._nan_changes.setdefault(step, {})[status.agent] = changes
         for report in status.saves:
-            if report.step > self.window.settled:
+            if report.step > self.window.settled and status.save_retries == self.window.save_retries:
                 self._reports.setdefault(report.step, {})[status.agent] = report
         steps = range(self.window.finished + 1, min(self._finished.values()) + 1)
         if steps:

@@ -89,7 +89,6 @@ class Coordinator:
         self._abandoned: Save | None = None
         self._save_before: int | None = None
         self._stopping = False
-        self._stopped_at = float("inf")
         self._serial = 0
         self._now = self._ticked_at = self._not_before = now
 
@@ -116,7 +115,7 @@ class Coordinator:
             case s.AgentLost(agent) if agent in self._membership.members:
                 self._drop(self._membership.members[agent], "is gone")
             case s.Stop():
-                self._stopping, self._stopped_at = True, min(self._stopped_at, self._now)
+                self._stopping = True
                 if self._state and self.phase is Phase.RUNNING:
                     self._state.window.stop_soon()
                     self._broadcast()
@@ -156,7 +155,7 @@ class Coordinator:
             if status.fault:
                 self._fail(status.fault)
         if status.leaving and member.ranks and member.leaves_after is None and state and self.phase is Phase.RUNNING:
-            member.leaves_after, member.leaving_since = state.window.save_soon(), self._now
+            member.leaves_after = state.window.save_soon()
             self._broadcast()
         if self.phase is Phase.GATHERING:
             self._assign()
@@ -211,10 +210,7 @@ class Coordinator:
     def _assignment_for(self, member: Member, lease_s: float) -> m.Assignment:
         state = self._state
         running = state if self.phase is Phase.RUNNING and member.ranks else None
-        saved = cannot_save = False
-        if running and member.leaves_after is not None:
-            saved = running.window.settled >= member.leaves_after
-            cannot_save = self._lacks_batch_for_save(running, member.leaves_after, member.leaving_since)
+        saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
         self._serial += 1
         return m.Assignment(
             generation=self.generation,
@@ -228,7 +224,7 @@ class Coordinator:
             fault=state.fault if state else None,
             retained=self._log.retained if self._log else None,
             abandoned=self._abandoned,
-            may_leave=member.status.leaving and (not running or saved or cannot_save) and not self._stopping,
+            may_leave=member.status.leaving and (not running or bool(saved)) and not self._stopping,
             stall_limit_s=self._config.stall_limit_s,
         )
 
@@ -358,7 +354,8 @@ class Coordinator:
             return
         self._interval.failures += 1
         self._record("failure", step=step, cause=fault.cause.name.lower(), reason=fault.reason, suspect=fault.suspect)
-        if fault.cause is Cause.ERROR and self._membership.demote_newcomer(fault.suspect):
+        may_wait = not self._retries.count(Cause.ERROR)
+        if fault.cause is Cause.ERROR and self._membership.demote_newcomer(self._now, fault.suspect, may_wait):
             self._membership.assign()  # The error says nothing about the job, so it does not count against the run.
             self._broadcast()
             return
@@ -393,11 +390,6 @@ class Coordinator:
             self._record("resume", step=start.step, generation=self.generation)
         self._broadcast()
 
-    def _lacks_batch_for_save(self, state: GenerationState, step: int, asked_at: float) -> bool:
-        """Returns whether a last save needs one more step, whose batch has been waited for too long."""
-        is_held_up = state.batches_until <= state.window.run_until < step
-        return is_held_up and self._now - asked_at >= self._timing.slow_s
-
     def _run(self, state: GenerationState) -> None:
         """Commits the oldest complete save, and grants more steps."""
         window = state.window
@@ -405,9 +397,8 @@ class Coordinator:
         if window.settled >= window.last_step:
             self._finish(None)
             return
-        if self._lacks_batch_for_save(state, window.last_step, self._stopped_at):
-            self._finish(f"Could not save step {window.run_until} before stopping, and the next batch does not come.")
-            return
+        if window.grant_retry(self._now):
+            self._send_assignments(self._membership.working)
         if self._log_queue.idle and (nan := state.nan_to_log()):
             self._log_queue.ask(s.RecordNan(nan))
         elif self._log_queue.idle and (report := state.complete_save()):
@@ -420,6 +411,7 @@ class Coordinator:
         if self.phase is not Phase.RUNNING or is_ending:
             return
         if window.extend(self._now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
+            self._discard_failed_save(state)
             self._send_assignments(self._membership.working)
 
     def _move_slow_machines(self, state: GenerationState) -> None:
@@ -437,7 +429,7 @@ class Coordinator:
                 self._fail(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
 
     def _settle_save(self, state: GenerationState, report: m.SaveReport) -> None:
-        """Commits a save that succeeded. One that failed is skipped, unless it is of the last step."""
+        """Commits a save that succeeded. One that failed is skipped, unless nothing later can be saved instead."""
         if not report.error:
             self._last_save, self._interval.cost_s = report, report.cost_s
             checksums = tuple(report.checksums[rank] for rank in range(len(self._config.rank_order)))
@@ -445,23 +437,34 @@ class Coordinator:
             self._log_queue.ask(s.WriteCommit(report.step, checksums, digest.to_text(report.partial_digest), nans))
             return
         self._record("save_failed", step=report.step, reason=report.error)
-        self._abandoned = Save(state.generation, report.step)
-        self._effects.append(s.Discard(self._abandoned))
-        if report.step < state.window.last_step:
-            state.settle(self._now, report.step, is_committed=False)
+        state.settle(self._now, report.step, is_committed=False)
+        is_awaited = self._stopping or any(member.leaves_after == report.step for member in self._membership.working)
+        if is_awaited and state.window.may_try_again:
+            state.window.save_soon()
+        elif report.step < state.window.last_step:
+            if report.step < state.window.run_until:
+                self._discard_failed_save(state)
             self._broadcast()
         elif self._stopping:
+            self._discard_failed_save(state)
             self._finish(f"Could not save step {report.step} before stopping: {report.error}")
         else:
             unsaved = (rank for rank in self._config.rank_order if rank not in report.checksums)
             self._fail(Fault(Cause.STORAGE, report.error, next(unsaved, None)))
 
+    def _discard_failed_save(self, state: GenerationState) -> None:
+        """Has the files of the save that has just failed deleted. Call it only once that can never be tried again."""
+        if (step := state.window.abandoned) is not None and self._abandoned != Save(state.generation, step):
+            self._abandoned = Save(state.generation, step)
+            self._effects.append(s.Discard(self._abandoned))
+
     def _fail(self, fault: Fault) -> None:
         """Ends the running generation, and asks the log for the next. A later call may supply a better explanation."""
         if self._state:
             self._state.fault = m.root_cause(self._state.fault, fault)
-        if self.phase is Phase.RUNNING:
+        if self._state and self.phase is Phase.RUNNING:
             self.phase = Phase.CLAIMING
+            self._discard_failed_save(self._state)  # The log may need the room.
             self._broadcast()
             self._log_queue.ask(s.BeginGeneration(fault.reason, takeover=False))
 
@@ -501,6 +504,7 @@ class Coordinator:
         if (gap := self._now - self._ticked_at) > 2 * self._timing.heartbeat_s:
             self._membership.discount_own_pause(self._now, gap - self._timing.heartbeat_s)
         self._ticked_at = self._now
+        self._membership.lift_bars(self._now)
         for member in list(self._membership.members.values()):
             if (silent_s := self._now - member.heard_at) >= self._timing.silence_s:
                 self._drop(member, f"has been silent for {silent_s:.1f} s")

@@ -7,6 +7,10 @@ from meshcut.checkpoint import Machine
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault, Status
 
+FIRST_BAR_S = 2.0
+LONGEST_BAR_S = 60.0
+"""A spare that raises an error in its first step gets no ranks for a time, which doubles from the one to the other."""
+
 
 @dataclass(eq=False)
 class Member:
@@ -35,7 +39,9 @@ class Member:
     """Until then it does not take over from a slow machine, because it was slow itself."""
     leaves_after: int | None = None
     """For an agent that was told to stop, the step whose save it is waiting for."""
-    leaving_since: float = float("inf")
+    barred_until: float | None = None
+    """While this is set it gets no ranks, because it raised an error before it had finished any step."""
+    next_bar_s: float = FIRST_BAR_S
 
     @property
     def machine(self) -> Machine:
@@ -50,7 +56,7 @@ class Member:
     @property
     def free_slots(self) -> int:
         """How many more ranks it can take."""
-        return 0 if self.status.leaving else self.status.slots - len(self.ranks)
+        return 0 if self.status.leaving or self.barred_until is not None else self.status.slots - len(self.ranks)
 
 
 class Membership:
@@ -69,6 +75,8 @@ class Membership:
         self._last_suspect: Member | None = None
         self._failed_links: set[frozenset[Member]] = set()
         """The pairs of machines whose links have failed since the run last got further."""
+        self._proven: set[str] = set()
+        """The names of the machines that have finished a step, under any agent, whether or not they are here now."""
 
     @property
     def working(self) -> list[Member]:
@@ -118,6 +126,8 @@ class Membership:
             return None
         member.status, member.heard_at = status, now
         member.has_stepped |= status.costs is not None
+        if member.has_stepped:
+            self._proven.add(status.machine)
         return member
 
     def discount_own_pause(self, now: float, seconds: float) -> None:
@@ -143,18 +153,34 @@ class Membership:
         self._demote(member)
         return True
 
-    def demote_newcomer(self, rank: int | None) -> bool:
-        """Takes the ranks from this rank's machine if it has never finished a step, and one that has can replace it.
+    def demote_newcomer(self, now: float, rank: int | None, may_wait: bool) -> bool:
+        """Takes the ranks from an agent that raised an error before finishing any step, and returns whether it did.
 
-        Returns whether it did, which it does at most once for each machine.
+        It does so if a machine that has finished a step can take them. With `may_wait`, that machine may be away: a
+        spare that lacks the data must not end a run that would have waited without it. The spare is tried again later.
         """
         member = self._holder(rank)
-        if member is None or member.has_stepped or member.deprioritized:
+        if member is None or member.has_stepped:
             return False
-        if not have_room([other for other in self.members.values() if other.has_stepped], [member]):
-            return False
+        proven = [one for one in self.members.values() if one.status.machine in self._proven and one is not member]
+        can_be_replaced = have_room(proven, [member])
+        if member.status.machine in self._proven:
+            if member.deprioritized or not can_be_replaced:  # Otherwise two restarted agents could take turns for ever.
+                return False
+        else:
+            away = self._proven - {one.status.machine for one in proven if not one.status.leaving}
+            is_alone_in_failing = not any(one.ranks and one.status.batches_failed for one in proven)
+            if not can_be_replaced and not (may_wait and away and is_alone_in_failing):
+                return False
+            member.barred_until, member.next_bar_s = now + member.next_bar_s, min(2 * member.next_bar_s, LONGEST_BAR_S)
         self._demote(member)
         return True
+
+    def lift_bars(self, now: float) -> None:
+        """Lets the members whose bar has run out take ranks again."""
+        for member in self.members.values():
+            if member.barred_until is not None and now >= member.barred_until:
+                member.barred_until = None
 
     def hand_over(self, members: list[Member], spares: list[Member], committed: int) -> None:
         """Takes away these members' ranks, so that the next `assign` gives them to the spares."""
@@ -243,6 +269,8 @@ class Membership:
         """Returns a message that says how many workers are missing and where to start them."""
         absent = sorted(self.last_ranks.keys() - {member.status.machine for member in self.members.values()})
         where = f"{', '.join(absent)} or on another machine" if absent else "more machines"
+        if barred := sorted(one.status.machine for one in self.members.values() if one.barred_until is not None):
+            where += f", or mend the error that the job raised on {', '.join(barred)}"
         if not self.missing_slots:
             need = f"each shard needs a copy on {self._least_machines} machines"
             return f"{need}; lower --copies, or start an agent on {where}"

@@ -13,9 +13,14 @@ Saving only copies the state, so no choice made here can change a bit of it.
 
 A step is granted only when every machine has its batch. So workers can always reach the last granted step, and a save
 placed there completes even if the data source has stalled or failed.
+
+For the same reason a failed save of the last granted step can be tried again, if the run is stopping or a machine is
+leaving. Every try writes the same bytes under the same names. So its files may be deleted only once a later step has
+been granted or the generation has ended, since a late deletion could otherwise hit a try that succeeds.
 """
 
 import math
+from collections import deque
 
 from meshcut.runtime.protocol.messages import Grant
 
@@ -27,6 +32,9 @@ MAX_OPEN_SAVES = 2
 """Training waits once this many saves are uncommitted, so that slow commits cannot fill the disk."""
 MAX_OPEN_QUICK_SAVES = 8
 """The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
+RETRY_SAVE_AFTER_S = 2.0
+MAX_TRIES_OF_A_SAVE = 4
+"""A stop, or a machine that is leaving, gives up on its save when that has failed this often."""
 
 
 class CheckpointInterval:
@@ -43,6 +51,9 @@ class CheckpointInterval:
         """The time that the last save took from training."""
         self.duration_s = 0.0
         """The time from the end of the last saved step to its commit."""
+        self._busy_s: deque[float] = deque([0.0], maxlen=2)
+        """How long the last two saves took, without the time for which they waited for an earlier one."""
+        self._settled_at = now
         self.step_s = 0.0
         self.failures = 0
         self._began_at = now
@@ -50,6 +61,12 @@ class CheckpointInterval:
     def time_step(self, seconds: float) -> None:
         """Adds a step's duration to the moving average."""
         self.step_s = 0.8 * self.step_s + 0.2 * seconds if self.step_s else seconds
+
+    def time_save(self, began_at: float, now: float) -> None:
+        """Notes the duration of a save that has just been committed or abandoned."""
+        self.duration_s = now - began_at
+        self._busy_s.append(now - max(began_at, self._settled_at))
+        self._settled_at = now
 
     @property
     def steps_ahead(self) -> int:
@@ -66,13 +83,14 @@ class CheckpointInterval:
         """Returns the time between saves. Young's formula balances their cost against the work lost to failures.
 
         It needs the time between failures, which lies between what the run has seen and that plus the prior. Within
-        the range that this leaves, the interval is as short as is affordable.
+        the range that this leaves, the interval is as short as is affordable. It also leaves the disk time to finish,
+        judged by the quicker of the last two saves, because one stall says nothing about the next save.
         """
         seen_s = (now - self._began_at) / (1 + self.failures)
         prior_s = self.ASSUMED_UPTIME_S / (1 + self.failures) ** 2
         shortest_s, longest_s = (math.sqrt(2 * self.cost_s * uptime_s) for uptime_s in (seen_s, seen_s + prior_s))
         chosen_s = min(max(self.cost_s / self.AFFORDABLE_SHARE, shortest_s), longest_s)
-        return max(chosen_s, 1.5 * self.duration_s, self.SHORTEST_S)
+        return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
 
 
 class StepWindow:
@@ -88,10 +106,18 @@ class StepWindow:
         self.last_step = last_step
         self.saves: list[int] = [0] if last_step == 0 else []
         """The steps whose saves have been granted and have not been settled yet."""
+        self.abandoned: int | None = None
+        """The step of the last settled save, if that failed and is not being tried again."""
+        self.save_retries = 0
+        """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
+        self._granted_retries = 0
+        self._retry_at = 0.0
+        self._failed_tries = (0, 0)
+        """The last step whose save failed, and how often it has."""
+        self._settled_before = self.settled
         self._every = every
         self._interval = interval
         self._wanted: set[int] = set()
-        self._abandoned: int | None = None
         self._last_save = self.finished
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
@@ -99,7 +125,7 @@ class StepWindow:
     @property
     def grant(self) -> Grant:
         """The window as it is sent to the agents."""
-        return Grant(self.run_until, tuple(self.saves), self.finished, self.settled)
+        return Grant(self.run_until, tuple(self.saves), self.finished, self.settled, self._granted_retries)
 
     def save_at(self, step: int) -> None:
         """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
@@ -108,16 +134,27 @@ class StepWindow:
     def save_soon(self) -> int:
         """Adds a save of the last granted step, which no worker can be past, and returns that step.
 
-        If that step's save has failed already, it is the step after it. The failed save's files are being deleted, so
-        they cannot be written again.
+        If that step's save has failed already, it is tried again.
         """
-        if self.run_until == self._abandoned:
-            self.save_at(self.run_until + 1)
-            return self.run_until + 1
+        if self.run_until == self.abandoned:
+            self.abandoned, self.settled = None, self._settled_before
+            self.save_retries += 1
         if self.run_until > self.settled and self.run_until not in self.saves:
             self.saves.append(self.run_until)
             self._last_save = self.run_until
         return self.run_until
+
+    @property
+    def may_try_again(self) -> bool:
+        """Whether the last granted step's save has failed, and has tries left."""
+        return self.abandoned == self.run_until and self._failed_tries[1] < MAX_TRIES_OF_A_SAVE
+
+    def grant_retry(self, now: float) -> bool:
+        """Adds the next try of a failed save to the grant, once the disk has had some time. Returns whether it did."""
+        if self._granted_retries == self.save_retries or now < self._retry_at:
+            return False
+        self._granted_retries = self.save_retries
+        return True
 
     def save_before_failure(self, step: int) -> bool:
         """Saves `step` because the next one cannot run. Returns whether that changed the saves already granted."""
@@ -144,10 +181,14 @@ class StepWindow:
 
     def settle(self, now: float, step: int, is_committed: bool = True) -> None:
         """Notes that this step's save has been committed or abandoned."""
-        self._abandoned = None if is_committed else step
-        self._interval.duration_s = now - self._save_began_at.pop(step, now)
+        self.abandoned = None if is_committed else step
+        if not is_committed:
+            failed_step, tries = self._failed_tries
+            self._failed_tries = step, (tries if step == failed_step else 0) + 1
+            self._retry_at = now + RETRY_SAVE_AFTER_S
+        self._interval.time_save(self._save_began_at.pop(step, now), now)
         self.saves.remove(step)
-        self.settled = step
+        self._settled_before, self.settled = self.settled, step
 
     def extend(self, now: float, batches_until: int, may_end_soon: bool = False) -> bool:
         """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did.
