@@ -517,15 +517,15 @@ Another independent review attacked those fixes. Most of what it found was the r
 | An agent that was stopped just after a failed save waited for ever for a stuck batch. | The leader's limit of 6 s now covers it too. |
 | A restarted coordinator gave a rank to a spare that was still fetching the program, and the run stood for 39 s. | The machine that has the worker takes the rank back. |
 | With etcd, `mv run archive; cp -r archive run` and more training retire the commits that `archive` holds. | None. This is the same state as restoring a backup in place, which must work. The run itself keeps its latest commits. |
-| An exact copy that joins standbys before any leads gets one event, and waits instead of exiting with 2. | None yet. The agent would have to write nothing until a leader has spoken. |
+| An exact copy that joins standbys before any leads gets one event, and waits instead of exiting with 2. | The agent now writes nothing until a leader has spoken. |
 | Two spares without the data ended a healthy run. | An error on a machine that has never finished a step does not count, if one that has can replace it. |
 | `train` ended a healthy run when its own idle agent kept dying. | That agent now counts as having given up. |
 | Ranks stayed for ever on a spare whose disk was dead. | After five stall limits they may go back without a commit. |
 | The last stage of a pipeline was called slow. | Our first two guesses were that middle stages send more. The cause was that the median connection changed, and each jump to a busier one was added up. Only a connection's own growth counts now. A stage may have twice the median. Comparing it with its own past instead (ab79ee1) missed a link that was slow from the start. |
 | With local disks, the new probe made a full disk fatal on a machine that needs none. | Only a shared disk is probed. |
-| If the only machine that can fill the mesh lacks the data, three errors end the run, although the machine that it replaced is restarting. | None yet. The run exits with 1, names the error, and can be resumed. |
-| A stop just after a failed save exits with 1 if the next batch takes over 6 s. | None yet. It needs a way to save the same step twice. |
-| After one long stall of the disk, the next commit interval is 1.5 times that stall. | None yet. It costs replay, never a result. |
+| If the only machine that can fill the mesh lacks the data, three errors end the run, although the machine that it replaced is restarting. | [Cured later](#the-faults-that-the-attacks-had-left). |
+| A stop just after a failed save exits with 1 if the next batch takes over 6 s. | [Cured later](#the-faults-that-the-attacks-had-left). |
+| After one long stall of the disk, the next commit interval is 1.5 times that stall. | [Cured later](#the-faults-that-the-attacks-had-left). |
 
 ## The fourth round's independent check
 
@@ -603,7 +603,7 @@ The one is an agent in another run's directory that had not exited within the re
 exited with 2 after 12.6 s. No time is promised for that, but the check stands as failed. Fifteen digests and one abort could not be checked.
 
 The check also found that the rewritten job's cap of 25 MB on the jax engine forces recomputation but not tiling, unlike the native engine's 20 MB. And restarting
-the same command on several machines wrongly says that the plan was made for other links. That is only a message, and is not mended yet.
+the same command on several machines wrongly says that the plan was made for other links. The planner had recorded its own choice of the inner axis in the target, which the comparison now ignores.
 
 **One failure was unexplained.** On the newest JAX, a worker of the job fuzzer's seed 9 once held 165 MB, which is 0.4 MB over the test's limit and 17 MB more than usual.
 The source was being updated under that run. Five more runs, three of them without bytecode, passed, and those that we measured held 147 MB.
@@ -612,3 +612,37 @@ It came back in CI, and [has since been explained and cured](worker-memory.md#a-
 **The cure for the doubled timeout broke a fault test.** Only the dialer gave up early, and it always named its peer. So a machine that was cut off and held the higher
 ranks was never replaced. A dialer that gives up early now names itself in two generations and its peer in the next two. The test, unchanged, then passed three times of three.
 That change came after the check above.
+
+## The faults that the attacks had left
+
+**Saving a step twice.** A failed save's files were deleted at once, by threads on several machines that report to nobody. A second
+try under the same names could lose a shard to a late deletion, after the leader had looked for it. That is why a stop used to wait for the next step.
+
+| Option | |
+|---|---|
+| Number the tries in the directory's name | It changes the format of every commit and of the log's head. Not built. |
+| Begin a generation from the workers' uncommitted state | Every worker would have to abort and connect again, and the jax engine's do not survive that. Not built. |
+| Have each machine confirm its deletion | A stuck disk, or a spare that is cut off, would then hold up the stop. Not built. |
+| **Delete only what can never be tried again** | Kept. Only the last granted step can be retried, so its files stay until a later step is granted or the generation ends. |
+
+Every try writes the same bytes by an atomic rename, so a copy that is still under way from an earlier try does no harm. A counter in the grant
+tells a new report from an old one. The price is that a full disk keeps the failed save's files for as long as the next batch is stuck.
+The same path now covers a save that fails *during* the stop, which used to end the command with 1 at once. One test expected step 6 to be committed
+after such a stop, once its batch came. It now expects step 5, with no batch and no error, and reads every shard back.
+
+**An exact copy** could never cause a false commit. A worker writes only where the entry that began its generation is, and the leader reads each shard's
+header in its own directory before it commits. But the agent recorded its start as soon as any coordinator had welcomed it, and after a write it may not exit with 2.
+It now waits for a leader's first assignment, which names an entry that a copy of a stopped run lacks. A copy that is made *after* that entry is still found
+only by the first save. We considered asking whether the directory's lock is held, but NFS mounted with `nolock` would then refuse the right directory.
+
+**A spare that raises in its first step** is barred for 2 s, doubling to a minute, if a machine that has finished a step is away. So the run waits as it would
+without the spare, and recovers if either comes right. The error still counts if a machine that has stepped fails too. The names of those machines are in the
+coordinators' memory only, so after the only coordinator has restarted it does not know who is away, and three errors end the run as before.
+
+**A slow standby** cannot both lend its workers early and promise exit code 2, since lending writes to the run. Never lending would make the leader wait for the slower
+compiler. It now lends only to a leader whose command had the same job file, settings, seed, mesh and planning flags, which leaves imported modules and data as causes of a late refusal.
+
+**The commit interval** is bounded by the quicker of the last two saves. That alone was not enough on paper, because one stall holds up two open saves. So a save's time counts from when the one before it settled.
+
+**Processes that `build` starts** are marked, while it runs, by a random limit on file locks. Polling the command's children would miss the youngest. A variable
+in the environment is missed by `fork` without `exec` and by `env -i`, and a descriptor is closed by `subprocess`. The price is one small process for as long as `build` runs.

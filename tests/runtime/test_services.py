@@ -68,6 +68,35 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
 
 
 @pytest.mark.processes
+def test_the_agent_of_a_command_that_may_yet_be_refused_works_only_for_the_same_request(tmp_path):
+    async def scenario() -> None:
+        secret, greetings, run_dir = rpc.Secret.generate(), [], tmp_path / "run"
+        joined = asyncio.get_running_loop().create_future()
+
+        async def lead(channel: rpc.Channel) -> None:
+            """It answers twice for a command with other flags, and then for one with the same."""
+            async for message in channel:
+                if isinstance(message, Hello):
+                    greetings.append(run_dir.exists())
+                    request = "same" if len(greetings) > 2 else "other"
+                    channel.send(Welcome(checkpoint.Identity("ab", 0, "", "name"), request=request))
+                elif not joined.done():
+                    joined.set_result(greetings[:3])
+
+        server = await rpc.listen(rpc.Address(), secret, Hello | Status, lead)
+        service = AgentService(AgentSetup((server.address,), secret, "here", 1, str(run_dir), request="same"))
+        running = asyncio.create_task(service.run(asyncio.Event()))
+        try:
+            assert await asyncio.wait_for(joined, 120) == [False, False, False]
+        finally:
+            running.cancel()
+            await service.close()
+            server.close()
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.processes
 def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_path):
     async def scenario() -> None:
         secret, asked = rpc.Secret.generate(), [asyncio.Event(), asyncio.Event()]

@@ -69,6 +69,20 @@ def test_a_machine_in_the_wrong_directory_is_refused_and_changes_nothing(tmp_pat
         assert run.result()["state_digest"] == undisturbed["state_digest"]
 
 
+def test_an_exact_copy_is_refused_though_it_came_before_any_coordinator_led(tmp_path, undisturbed):
+    with train(tmp_path / "run", steps=3) as earlier:
+        earlier.result()
+    before = files_of(shutil.copytree(tmp_path / "run", tmp_path / "copy"))
+    with Machines(tmp_path, coordinators=2) as machines:
+        # The command's own half of the mesh is too little to claim the lead, so the other agent is heard first.
+        wrong, run = machines.agent(tmp_path / "copy"), machines.train(tmp_path / "run")
+        assert "is a copy" in wrong.refusal()
+        assert files_of(tmp_path / "copy") == before
+        machines.agent(tmp_path / "run")
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+    assert_is_whole(tmp_path / "run")
+
+
 def test_no_commit_is_reported_while_a_machine_saves_to_a_copy(tmp_path, slowly, hurry, undisturbed):
     point(link := tmp_path / "link", tmp_path / "run")
     with Machines(tmp_path) as machines:

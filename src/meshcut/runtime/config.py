@@ -66,6 +66,8 @@ class Welcome(Message, frozen=True):
     """The processor extensions that the program needs."""
     is_from_latest_entry: bool = False
     """Whether a shared log was read after the Hello came, so that it has no later entry than the identity names."""
+    request: str = ""
+    """The `Training.request_hash` of the coordinator's command."""
 
 
 class FetchProgram(Message, frozen=True):
@@ -143,6 +145,8 @@ class AgentSetup(msgspec.Struct, frozen=True):
     """An in-memory file that is empty until the command has passed its checks. It outlives an agent that dies."""
     command_patience_s: float = 0.0
     """How long the agent waits for its command to fill that file before it looks for a coordinator."""
+    request: str = ""
+    """The `Training.request_hash` of its command. Until that file is filled, a coordinator must have the same."""
 
 
 class CoordinatorSetup(msgspec.Struct, frozen=True):

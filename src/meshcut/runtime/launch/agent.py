@@ -47,12 +47,14 @@ def start_agent(
     engine: str,
     admitted: MemoryFile,
     job: JobSource | None = None,
+    request: str = "",
     patience_s: float | None = None,
 ) -> Iterator[Supervised]:
     """Starts an agent with `cluster.workers` workers, and ends it with the context.
 
     The agent fills `admitted` before its first write to the run. `meshcut train` gives its `job`, which the batch
-    loader builds at once, and fills the file itself when its own checks have passed.
+    loader builds at once, and fills the file itself when its own checks have passed. Until then the agent works only
+    for a coordinator whose command made the same `request`, since any other might end in a refusal.
     """
     setup = AgentSetup(
         coordinators=cluster.coordinators,
@@ -67,6 +69,7 @@ def start_agent(
         likely_job=job,
         admitted_path=admitted.path,
         command_patience_s=CHECKS_PATIENCE_S if job else 0.0,
+        request=request,
     )
     with contextlib.closing(Supervised("agent")) as agent:
         agent.begin(setup)

@@ -46,6 +46,7 @@ def coordinator_setup(
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
     )
+    extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(
         config,
         program=msgspec.msgpack.encode(prepared.program),
@@ -55,7 +56,7 @@ def coordinator_setup(
         keep=policy.keep,
         etcd=cluster.etcd,
         others=tuple(address for address in cluster.coordinators if address != cluster.listen),
-        welcome=Welcome(identity, bundle.engine, bundle.numerics, tuple(sorted(bundle.extensions))),
+        welcome=Welcome(identity, bundle.engine, bundle.numerics, extensions, request=training.request_hash),
         timeline_path=timeline_path,
         run_key=prepared.run.key,
     )

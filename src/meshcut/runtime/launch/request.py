@@ -1,5 +1,8 @@
 """The two arguments of `train`: what to train (`Training`), and this machine's part in it (`Cluster`)."""
 
+import contextlib
+import functools
+import hashlib
 import os
 import socket
 from collections.abc import Mapping
@@ -80,6 +83,17 @@ class Training:
         """What another process needs in order to build the job."""
         accelerator = self.compiler_options.get("target", Target()).accelerator
         return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes, accelerator=accelerator)
+
+    @functools.cached_property
+    def request_hash(self) -> str:
+        """A hash of everything that can make a resume differ from its run, and is known before the job is built."""
+        text = b""
+        with contextlib.suppress(OSError):  # Building the job reports it.
+            if self.job_file and os.path.isfile(self.job_file):
+                text = Path(self.job_file).read_bytes()
+        job = text, sorted(self.settings.items()), self.seed, self.init_from, self.eval_every
+        plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
+        return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 
     def __post_init__(self) -> None:
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}

@@ -5,7 +5,7 @@ either one that dies, and reports what they write to events.jsonl.
 
 It has two phases. The first only reads, and makes every check that can refuse the command. The second begins with the
 lock on the run's directory, and nothing in it can end with exit code 2 or 3. A standby that compiles for
-long lends its workers to the leader meanwhile, and that counts as a write.
+long lends its workers meanwhile to a leader that was given the same job and flags, and that counts as a write.
 """
 
 import asyncio
@@ -109,7 +109,9 @@ def _launch(
     if workers := cluster.local_workers(training):
         addresses = cluster.coordinators or (rpc.Address(cluster.listen.host, listener.getsockname()[1]),)
         machine = dataclasses.replace(cluster, coordinators=addresses, workers=workers)
-        agent = stack.enter_context(start_agent(training.run_dir, machine, secret, training.engine, admitted, source))
+        agent = stack.enter_context(
+            start_agent(training.run_dir, machine, secret, training.engine, admitted, source, training.request_hash)
+        )
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
     try:

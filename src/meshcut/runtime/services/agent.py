@@ -215,6 +215,7 @@ class AgentService(EventLoop):
                     if (identity := message.retained and message.retained.identity) and not await self._owns(identity):
                         group.close()
                         break
+                    self._announce()
                 self._heard_at = time.monotonic()
                 self.feed(s.CoordinatorSaid(index, message))
         group.channels.remove(channel)
@@ -236,12 +237,16 @@ class AgentService(EventLoop):
             welcome = await admission.greet(channel, self._setup.timing.silence_s)
         except (rpc.ChannelClosed, TimeoutError):
             return False
+        if self._setup.request not in ("", welcome.request) and not self._is_admitted:
+            await asyncio.sleep(self._setup.timing.heartbeat_s)
+            return False
         admission.check_machine(welcome, self._setup.machine, self._setup.engine)
         if not await self._owns(welcome.identity, welcome.is_from_latest_entry):
             await asyncio.sleep(self._setup.timing.heartbeat_s)
             return False
-        if self._events is None:
-            self._announce(welcome.identity.run)
+        # An exact copy of a shared directory passes until a leader has added to the log, so the first write waits.
+        if self._is_admitted or welcome.identity.etcd_name:
+            self._announce()
         return True
 
     async def _owns(self, identity: Identity, is_from_latest_entry: bool = False) -> bool:
@@ -250,7 +255,8 @@ class AgentService(EventLoop):
         A directory that was never right is refused. One that was may be a mount that comes back, so the agent waits.
         """
         setup = self._setup
-        problem = await admission.directory_problem(setup.run_dir, identity, CHECK_DIRECTORY_EVERY_S)
+        patience_s = CHECK_DIRECTORY_EVERY_S if self._is_admitted else setup.timing.silence_s
+        problem = await admission.directory_problem(setup.run_dir, identity, patience_s)
         if is_from_latest_entry and not self._is_admitted and self._first_log_length > identity.entry + 1:
             problem = problem or f"{setup.run_dir} has a longer commit log than the coordinator's, so it is a fork"
         if problem:
@@ -277,8 +283,10 @@ class AgentService(EventLoop):
                 for channel in self._coordinators.values():
                     channel.close()
 
-    def _announce(self, run_id: str) -> None:
-        """Records that the agent has started, which is its first write."""
+    def _announce(self) -> None:
+        """Records that the agent has started, unless it has done so. That is its first write."""
+        if self._events:
+            return
         self._heard_at = time.monotonic()
         try:
             os.makedirs(self._setup.run_dir, exist_ok=True)
@@ -286,7 +294,7 @@ class AgentService(EventLoop):
             raise BadInput(f"Cannot use {self._setup.run_dir} as a run directory: {error.strerror}.") from None
         if self._setup.admitted_path:
             os.truncate(self._setup.admitted_path, 1)
-        self._events = EventWriter(self._setup.run_dir, run_id)
+        self._events = EventWriter(self._setup.run_dir, min(self._runs))
         self._events.record("agent_started", {"host": self._setup.machine, "pid": os.getpid()})
 
     async def _mirror_to(self, channel: rpc.Channel) -> None:
