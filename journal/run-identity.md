@@ -98,3 +98,28 @@ bits, so they only get a note.
 - A run in etcd cannot be forked by copying directories, since the log is not in them. The copies are old disks of the same run.
 - NFS has not been tried. The checks list a directory before they believe that a name is missing, which should defeat
   its cache of missing names.
+
+## Two more things needed an identity
+
+A fourth attack on the runtime mixed two versions of one input in one run, in three ways. Each ended with exit code 0.
+
+**The program's id listed what it covered**, and the list lacked `evaluate` and the user's modules outside the job's folder. An agent that outlived a
+killed command kept the old ones. The id now covers every field of the program unless it is expressly replaced, so a new field counts by default.
+A hash of the encoded program would be simpler, but XLA's serialised code differs between compiles, and standbys must agree. A fresh id for each command
+would make every change of leader reload the workers.
+
+**`--init-from` was only a path**, and each worker loaded what it found there. A machine whose copy lacked a file kept `init` for its half of a leaf.
+
+| Option | Verdict |
+|---|---|
+| Ship the names of the leaves | It finds a missing file, and not a stale one |
+| Compare samples of each array | Cheap, but an unfinished download could pass |
+| Every worker checks whole arrays | 512 workers would each read 36 GB from one file system |
+| A checksum for each chunk | A block is many short runs of the file, so workers would read several times as much |
+| **A checksum for each array, checked only where the file's inode, size or times differ from the command's** | Chosen. A shared file system costs one more reading in all, and a local copy is read from its own disk |
+
+The description is in the run's record, so it is part of its key, and a standby that starts after the weights are gone has the same program. Workers no longer
+parse the headers either. With 92,000 unused tensors, as in a published mixture of experts, those had taken a worker 35 MB beyond its bound.
+
+**The run's key lacked the source and the settings.** A standby that was restarted after an edit recorded the new source, and the old leader carried on with its own.
+The key now has both, so that standby is refused with code 2. The same attack found that a refused command had already claimed its name in etcd. It now only looks, until its checks have passed.

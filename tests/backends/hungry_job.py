@@ -54,5 +54,17 @@ def histograms(mesh):
     return meshcut.Job(mesh, init, np.int32, step, {"x": P(None, "d")})
 
 
+def many_histograms(mesh):
+    """Each step and each evaluation returns 39 MB of metrics."""
+
+    def report(state, scale):
+        return {str(index): jnp.ones(1 << 14) * scale for index in range(600)}
+
+    def step(state, scale):
+        return state, report(state, scale)
+
+    return meshcut.Job(mesh, lambda key: jnp.zeros(2), np.float32, step, {}, evaluate=report, eval_batch=np.float32)
+
+
 def build(mesh, kind):
     return globals()[kind](mesh)

@@ -61,6 +61,10 @@ def test_large_metrics_are_reported_in_full(tmp_path):
     assert np.array_equal(np.float32(first["59"]) + 1, second["59"]) and len(second["59"]) == 1 << 14
 
 
+def test_metrics_that_are_too_many_to_report_are_neither_held_nor_sent(tmp_path):
+    run_within_bound(tmp_path, "many_histograms", "--eval-every", "1")
+
+
 @pytest.mark.parametrize("dtype", ["bool", "int2", "uint4", "float4_e2m1fn", "bfloat16", "complex64"])
 def test_closed_over_arrays_of_any_dtype_keep_their_values(dtype):
     table = np.random.default_rng(0).integers(0, 2, (700, 500)).astype(dtype).T

@@ -10,6 +10,7 @@ import pytest
 import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint.formats import export, weights
@@ -28,7 +29,11 @@ def exported(run_dir, schema, write=export.export_safetensors):
 
 
 def assert_blocks_load(source, schema, state):
-    with checkpoint.open_weights(str(source)) as stored:
+    if not schema.leaves:
+        return
+    initial, _ = checkpoint.check_weights(str(source), schema.leaves)
+    on_another_machine = replace(initial, stamps=dict.fromkeys(initial.stamps, ""))
+    with checkpoint.reopen_weights(on_another_machine, checkpoint.Disk()) as stored:
         for rank in range(schema.mesh.size):
             for saved, expected in zip(schema.leaves, blocks_of(schema, state, rank), strict=True):
                 block = np.zeros_like(expected)
@@ -86,11 +91,48 @@ def test_weights_are_gathered_from_many_files_prefixed_and_converted(tmp_path):
     schema = small_schema()
     with pytest.raises(BadInput, match="PREFIX=PATH"):
         checkpoint.check_weights(str(tmp_path), schema.leaves)
-    source, note = checkpoint.check_weights(f"params={tmp_path}", schema.leaves)
+    initial, note = checkpoint.check_weights(f"params={tmp_path}", schema.leaves)
+    source = initial.source
     assert "2 of the state's 3" in note and "`init`: count" in note and "ignored: params/extra" in note
     assert_blocks_load(source, checkpoint.Schema.of(MESH, schema.leaves[:2]), {"params/w": w, "params/b": b})
     with pytest.raises(BadInput, match=r"bfloat16\[9, 7\] in .* float32\[7, 9\] in the job"):
         checkpoint.check_weights(source, [leaf(MESH, "params/w", (7, 9), "float32")])
+
+
+@pytest.mark.parametrize("trouble", ["missing", "one value", "cut short", "written meanwhile"])
+def test_a_worker_loads_no_other_weights_than_the_command_found(tmp_path, trouble):
+    w, file = np.arange(63, dtype="float32").reshape(9, 7), tmp_path / "model.safetensors"
+    safetensors.numpy.save_file({"w": w}, file)
+    initial, _ = checkpoint.check_weights(f"params={tmp_path}", small_schema().leaves)
+    content = file.read_bytes()
+    if trouble != "written meanwhile":
+        file.rename(tmp_path / "original")
+    if other := {"one value": content[:-1] + b"\0", "cut short": content[:-1]}.get(trouble):
+        file.write_bytes(other)
+    refusal = pytest.raises(BadInput, match=r"every machine|the run again")
+    with refusal, checkpoint.reopen_weights(initial, checkpoint.Disk()):
+        assert trouble == "written meanwhile"
+        file.write_bytes(content + b" ")
+
+
+def test_a_worker_holds_nothing_for_unused_weights_and_reads_the_rest_through_its_timer(tmp_path):
+    unused = {f"expert{index}": np.zeros(1, "float32") for index in range(5000)}
+    safetensors.numpy.save_file({"b": np.ones(7, "float32"), **unused}, tmp_path / "model.safetensors")
+    bias = leaf(MESH, "b", (7,), "float32")
+    initial, _ = checkpoint.check_weights(str(tmp_path), [bias])
+    disk = mock.Mock(wraps=checkpoint.Disk())
+    tracemalloc.start()
+    with checkpoint.reopen_weights(initial, disk) as stored:
+        stored.read_block(bias, 0, np.zeros(7, "float32"))
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak_bytes < 500_000 and disk.read_through.called and disk.read_into.called
+
+
+@pytest.mark.parametrize("source", ["", "params="])
+def test_an_empty_path_does_not_mean_the_working_directory(source):
+    with pytest.raises(BadInput, match="names no path"):
+        checkpoint.check_weights(source, small_schema().leaves)
 
 
 @settings(max_examples=300, deadline=None)

@@ -1,5 +1,6 @@
 """The program's id changes whenever agents have to load the program again."""
 
+import sys
 from dataclasses import replace
 
 import numpy as np
@@ -19,3 +20,38 @@ def test_an_agent_that_outlived_a_command_cannot_take_the_next_ones_program_for_
 
     assert program_id() == program_id(commit_every=2)
     assert len({program_id(), program_id(init_from=weights), program_id(step_deadline_s=60.0)}) == 3
+    earlier = program_id(init_from=weights)
+    safetensors.numpy.save_file({"count": np.zeros((), np.int32)}, weights)
+    assert program_id(init_from=weights) != earlier
+
+
+JOB_WITH_A_LIBRARY = """
+import jax.numpy as jnp, numpy as np, meshcut, edited_library
+
+def build(mesh):
+    floor = float(open(edited_library.__file__ + ".floor").read())
+    return meshcut.Job(
+        mesh, lambda key: jnp.ones(4), edited_library.batch, lambda state, batch: (state + batch, {}), {},
+        evaluate=lambda state, batch: jnp.maximum(state, floor).sum(), eval_batch=np.float32,
+    )
+"""
+
+
+def test_a_library_outside_the_jobs_folder_and_the_evaluation_are_part_of_the_id(tmp_path, monkeypatch):
+    (job := tmp_path / "jobs" / "job.py").parent.mkdir()
+    job.write_text(JOB_WITH_A_LIBRARY)
+    monkeypatch.syspath_prepend(tmp_path)
+    training = Training(job, {"data": 1}, steps=5, run_dir=tmp_path / "run", eval_every=1)
+
+    def prepare(later_batches: int, floor: int):
+        (tmp_path / "edited_library.py").write_text(
+            f"import numpy\nbatch = lambda i: numpy.float32(i * {later_batches})"
+        )
+        (tmp_path / "edited_library.py.floor").write_text(str(floor))
+        prepared = prepare_run(training, Cluster(), training.job_source, say=print)
+        sys.modules.pop("edited_library", None)
+        return prepared
+
+    first, edited = prepare(1, 2), prepare(100, 2)
+    assert len({first.program.id, edited.program.id, prepare(1, 3).program.id}) == 3
+    assert replace(edited, replaces=first.run).job_changes == ["its source has been edited"]

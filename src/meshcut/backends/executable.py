@@ -139,6 +139,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The memory cap that the plan was made for. On an accelerator, it is the size of XLA's pool."""
     optimality_gap: float = 1.0
     """The most of the step's time that other shardings of the rewritten step could save, by the planner's model."""
+    evaluate_hash: str = ""
+    """The hash of the per-device `evaluate`. The other hashes leave it out, because a resumed run may change it."""
 
     @property
     def has_stand_ins(self) -> bool:

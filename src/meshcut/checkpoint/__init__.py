@@ -15,19 +15,21 @@ against the commit's checksums. docs/storage.md describes the files and the fail
 from meshcut.checkpoint.disk import Disk, UncachedDisk
 from meshcut.checkpoint.etcd_settings import (
     Etcd,
+    check_name,
     default_etcd_name,
     name_among_coordinators,
     remember_etcd,
     remembered_etcd,
 )
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable, WrongDirectory
-from meshcut.checkpoint.formats.weights import check_weights, open_weights
+from meshcut.checkpoint.formats.weights import check_weights, open_weights, reopen_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
 from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import (
     Checkpoint,
     Commit,
     Identity,
+    InitialWeights,
     Invocation,
     Machine,
     Nan,
@@ -55,6 +57,7 @@ __all__ = [
     "Etcd",
     "Fenced",
     "Identity",
+    "InitialWeights",
     "Invocation",
     "LogUnavailable",
     "Machine",
@@ -71,6 +74,7 @@ __all__ = [
     "UncachedDisk",
     "Unreachable",
     "WrongDirectory",
+    "check_name",
     "check_weights",
     "default_etcd_name",
     "digest",
@@ -83,4 +87,5 @@ __all__ = [
     "refuse_if_live",
     "remember_etcd",
     "remembered_etcd",
+    "reopen_weights",
 ]

@@ -6,12 +6,14 @@ import fcntl
 import mmap
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import TypeVar
 
 from meshcut.checkpoint.retries import with_retries
 
 Bytes = bytes | bytearray | memoryview
+T = TypeVar("T")
 
 
 class Disk:
@@ -47,6 +49,10 @@ class Disk:
     def size(self, path: Path) -> int:
         """Returns the file's length in bytes."""
         return os.stat(path).st_size
+
+    def read_through(self, read: Callable[[], T]) -> T:
+        """Calls a function that reads the disk by other means, so that a subclass or a timer sees that call too."""
+        return read()
 
     def link(self, old: Path, new: Path) -> None:
         """Gives a file a second name, or raises FileExistsError if that name is taken."""

@@ -42,27 +42,32 @@ def default_etcd_name(run_dir: str | Path) -> str:
     return _remembered_name(run_dir) or f"{os.getuid()}-{os.path.abspath(run_dir)}"
 
 
-def name_among_coordinators(run_dir: str | Path, etcd: Etcd, secret: Secret, machine: str) -> str:
+def name_among_coordinators(run_dir: str | Path, secret: Secret) -> str:
     """Returns the default name for a run that has standby coordinators, which must all arrive at the same one.
 
     Their run directories may have different paths, so the name holds only the last part of the path, and a fingerprint
-    of the job's secret. Two runs can agree in both. So each machine also records in etcd the path for which it uses the
-    name, and is refused if it comes with another.
+    of the job's secret. Two runs can agree in both, which `check_name` finds.
     """
+    last_part = os.path.basename(os.path.abspath(run_dir))
+    return _remembered_name(run_dir) or f"{os.getuid()}-{last_part}-{secret.derive('name in etcd')[:6].hex()}"
+
+
+def check_name(run_dir: str | Path, etcd: Etcd, machine: str, claims: bool) -> None:
+    """Refuses a default name that this machine has claimed for another path. With `claims`, it first claims it."""
     from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra, which most runs do without.
 
-    if remembered := _remembered_name(run_dir):
-        return remembered
-    path = os.path.abspath(run_dir)
-    name = f"{os.getuid()}-{os.path.basename(path)}-{secret.derive('name in etcd')[:6].hex()}"
-    paths = EtcdLog(msgspec.structs.replace(etcd, name=f"{name} on {machine}"))
-    paths.create(0, os.fsencode(path))
-    if (first := os.fsdecode(paths.read(0) or b"")) != path:
+    if _remembered_name(run_dir):
+        return
+    path = os.fsencode(os.path.abspath(run_dir))
+    paths = EtcdLog(msgspec.structs.replace(etcd, name=f"{etcd.name} on {machine}"))
+    if claims:
+        paths.create(0, path)
+    if (first := paths.read(0) or path) != path:
         raise BadInput(
-            f"{path} would share its log in etcd with {first}, which has the same name and secret. For a new run, give "
-            f"every coordinator an --etcd-name of your choice. If the run has only moved, give --etcd-name {name}."
+            f"{os.fsdecode(path)} would share its log in etcd with {os.fsdecode(first)}, which has the same name and "
+            "secret. For a new run, give every coordinator an --etcd-name of your choice. If the run has only moved, "
+            f"give --etcd-name {etcd.name}."
         )
-    return name
 
 
 def _remembered_name(run_dir: str | Path) -> str | None:

@@ -152,6 +152,28 @@ class Retained(msgspec.Struct, frozen=True):
         return save.generation < self.generation and (self.latest is None or save > self.latest)
 
 
+class InitialArray(msgspec.Struct, frozen=True, array_like=True):
+    """Where the first value of one leaf is stored, and a checksum of it."""
+
+    path: str
+    """A safetensors file, or the directory of an Orbax checkpoint."""
+    place: int | str
+    """The array's offset in that file, or its name in that checkpoint."""
+    shape: tuple[int, ...]
+    dtype: str
+    checksum: str
+
+
+class InitialWeights(msgspec.Struct, frozen=True):
+    """The arrays that `--init-from` named, as the command found them. Every machine must find the same."""
+
+    source: str
+    arrays: dict[str, InitialArray]
+    """The arrays by the names of the leaves that they initialise."""
+    stamps: dict[str, str]
+    """A hash of each path's inodes, sizes and times. A worker that sees the same one need not compute the checksums."""
+
+
 class Invocation(msgspec.Struct, frozen=True):
     """How `meshcut train` was last called on a run. The next call is compared with it, and inherits from it."""
 
@@ -162,6 +184,7 @@ class Invocation(msgspec.Struct, frozen=True):
     """A hash of the job's source files."""
     data_sample: dict[str, bytes]
     """Some values of the first batch."""
+    weights: InitialWeights | None = None
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
@@ -185,9 +208,15 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     @property
     def key(self) -> bytes:
         """A hash that two records share if shards that were computed under one may be committed under the other."""
-        data_sample = self.invocation.data_sample if self.invocation else {}
-        start = self.seed, self.invocation.policy.get("init_from") if self.invocation else None
-        decisive = self.program_hash, start, self.numerics, self.engine, self.plan_hash, self.schema, data_sample
+        called = self.invocation or Invocation({}, {}, "", {})
+        inputs = (
+            self.seed,
+            called.weights and called.weights.arrays,
+            called.settings,
+            called.code_hash,
+            called.data_sample,
+        )
+        decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
         return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()
 
     def differences(self, new: "Run") -> dict[str, str]:

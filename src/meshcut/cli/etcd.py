@@ -32,13 +32,13 @@ def etcd_settings(run_dir: Path, endpoints: str, name: str, tls_dir: Path | None
 
 
 def etcd_settings_with_standbys(
-    run_dir: Path, endpoints: str, name: str, tls_dir: Path | None, secret_file: Path, machine: str
+    run_dir: Path, endpoints: str, name: str, tls_dir: Path | None, secret_file: Path
 ) -> Etcd | None:
     """Does the same for one of several coordinators, whose default name must not depend on its own path."""
     settings = etcd_settings(run_dir, endpoints, name, tls_dir)
     if settings is None or name:
         return settings
-    name = name_among_coordinators(run_dir, settings, Secret.read_or_create(secret_file), machine)
+    name = name_among_coordinators(run_dir, Secret.read_or_create(secret_file))
     return etcd_settings(run_dir, endpoints, name, tls_dir)
 
 

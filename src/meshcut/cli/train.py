@@ -76,7 +76,7 @@ def train(
     ] = None,
     keep: Annotated[int | None, _remembered("How many commits to keep. 0 keeps all.", "N", "2")] = None,
     init_from: Annotated[
-        str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH")
+        str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH|none")
     ] = None,
     from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
     allow_change: Annotated[
@@ -120,7 +120,7 @@ def train(
         keep=UNSET if keep is None else keep or None,
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
-        init_from=_if_given(init_from),
+        init_from=None if init_from == "none" else _if_given(init_from),
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
@@ -129,7 +129,7 @@ def train(
     )
     machine = machine or socket.gethostname()
     if secret_file and machines.addresses(coordinators)[1:]:
-        log_in_etcd = disks.etcd_settings_with_standbys(run_dir, etcd, etcd_name, etcd_tls, secret_file, machine)
+        log_in_etcd = disks.etcd_settings_with_standbys(run_dir, etcd, etcd_name, etcd_tls, secret_file)
     else:
         log_in_etcd = disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls)
     cluster = runtime.Cluster(
@@ -141,6 +141,7 @@ def train(
         host=host,
         ports=parse_ports(ports),
         etcd=log_in_etcd,
+        has_default_etcd_name=bool(etcd) and not etcd_name,
         copies=_if_given(copies),
     )
     if dry_run:

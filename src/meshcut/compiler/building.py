@@ -92,6 +92,7 @@ class Builder:
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
+            evaluate_hash=functions["evaluate"].hash if "evaluate" in functions else "",
             engine=self.engine,
             mesh=mesh,
             target=target,

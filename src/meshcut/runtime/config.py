@@ -3,7 +3,7 @@
 import msgspec
 
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import Etcd, Identity
+from meshcut.checkpoint import Etcd, Identity, InitialWeights
 from meshcut.rpc import LOOPBACK, Address, Secret
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -38,7 +38,7 @@ class Program(Message, frozen=True):
     """The data of `jax.random.key(seed)`."""
     step_deadline_s: float
     eval_every: int | None = None
-    init_from: str | None = None
+    weights: InitialWeights | None = None
     traced_steps: tuple[int, int] | None = None
     etcd: Etcd | None = None
     """Where the commit log is, if the machines share no file system."""

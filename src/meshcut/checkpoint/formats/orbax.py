@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshcut.checkpoint.disk import Bytes, Disk
 from meshcut.checkpoint.formats.export import draft_of
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
@@ -68,37 +69,54 @@ def _check_names(names: list[str]) -> None:
 class OrbaxArray(NamedTuple):
     """A `StoredArray` in an Orbax checkpoint, which is read through the helper process."""
 
-    helper: BlockingChannel
-    name: str
+    path: Path
+    place: str
     shape: tuple[int, ...]
     dtype: str
+    helper: BlockingChannel
+    disk: Disk
 
     def read(self, box: Box, out: np.ndarray) -> None:
         """Reads a box into the front of `out`, converting it to the dtype of `out`."""
-        self.helper.send((self.name, box))
+        for strip, data in self._read_strips(box):
+            boxes.view(out, box, strip)[...] = np.frombuffer(data, self.dtype).reshape(boxes.extents(strip))
+
+    def pieces(self) -> Iterator[Bytes]:
+        """Yields the whole array's bytes, a few at a time."""
+        return (data for _, data in self._read_strips(boxes.whole(self.shape)))
+
+    def _read_strips(self, box: Box) -> Iterator[tuple[Box, Bytes]]:
+        self.helper.send((self.place, box))
         for strip in _strips(box, self.dtype):
-            data = np.frombuffer(_answer(self.helper), self.dtype)
-            boxes.view(out, box, strip)[...] = data.reshape(boxes.extents(strip))
+            yield strip, self.disk.read_through(lambda: _answer(self.helper))
 
 
 @contextlib.contextmanager
-def open_orbax(path: Path) -> Iterator[dict[str, OrbaxArray]]:
-    """Starts a helper process that reads an Orbax checkpoint, and yields the checkpoint's arrays by name.
+def open_orbax(path: Path) -> Iterator[BlockingChannel]:
+    """Starts a helper process that reads an Orbax checkpoint, and yields the channel to it.
 
     A worker cannot read it directly: a compressed chunk can be a whole array, and would exceed the worker's memory
     bound.
     """
     _require_orbax()
     ours, theirs = socket.socketpair()
-    command = [sys.executable, "-P", "-c", f"import {__name__} as m; m.serve()", str(_item_directory(path))]
+    command = [sys.executable, "-P", "-c", f"import {__name__} as m; m.serve()", str(path)]
     with theirs:
         process = subprocess.Popen(command, stdin=theirs.fileno(), env=os.environ | {"JAX_PLATFORMS": "cpu"})
     with process, contextlib.closing(BlockingChannel(ours, Catalogue | bytearray | list[str])) as helper:
-        yield {name: OrbaxArray(helper, name, *about) for name, about in _answer(helper).items()}
+        yield helper
+
+
+def arrays_in_orbax(path: Path, helper: BlockingChannel) -> dict[str, OrbaxArray]:
+    """Returns all of a checkpoint's arrays by name."""
+    helper.send(None)
+    return {
+        name: OrbaxArray(path, name, shape, dtype, helper, Disk()) for name, (shape, dtype) in _answer(helper).items()
+    }
 
 
 def serve() -> None:
-    """Runs the helper process. It sends the `Catalogue`, and then answers each (name, box) with the box's strips.
+    """Runs the helper process. It answers None with the `Catalogue`, and (name, box) with the box's strips.
 
     It reports an error as a list that holds the message.
     """
@@ -106,21 +124,25 @@ def serve() -> None:
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # Lift the worker's memory limit.
     from meshcut.checkpoint.formats.orbax_arrays import open_arrays
 
-    directory, channel = Path(sys.argv[1]), BlockingChannel(socket.socket(fileno=0), tuple[str, Box])
+    directory, channel = Path(sys.argv[1]), BlockingChannel(socket.socket(fileno=0), tuple[str, Box] | None)
     with contextlib.suppress(ChannelClosed):
         try:
             arrays = open_arrays(directory)
-            channel.send({name: (array.shape, array.dtype.name) for name, array in arrays.items()})
             while True:
-                name, box = channel.receive()
+                if (request := channel.receive()) is None:
+                    channel.send({name: (array.shape, array.dtype.name) for name, array in arrays.items()})
+                    continue
+                name, box = request
                 block = arrays[name][tuple(slice(*span) for span in box)].read().result()
                 for strip in _strips(box, block.dtype.name):
                     channel.send(boxes.raw_bytes(boxes.view(block, box, strip)))
         except Exception as error:  # Orbax raises errors of many types for a checkpoint that it cannot parse.
             channel.send([f"Cannot read the Orbax checkpoint {directory}: {str(error).partition(' [source')[0]}."])
+            while True:  # Closing with a request unread would discard the message.
+                channel.receive()
 
 
-def _item_directory(path: Path) -> Path:
+def item_directory(path: Path) -> Path:
     """Returns the directory with the tree. A CheckpointManager keeps that one level below the step's directory."""
     found = [path] if (path / _TREE_FILE).exists() else [file.parent for file in sorted(path.glob(f"*/{_TREE_FILE}"))]
     if len(found) != 1:

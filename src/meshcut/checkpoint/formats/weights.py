@@ -1,18 +1,25 @@
-"""Reads initial weights from safetensors or Orbax, for `--init-from`. Each worker reads only its own blocks."""
+"""Reads initial weights from safetensors or Orbax, for `--init-from`. Each worker reads only its own blocks.
+
+The command lists the arrays once, and takes a checksum of each. Workers go by that list, and not by what they find at
+the path, where another machine may have an older or unfinished copy.
+"""
 
 import contextlib
-import functools
 import math
 import os
-from collections.abc import Iterable, Iterator
+import socket
+from collections.abc import Collection, Iterable, Iterator
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
 import numpy as np
+import xxhash
 
-from meshcut.checkpoint.disk import Disk
+from meshcut.checkpoint.disk import Bytes, Disk
 from meshcut.checkpoint.formats import safetensors_header
-from meshcut.checkpoint.formats.orbax import OrbaxArray, open_orbax
+from meshcut.checkpoint.formats.orbax import OrbaxArray, arrays_in_orbax, item_directory, open_orbax
+from meshcut.checkpoint.records import InitialArray, InitialWeights
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import LeafLike
@@ -27,6 +34,14 @@ class StoredArray(Protocol):
     """An array in a file of weights, any box of which can be read without the rest."""
 
     @property
+    def path(self) -> Path:
+        """The file or directory that holds it."""
+
+    @property
+    def place(self) -> int | str:
+        """Its offset or name there."""
+
+    @property
     def shape(self) -> tuple[int, ...]:
         """The shape of the whole array."""
 
@@ -37,6 +52,9 @@ class StoredArray(Protocol):
     def read(self, box: Box, out: np.ndarray) -> None:
         """Reads a box into the front of `out`, converting it to the dtype of `out`."""
 
+    def pieces(self) -> Iterator[Bytes]:
+        """Yields the whole array's bytes, a few at a time."""
+
 
 class Weights:
     """The arrays of an open source of weights, by the names of the leaves that they initialise."""
@@ -44,11 +62,11 @@ class Weights:
     def __init__(self, source: str, arrays: dict[str, StoredArray]) -> None:
         self.source = source
         self.names = arrays.keys()
-        self._arrays = arrays
+        self.arrays = arrays
 
     def check(self, leaf: LeafLike) -> None:
         """Raises BadInput unless the stored array has the leaf's shape, and a dtype of the same kind."""
-        stored = self._arrays[leaf.name]
+        stored = self.arrays[leaf.name]
         if stored.shape != leaf.shape or _kind(stored.dtype) != _kind(leaf.dtype):
             raise BadInput(
                 f"{leaf.name} is {stored.dtype}{list(stored.shape)} in {self.source}, and "
@@ -58,7 +76,7 @@ class Weights:
     def read_block(self, leaf: LeafLike, rank: int, out: np.ndarray) -> None:
         """Reads the block of the leaf that `rank` holds into the front of `out`."""
         self.check(leaf)
-        self._arrays[leaf.name].read(leaf.sharding.box(leaf.shape, rank), out)
+        self.arrays[leaf.name].read(leaf.sharding.box(leaf.shape, rank), out)
 
 
 @contextlib.contextmanager
@@ -79,15 +97,18 @@ def open_weights(source: str) -> Iterator[Weights]:
                 raise BadInput(f"{min(repeated)} is in more than one file of {path}. Name just one of the files.")
             arrays |= found
         if not files:
-            arrays |= stack.enter_context(open_orbax(path))
+            path = item_directory(path)
+            arrays |= arrays_in_orbax(path, stack.enter_context(open_orbax(path)))
         yield Weights(source, {"/".join(filter(None, [prefix, name])): array for name, array in arrays.items()})
 
 
-def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[str, str]:
+def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[InitialWeights, str]:
     """Raises BadInput unless the weights match the state's leaves.
 
-    It returns the source with an absolute path, and a sentence that tells the user which leaves it initialises.
+    It returns their description for the workers, and a sentence that tells the user which leaves they initialise.
     """
+    prefix, path = _split(source)
+    absolute = f"{prefix}={path.absolute()}" if prefix else str(path.absolute())
     by_name = {leaf.name: leaf for leaf in leaves}
     with open_weights(source) as weights:
         used = [name for name in by_name if name in weights.names]
@@ -99,22 +120,75 @@ def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[str, str]:
             )
         for name in used:
             weights.check(by_name[name])
+        arrays = [weights.arrays[name] for name in used]
+        with _unchanged(source, {str(array.path.absolute()) for array in arrays}, Disk()) as stamps:
+            described = dict(zip(used, map(_describe, arrays), strict=True))
     note = f"{len(used)} of the state's {len(by_name)} leaves start from {source}."
     if fresh := [name for name in by_name if name not in weights.names]:
         note += f" Left to `init`: {_some(fresh)}."
     if unused:
         note += f" Not in the state, and ignored: {_some(unused)}."
-    prefix, path = _split(source)
-    return f"{prefix}={path.absolute()}" if prefix else str(path.absolute()), note
+    return InitialWeights(absolute, described, stamps), note
+
+
+@contextlib.contextmanager
+def reopen_weights(initial: InitialWeights, disk: Disk) -> Iterator[Weights]:
+    """Opens the arrays that `check_weights` described, and raises BadInput unless this machine has the same values."""
+    with _unchanged(initial.source, initial.stamps, disk) as stamps, contextlib.ExitStack() as stack:
+        helper_for = cache(lambda path: stack.enter_context(open_orbax(path)))
+        arrays: dict[str, StoredArray] = {}
+        for name, array in initial.arrays.items():
+            path = Path(array.path)
+            if isinstance(array.place, int):
+                arrays[name] = FileArray(path, array.place, array.shape, array.dtype, disk)
+            else:
+                arrays[name] = OrbaxArray(path, array.place, array.shape, array.dtype, helper_for(path), disk)
+            if stamps[array.path] != initial.stamps[array.path] and _describe(arrays[name]) != array:
+                raise BadInput(
+                    f"{name} in {path} has other values on {socket.gethostname()} than when the command read it. "
+                    "Give every machine the same weights, and start the run again."
+                )
+        yield Weights(initial.source, arrays)
+
+
+def _describe(array: StoredArray) -> InitialArray:
+    checksum = xxhash.xxh3_128()
+    for piece in array.pieces():
+        checksum.update(piece)
+    return InitialArray(str(array.path.absolute()), array.place, array.shape, array.dtype, checksum.hexdigest())
+
+
+@contextlib.contextmanager
+def _unchanged(source: str, paths: Collection[str], disk: Disk) -> Iterator[dict[str, str]]:
+    """Yields each path's stamp, and raises BadInput if a path is missing, or is written to before the block ends."""
+
+    def stamps() -> dict[str, str]:
+        return {path: with_retries(partial(disk.read_through, partial(_stamp, Path(path)))) for path in paths}
+
+    try:
+        yield (before := stamps())
+        if stamps() != before:
+            raise BadInput(f"{source} changed while it was being read. Start the run again.")
+    except (FileNotFoundError, NotADirectoryError, PermissionError) as error:
+        raise BadInput(
+            f"Cannot read the weights on {socket.gethostname()}: {error}. They must be at that path on every machine."
+        ) from None
+
+
+def _stamp(path: Path) -> str:
+    files = (file.stat() for file in (path, *sorted(path.rglob("*"))))
+    described = [(file.st_ino, file.st_size, file.st_mtime_ns, file.st_ctime_ns) for file in files]
+    return xxhash.xxh3_64_hexdigest(repr(described).encode())
 
 
 class FileArray(NamedTuple):
-    """A `StoredArray` in a safetensors file, whose data begins at `offset`."""
+    """A `StoredArray` in a safetensors file, whose data begins at the offset `place`."""
 
     path: Path
-    offset: int
+    place: int
     shape: tuple[int, ...]
     dtype: str
+    disk: Disk
 
     def read(self, box: Box, out: np.ndarray) -> None:
         """Reads a box into the front of `out`, converting it to the dtype of `out`.
@@ -130,13 +204,22 @@ class FileArray(NamedTuple):
         for rows in _contiguous((*box[:exact], *whole[exact:]), exact, max_elements):
             scratch = np.empty(boxes.extents(rows), self.dtype)
             first = sum(start * math.prod(self.shape[dim + 1 :]) for dim, (start, _) in enumerate(rows))
-            offset = self.offset + first * itemsize
-            read = functools.partial(Disk().read_into, self.path, offset, boxes.raw_bytes(scratch))
-            if with_retries(read) < scratch.nbytes:
-                raise BadInput(f"{self.path} changed while it was being read. Start the run again.")
+            self._fill(first * itemsize, boxes.raw_bytes(scratch))
             shared = boxes.overlap(rows, box)
             assert shared is not None
             boxes.view(out, box, shared)[...] = boxes.view(scratch, rows, shared)
+
+    def pieces(self) -> Iterator[Bytes]:
+        """Yields the whole array's bytes, a few at a time and always in the same buffer."""
+        size = math.prod(self.shape) * np.dtype(self.dtype).itemsize
+        buffer = memoryview(bytearray(min(size, STRIP_BYTES)))
+        for start in range(0, size, STRIP_BYTES):
+            self._fill(start, piece := buffer[: size - start])
+            yield piece
+
+    def _fill(self, start: int, buffer: memoryview) -> None:
+        if with_retries(partial(self.disk.read_into, self.path, self.place + start, buffer)) < len(buffer):
+            raise BadInput(f"{self.path} is shorter than when the command read it. Start the run again.")
 
 
 def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
@@ -177,13 +260,17 @@ def _placed(
         raise ValueError(f"{name} does not have the size of its shape")
     if data_start + stop > size:
         raise ValueError(f"it ends before {name} does")
-    return FileArray(path, data_start + start, shape, dtype)
+    return FileArray(path, data_start + start, shape, dtype, Disk())
 
 
 def _split(source: str) -> tuple[str, Path]:
     """Splits "PREFIX=PATH" in two, unless the whole text is the name of a file."""
     prefix, equals, path = source.partition("=")
-    return (prefix.strip("/"), Path(path)) if equals and not os.path.exists(source) else ("", Path(source))
+    if not equals or os.path.exists(source):
+        prefix, path = "", source
+    if not path:
+        raise BadInput(f"--init-from {source!r} names no path. Name the weights, or give `none` to start from `init`.")
+    return prefix.strip("/"), Path(path)
 
 
 def _kind(dtype: str) -> str:

@@ -43,6 +43,8 @@ class JobCode(msgspec.Struct, frozen=True):
 
     job_file: SourceFile
     modules: dict[str, SourceFile]
+    imported_earlier: tuple[str, ...] = ()
+    """The modules that the process had before it built the job. The job may or may not use them."""
 
     @staticmethod
     def capture(job_file: str, text: bytes) -> "JobCode":
@@ -50,22 +52,26 @@ class JobCode(msgspec.Struct, frozen=True):
 
         A module that was imported before that, as in a notebook, can only be read from the disk now.
         """
-        path, modules = Path(job_file).resolve(), {}
+        path, modules, earlier = Path(job_file).resolve(), {}, []
         for name, module in list(sys.modules.items()):
             spec = vars(module).get("__spec__") if isinstance(module, ModuleType) else None
             if spec and isinstance(spec.loader, _FrozenLoader):
                 modules[name] = spec.loader.file
             elif file := _users_file(name, spec):
                 modules[name] = SourceFile.read(file)
+                earlier.append(name)
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        return JobCode(SourceFile(str(path), zlib.compress(text, 1)), others)
+        return JobCode(SourceFile(str(path), zlib.compress(text, 1)), others, tuple(earlier))
 
     @property
     def hash(self) -> str:
-        """A hash of the files in and below the job's folder, which is the same for any command that has them."""
+        """A hash of the files that the job imported or that lie in its folder, whatever else a command has imported."""
         folder = Path(self.job_file.path).parent
-        nearby = [file for _, file in sorted(self.modules.items()) if Path(file.path).is_relative_to(folder)]
-        texts = [file.text for file in (self.job_file, *nearby)]
+        texts = [self.job_file.text] + [
+            file.text
+            for name, file in sorted(self.modules.items())
+            if name not in self.imported_earlier or Path(file.path).is_relative_to(folder)
+        ]
         return hashlib.blake2b(msgspec.msgpack.encode(texts), digest_size=8).hexdigest()
 
     def agrees_with(self, other: "JobCode") -> bool:

@@ -64,28 +64,28 @@ def _prepare(
 
     if inherited_flags:
         say(f"The run goes on with {' '.join(inherited_flags)}, as before.")
-    if policy.init_from and starts_afresh(training, log):
-        init_from, note = checkpoint.check_weights(policy.init_from, bundle.state)
-        policy = replace(policy, init_from=init_from)
-        say(note)
+    weights = _initial_weights(training, policy, bundle, log, say)
+    if weights:
+        policy = replace(policy, init_from=weights.source)
 
     invocation = checkpoint.Invocation(
-        msgspec.to_builtins(policy), source.settings, code.hash if code else "", data_sample
+        msgspec.to_builtins(policy), source.settings, code.hash if code else "", data_sample, weights
     )
     program = Program(
-        id=_program_id(bundle, invocation, policy, training, cluster),
+        id="",
         bundle=bundle,
         job=source,
         last_step=training.steps,
         seed_key=np.asarray(jax.random.key_data(jax.random.key(training.seed))).tobytes(),
         step_deadline_s=policy.step_deadline_s,
         eval_every=policy.eval_every,
-        init_from=policy.init_from,  # Even after a commit, since an agent may keep this program past `--from-step 0`.
+        weights=weights,
         traced_steps=training.tracing.window(bundle, _starting_step(training, log)) if training.tracing else None,
         etcd=cluster.etcd,
         code=code,
         data_sample=data_sample,
     )
+    program = replace(program, id=_program_id(program, training.from_step))
     return PreparedRun(replace(run, invocation=invocation), program, policy, replaces=log.run)
 
 
@@ -125,19 +125,37 @@ def _describe_run(bundle: Bundle, plan_file: bytes, seed: int) -> checkpoint.Run
     )
 
 
-def _program_id(
-    bundle: Bundle, invocation: checkpoint.Invocation, policy: Policy, training: Training, cluster: Cluster
-) -> str:
-    """Hashes everything that decides what agents and their processes do.
+def _initial_weights(
+    training: Training, policy: Policy, bundle: Bundle, log: checkpoint.CommitLog, say: Callable[[str], None]
+) -> checkpoint.InitialWeights | None:
+    """Returns the weights that step 0 starts from. Once there is a commit they are not read, and may be gone."""
+    recorded = log.run.invocation.weights if log.run and log.run.invocation else None
+    if not starts_afresh(training, log):
+        return recorded
+    if policy.init_from is None:
+        return None
+    found, note = checkpoint.check_weights(policy.init_from, bundle.state)
+    say(note)
+    # Standbys with their own copies see other stamps, and must not replace the record for that.
+    return recorded if recorded and replace(found, stamps=recorded.stamps) == recorded else found
 
-    Agents outlive a command that is killed, and they keep its program unless the next command's id differs.
+
+def _program_id(program: Program, from_step: int | None) -> str:
+    """Hashes a program, but for the parts that differ between coordinators which each compiled the same job.
+
+    Agents outlive a command that is killed, and they keep its program unless the next command's id differs. So a field
+    counts unless it is replaced here.
     """
-    compiled = bundle.program_hash, bundle.numerics, bundle.engine, bundle.plan_hash, bundle.cap_bytes
-    job = training.job_file, invocation.settings, invocation.code_hash, invocation.data_sample
-    start = training.seed, policy.init_from, training.from_step
-    steps = training.steps, policy.eval_every, policy.step_deadline_s
-    described = compiled, job, start, steps, cluster.etcd and cluster.etcd.name
-    return hashlib.blake2b(msgspec.msgpack.encode(described, order="sorted"), digest_size=8).hexdigest()
+    bundle, code, weights = program.bundle, program.code, program.weights
+    compiled = bundle.program_hash, bundle.plan_hash, bundle.evaluate_hash, bundle.numerics, bundle.engine
+    described = msgspec.structs.asdict(program) | {
+        "bundle": (*compiled, bundle.cap_bytes),
+        "code": code and (code.job_file.text, {name: file.text for name, file in code.modules.items()}),
+        "weights": weights and weights.arrays,
+        "etcd": program.etcd and program.etcd.name,
+        "traced_steps": None,
+    }
+    return hashlib.blake2b(msgspec.msgpack.encode((described, from_step), order="sorted"), digest_size=8).hexdigest()
 
 
 def _starting_step(training: Training, log: checkpoint.CommitLog) -> int:

@@ -135,6 +135,8 @@ class Cluster:
     """The first and last port that workers may listen on. By default any free port will do."""
     etcd: Etcd | None = None
     """The etcd cluster that holds the commit log, if the machines share no file system."""
+    has_default_etcd_name: bool = False
+    """Whether the log's name was derived from the directory, so that with standbys another run could have it too."""
     copies: int | UnsetType = UNSET
     """The number of machines that keep each shard, with etcd. The default is the run's earlier value, or else 2."""
 

@@ -90,6 +90,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
 
     check_engine(training.engine)
     checkpoint.refuse_if_live(training.run_dir)
+    _check_etcd_name(training, cluster, claims=False)
     return prepare_run(training, cluster, training.job_source, say).program.bundle
 
 
@@ -100,6 +101,7 @@ def _launch(
     check_request(training, cluster)
     secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
+    _check_etcd_name(training, cluster, claims=False)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
@@ -120,6 +122,7 @@ def _launch(
         if agent and os.path.getsize(admitted.path):  # Its workers may be training already, under another coordinator.
             wait_for_agent(agent, signals)
         raise
+    _check_etcd_name(training, cluster, claims=True)
     stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
     os.ftruncate(admitted.fd, 1)
     prepared, log = _record(training, cluster, source, prepared, reporter)
@@ -199,6 +202,11 @@ def _check(
     if welcomes.result() and prepared.replaces and prepared.replaces.key != prepared.run.key:
         raise BadInput("Another of the --coordinators is running this run as it is. Stop it before changing the run.")
     return prepared
+
+
+def _check_etcd_name(training: Training, cluster: Cluster, claims: bool) -> None:
+    if cluster.etcd and cluster.has_standbys and cluster.has_default_etcd_name:
+        checkpoint.check_name(training.run_dir, cluster.etcd, cluster.machine, claims)
 
 
 def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpoint.Identity) -> None:

@@ -29,33 +29,31 @@ class ArrayMetric(msgspec.Struct, frozen=True):
 Metrics = dict[str, bool | int | float | str | ArrayMetric]
 
 
-def to_message(array: np.ndarray) -> bool | int | float | str | ArrayMetric:
-    """Returns the form in which a metric travels, without copying it."""
-    if array.size > MAX_METRIC_SIZE:
-        return _too_large(array.dtype.name, array.shape)
-    if not array.shape:
-        return _jsonable(array.item())
-    return ArrayMetric(array.shape, array.dtype.name, array.reshape(-1).view(np.uint8).data)
+def to_message(arrays: dict[str, np.ndarray]) -> Metrics:
+    """Returns the form in which metrics travel, without copying them.
+
+    Arrays beyond `MAX_JSON_COST` are only described, the largest first. Heartbeats would queue behind them.
+    """
+    converted: Metrics = {}
+    total_cost = 0
+    for name, array in sorted(arrays.items(), key=lambda item: _json_cost(item[1].shape)):
+        if not array.shape:
+            converted[name] = _jsonable(array.item())
+        elif array.size <= MAX_METRIC_SIZE and (total_cost := total_cost + _json_cost(array.shape)) <= MAX_JSON_COST:
+            converted[name] = ArrayMetric(array.shape, array.dtype.name, array.reshape(-1).view(np.uint8).data)
+        else:
+            converted[name] = f"{array.dtype.name}{list(array.shape)} is too large to report"
+    return {name: converted[name] for name in arrays}
 
 
 def to_json(metrics: Metrics) -> dict[str, Any]:
-    """Returns the metrics as numbers, strings and nested lists. Arrays beyond `MAX_JSON_COST` are only described."""
-    arrays = {name: value for name, value in metrics.items() if isinstance(value, ArrayMetric)}
-    converted: dict[str, Any] = dict(metrics)
-    total_cost = 0
-    for name, array in sorted(arrays.items(), key=lambda item: _json_cost(item[1])):
-        total_cost += _json_cost(array)
-        converted[name] = _nested_lists(array) if total_cost <= MAX_JSON_COST else _too_large(array.dtype, array.shape)
-    return converted
+    """Returns the metrics as numbers, strings and nested lists."""
+    return {name: _nested_lists(value) if isinstance(value, ArrayMetric) else value for name, value in metrics.items()}
 
 
-def _json_cost(metric: ArrayMetric) -> int:
-    lists = sum(math.prod(metric.shape[:dim]) for dim in range(len(metric.shape)))
-    return math.prod(metric.shape) + _LIST_COST * lists
-
-
-def _too_large(dtype: str, shape: tuple[int, ...]) -> str:
-    return f"{dtype}{list(shape)} is too large to report"
+def _json_cost(shape: tuple[int, ...]) -> int:
+    lists = sum(math.prod(shape[:dim]) for dim in range(len(shape)))
+    return math.prod(shape) + _LIST_COST * lists
 
 
 def _nested_lists(metric: ArrayMetric) -> list[Any]:

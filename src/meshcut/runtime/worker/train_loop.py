@@ -64,7 +64,8 @@ class Worker:
         # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
         agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
-        self._shards = checkpoint.Shards(setup.run_dir, timer.disk)
+        self._disk = timer.disk
+        self._shards = checkpoint.Shards(setup.run_dir, self._disk)
         self._shards.is_shared = not program.etcd
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, watchdog)
 
@@ -124,6 +125,7 @@ class Worker:
                 began_s = self._own_clock()
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, self._own_clock() - began_s))
+                del metrics  # They refer to the step's arrays, which the bound does not count during the next.
 
     def _own_clock(self) -> float:
         """Reads a clock that stops while the device waits for other machines, and never runs if it cannot tell."""
@@ -178,16 +180,16 @@ class Worker:
     def _metrics(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
         """Converts metrics for sending. They are replicated, so only rank 0 reports them."""
         reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
-        return {leaf.name or "value": to_message(self._device.view(block)) for leaf, block in reported}
+        return to_message({leaf.name or "value": self._device.view(block) for leaf, block in reported})
 
     def _initialise(self, generation: int, rank: int) -> None:
         """Runs the job's `init`, and then replaces the leaves that `--init-from` has weights for."""
         (key,) = self._bundle.functions["init"].inputs
         key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
         self._state = self._device.call("init", [self._device.put(key_data)])
-        if self._program.init_from is None:
+        if self._program.weights is None:
             return
-        with self._reading(generation), checkpoint.open_weights(self._program.init_from) as weights:
+        with self._reading(generation), checkpoint.reopen_weights(self._program.weights, self._disk) as weights:
             self._snapshot.forget()
             for index, (leaf, block) in enumerate(zip(self._bundle.state, self._snapshot.blocks, strict=True)):
                 if leaf.name in weights.names:
