@@ -194,10 +194,13 @@ def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
 
 
 def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_gets(cluster, tmp_path):
-    def name(run_dir, machine, secret="secret"):
+    def name(run_dir, machine, secret="secret", claims=True):
         endpoints = ",".join(cluster.members.endpoints)
-        return etcd_settings_with_standbys(tmp_path / run_dir, endpoints, "", None, tmp_path / secret, machine).name
+        settings = etcd_settings_with_standbys(tmp_path / run_dir, endpoints, "", None, tmp_path / secret)
+        checkpoint.check_name(tmp_path / run_dir, settings, machine, claims)
+        return settings.name
 
+    name("refused/run", "m0", claims=False)
     assert name("a/run", "m0") == name("elsewhere/run", "m1") == name("a/run", "m0")
     assert name("b/run", "m0", secret="another") != name("a/run", "m0")
     with pytest.raises(BadInput, match=r"would share its log in etcd with .*a/run"):

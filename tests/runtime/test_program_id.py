@@ -54,4 +54,5 @@ def test_a_library_outside_the_jobs_folder_and_the_evaluation_are_part_of_the_id
 
     first, edited = prepare(1, 2), prepare(100, 2)
     assert len({first.program.id, edited.program.id, prepare(1, 3).program.id}) == 3
+    assert first.run.key != edited.run.key
     assert replace(edited, replaces=first.run).job_changes == ["its source has been edited"]

@@ -129,4 +129,4 @@ def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_a
     record_run(training, Cluster(), warm)
     monkeypatch.setattr("meshcut.runtime.launch.prepare.starts_afresh", lambda *_: False)
     later = prepare(training).program
-    assert (later.id, later.init_from) == (warm.program.id, str(weights))
+    assert (later.id, later.weights.source) == (warm.program.id, str(weights))
