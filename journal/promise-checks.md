@@ -646,3 +646,44 @@ compiler. It now lends only to a leader whose command had the same job file, set
 
 **Processes that `build` starts** are marked, while it runs, by a random limit on file locks. Polling the command's children would miss the youngest. A variable
 in the environment is missed by `fork` without `exec` and by `env -i`, and a descriptor is closed by `subprocess`. The price is one small process for as long as `build` runs.
+
+## The fourth attack on the runtime
+
+Three of its findings lost a commit and one reported a commit that was not there. The checker had missed them because it never
+goes back, looks only at the latest commit, and never runs a finished command again.
+
+| Fault | Cure |
+|---|---|
+| With etcd, `--from-step 5` gave up and collected step 10 before finding that step 5 had lost a shard. | The command only proposes the rollback in the log. The coordinator carries it out once a step has run from the restored state. |
+| With local disks, older kept commits were copied again 10 s into a generation, and nothing waited for that. A second lost disk lost them. | A machine finishes no save until it has its copies of all kept commits. It also looks for vanished saves at each save. |
+| With agents and nothing left to do, a missing shard gave exit code 0. | The command reads the commit on a shared file system. On local disks the agents verify and restore their copies. |
+| After `--from-step 0` was stopped, the message advised the same command, which would delete the new commits. | Once the run has gone back, every such advice says to leave the flag out. |
+
+**Going back.** Three designs were weighed, and only the last was built.
+
+- Verify the step before logging the rollback. That cannot cover `--from-step 0`, whose `init` or weights may fail on one machine only.
+- Log the rollback at once, and put off the collection. The shards survive, but a failed command still changes what a resume and an export give.
+- Propose it in the log's head, together with the run's new record. Readers see the old run, and coordinators the proposed one, so a
+  restarted coordinator neither forgets the rollback nor does it twice. The next command without the flag withdraws it. The record has
+  to wait too: otherwise a failed `--from-step 0` with other leaves would leave commits that no command could resume.
+
+The rollback could have waited for the first new commit. But then a command that is killed after an hour of steps would be resumed
+from the history that its user had given up, and the first save would need room beside commits that nobody wants.
+
+**Restoring copies.** The agent gets the list of kept commits from the coordinator, on a connection of its own. Sending it with each
+generation's start would put megabytes in front of the leases with `--keep 0`, and an agent need not be able to reach etcd.
+What a save waits for is limited, or one lost old commit would stop the run for good:
+
+| A copy is missing here, and | The save |
+|---|---|
+| a good one is found | waits until it is synced |
+| this disk refuses it, or a working machine does not answer | fails, and the next one tries again |
+| the only candidate gives read errors | waits for up to 20 s |
+| only a machine outside the mesh may have one, or none has | goes on; the agent keeps trying in the first case |
+
+An agent reads each older copy to its end once, and after that checks only its header and length. So the first commit after a
+restart with `--keep 0` waits until the whole history has been read. Checking only headers would be quick, but would miss a corrupt disk.
+
+**A finished run** on local disks could have been verified by saving its last step again. That would need room on the disk, and
+leave one more copy of the state for each rerun. It waits 20 s for its agents, because they have normally left, and a command that
+is repeated after the end should not hang. It then says that it has verified nothing.

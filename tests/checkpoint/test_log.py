@@ -130,6 +130,27 @@ def test_going_back_is_recorded_and_frees_the_later_steps(tmp_path):
     assert open_log(tmp_path).latest is None
 
 
+@pytest.mark.parametrize("step", [0, 1])
+def test_a_proposed_rollback_changes_nothing_until_it_is_done(tmp_path, step):
+    log, shards = start_run(tmp_path, small_schema()), Shards(tmp_path)
+    commits, old = [save_step(log, shards, each) for each in (1, 2)], log.run
+    new = replace(old, seed=1)
+    for is_carried_out in (False, True):
+        log.begin_generation("user")
+        log.record_run(new, back_to_step=step)
+        log = open_log(tmp_path)
+        log.begin_generation("leader")
+        shards.collect(log.retained)
+        assert (log.run, log.commits, shards.saves()) == (old, commits, [commit.save for commit in commits])
+        assert (log.as_proposed().run, log.as_proposed().commits) == (new, commits[:step])
+        if not is_carried_out:
+            log.record_run(old)
+            assert open_log(tmp_path).as_proposed().commits == commits
+    log.roll_back()
+    log = open_log(tmp_path)
+    assert (log.run, log.commits, log.has_proposal) == (new, commits[:step], False)
+
+
 def test_going_back_to_step_0_starts_afresh_even_if_that_step_was_committed(tmp_path):
     log, shards = run_with_steps(tmp_path, 0, keep=2)
     save_step(log, shards, 0)

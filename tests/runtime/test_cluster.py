@@ -134,6 +134,36 @@ def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path,
         assert len({command.result(exit_code=143)["committed_step"] for command in commands}) == 1
 
 
+def test_a_lost_shard_is_named_although_nothing_is_left_to_do_and_other_machines_are_expected(tmp_path):
+    with Lab(tmp_path, hosts=1, coordinators=1, job_flags=(), steps=2) as lab:
+        with train(lab.run_dir(0), steps=2) as run:
+            run.result()
+        (missing := next(lab.run_dir(0).glob("shards/step-*2.*/rank-00001*"))).unlink()
+        assert missing.name in lab.start(0).refusal(exit_code=1)
+
+
+@needs_etcd
+def test_on_local_disks_a_failed_rollback_keeps_the_later_commit_and_a_finished_run_is_verified(tmp_path):
+    def shards(step: int, rank: str) -> list:
+        return list(tmp_path.glob(f"disk*/run/shards/step-*{step}.*/rank-0000{rank}*"))
+
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=("--commit-every", 2), steps=4) as lab:
+        lab.start_etcd()
+        run, agent = lab.start(0), lab.start(1)
+        digest = run.result()["state_digest"]
+        agent.wait()
+        for path in shards(2, "1"):
+            path.unlink()
+        lab.job_flags, agent = ("--from-step", 2), lab.start(1)
+        assert "rank-00001" in lab.start(0).refusal(exit_code=1)
+        agent.wait()
+
+        shutil.rmtree(lab.run_dir(1))
+        lab.job_flags, agent = (), lab.start(1)
+        assert lab.start(0).result()["state_digest"] == digest
+        assert (len(shards(4, "?")), len(shards(2, "?"))) == (8, 6)
+
+
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
     with Lab(tmp_path, hosts=2, coordinators=1, job_flags=("--set", f"hurry={hurry}", "--commit-every", STEPS)) as lab:
         run, agent = lab.start(0), lab.start(1)

@@ -148,6 +148,11 @@ def test_damaged_shards_are_named_and_going_back_is_explicit(tmp_path, undisturb
         assert run.result()["state_digest"] == undisturbed["state_digest"]
 
 
+def test_a_command_that_has_gone_back_does_not_advise_doing_so_again(tmp_path):
+    with train(tmp_path, "--set", "fails_at=2", "--from-step", 0) as run:
+        assert "again without --from-step" in run.refusal(exit_code=1)
+
+
 def test_the_system_limits_each_workers_memory(tmp_path, slowly):
     with train(tmp_path / "run", *slowly) as run:
         run.await_event("step")

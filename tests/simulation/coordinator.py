@@ -42,7 +42,7 @@ class CoordinatorProcess(Process):
                     self.world.network.send(self, route.agent, route, message)
                 case s.Record(name, fields):
                     self.world.record(name, fields)
-                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan():
+                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan() | s.RollBack():
                     self.start_thread(self._ask_log, effect)
                 case s.Discard(save):
                     self.start_thread(self._shards.discard, save)
@@ -80,6 +80,7 @@ class CoordinatorProcess(Process):
             result = s.LogFailed(str(error))
         if isinstance(result, s.GenerationBegun | s.Committed):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
+        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack):
             self.start_thread(self._shards.collect, result.log.retained)
         self.later(0, self.feed, result)
 

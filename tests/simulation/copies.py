@@ -4,12 +4,14 @@ import contextlib
 from typing import TYPE_CHECKING
 
 import greenlet
+from msgspec.structs import replace
 
 from meshcut import rpc
-from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
+from meshcut.checkpoint.failures import BadCopy, SaveFailed, Unreachable
 from meshcut.checkpoint.replication import peers
 from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import Cause, Fault
 from tests.simulation.kernel import park, sleep
 
 if TYPE_CHECKING:
@@ -70,6 +72,11 @@ class _Channel:
             return peers.Refusal(str(fault))
 
 
+class _Entries:
+    def __init__(self, entries: dict[int, bytes]) -> None:
+        self.read, self.last = entries.get, lambda: len(entries) - 1
+
+
 class Copies(CopyService):
     """One agent's copy service."""
 
@@ -84,15 +91,31 @@ class Copies(CopyService):
                 placed = all(self._place(placement, save, *shard) for shard in checksums.items())
                 error = None if placed else f"Cannot save step {save.step} on enough machines."
                 self.agent.later(0, self.agent.feed, s.Replicated(save, error))
-            case s.Heal(checkpoint):
-                for rank, checksum in checkpoint.commit.shards.items():
-                    if any(machine.name == self.name for machine in checkpoint.current.holders(rank)):
-                        sources = SimulatedPeers(self.agent.machine).copies(checkpoint, rank)
-                        self._ensure_copy(checkpoint.commit.save, rank, checksum, sources)
+            case s.Heal(latest, generation):
+                self.agent.later(0, self.agent.feed, self._heal_all(latest, generation))
             case s.Collect(retained):
                 self.shards.collect(retained)
             case s.Discard(save):
                 self.shards.discard(save)
+
+    def _heal_all(self, latest: Checkpoint, generation: int) -> s.Healed:
+        others, lost = SimulatedPeers(self.agent.machine), None
+        older = [replace(latest, commit=commit, written=written) for commit, written in self._kept_commits()]
+        for checkpoint in [latest, *(each for each in older if each.commit.save < latest.commit.save)]:
+            for rank in self.ranks_to_keep(checkpoint):
+                try:
+                    problem = self._repair(checkpoint, rank, others)
+                    fault = Fault(Cause.DAMAGE, problem) if problem else None
+                except Unreachable as error:
+                    fault = Fault(Cause.MACHINE, str(error))
+                except SaveFailed as error:
+                    return s.Healed(generation, str(error), lost)
+                lost = lost or (fault if checkpoint is latest else None)
+        return s.Healed(generation, None, lost)
+
+    def _kept_commits(self) -> list[tuple[Commit, Placement | None]]:
+        """Reads them as the coordinator would, but from the entries themselves, which no fault hides."""
+        return CommitLog(_Entries(self.agent.world.etcd.entries)).as_proposed().intact_commits()
 
     def _place(self, placement: Placement, save: Save, rank: int, checksum: int) -> bool:
         here, *others = placement.ring(rank)

@@ -11,6 +11,10 @@ class Unreachable(MeshcutError):
     """Saved data cannot be read now, because a machine does not answer or a disk returns errors. It may be intact."""
 
 
+class Unreadable(Unreachable):
+    """The copy that may be intact is on a disk that returns errors, which often pass within seconds."""
+
+
 class SaveFailed(MeshcutError):
     """A shard could not be written or copied, so its step must not be committed. Earlier commits are unharmed."""
 

@@ -24,6 +24,7 @@ from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
 from meshcut.runtime.input.job_code import recording_imports
 from meshcut.runtime.launch.request import CHANGES
+from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
@@ -152,7 +153,7 @@ def train(
     with Monitor(run, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
-    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir))
+    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir, from_step))
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
 
@@ -180,8 +181,12 @@ def _step_range(text: str | None) -> tuple[int, int] | None:
     return int(first), int(last)
 
 
-def _summary(result: runtime.TrainResult, run_dir: Path) -> str:
+def _summary(result: runtime.TrainResult, run_dir: Path, from_step: int | None) -> str:
     if result.committed_step is None:
         return "Stopped before any step was committed."
-    text = f"Step {result.committed_step} is committed in {run_dir}, with digest {result.state_digest}."
-    return f"Stopped. {text} Run the same command again to resume." if result.stopped_by else text
+    digest = f", with digest {result.state_digest}" if result.state_digest else ""
+    text = f"Step {result.committed_step} is committed in {run_dir}{digest}."
+    if not result.stopped_by:
+        return text
+    text = f"Stopped. {text} Run the same command again to resume."
+    return text if from_step is None or result.first_step_s is None else advise_after_going_back(text)

@@ -3,7 +3,7 @@
 import msgspec
 
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import Etcd, Identity, InitialWeights
+from meshcut.checkpoint import Commit, Etcd, Identity, InitialWeights, Placement
 from meshcut.rpc import LOOPBACK, Address, Secret
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -83,6 +83,18 @@ class PackedProgram(Message, frozen=True):
     data: bytes
     compressed: bool
     is_last: bool = True
+
+
+class FetchCommits(Message, frozen=True):
+    """An agent's request for the kept commits, whose copies it is to restore. It too uses its own connection."""
+
+
+class KeptCommit(Message, frozen=True):
+    """One part of the answer to FetchCommits. One that has no commit only shows that the connection works."""
+
+    commit: Commit | None
+    written: Placement | None = None
+    is_last: bool = False
 
 
 class EventLines(Message, frozen=True):

@@ -1,6 +1,6 @@
 """The entries of the commit log, and their encoding: a line of JSON, then a line with its checksum."""
 
-from typing import Protocol
+from typing import Literal, Protocol
 
 import msgspec
 import xxhash
@@ -51,6 +51,13 @@ class RunPart(msgspec.Struct, frozen=True, tag="run"):
     """The index of the entry with the part before this one, or None for the first part."""
 
 
+class Rollback(msgspec.Struct, frozen=True, tag="rollback"):
+    """The body of an entry that proposes going back to a step, or that carries out or withdraws that proposal."""
+
+    stage: Literal["proposed", "done", "withdrawn"]
+    step: int | None = None
+
+
 class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation": "epoch"}):
     """The state of the log after an entry. Every entry carries one, so opening a log never replays it.
 
@@ -69,9 +76,11 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The entry and the save of each commit that was the last before a NaN, oldest first."""
     run_id: str = ""
     """The run's random identifier. Entries from earlier versions have none, and the next generation then draws it."""
+    proposed: "Head | None" = None
+    """The run and the commits as they will be once a proposed rollback is done. Its other fields are not used."""
 
 
-Body = NewGeneration | RunPart | Placement | Commit | Nan
+Body = NewGeneration | RunPart | Placement | Commit | Nan | Rollback
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -120,8 +129,12 @@ def _is_consistent(entry: Entry) -> bool:
         return False
     if isinstance(body, Commit) and len(body.checksums) % 8:
         return False
-    pointers = head.run_at, head.placement_at, head.latest_at, *(at for at, _ in head.protected)
+    pointers = [*_pointers(head), *(_pointers(head.proposed) if head.proposed else ())]
     return all(at is None or at <= entry.index for at in pointers)
+
+
+def _pointers(head: Head) -> tuple[int | None, ...]:
+    return head.run_at, head.placement_at, head.latest_at, *(at for at, _ in head.protected)
 
 
 def _sealed(text: bytes) -> bytes:

@@ -8,9 +8,13 @@ fencing. For example:
     entry 8   B begins generation 3
     entry 8   A wakes and tries to commit step 110; it finds B's entry there, and gets `Fenced`
     entry 9   B commits step 110
+
+Going back to an earlier step takes two entries. The first only proposes it, and the second is written once that step
+has been restored. Until then every commit is kept, and readers see the run as it was.
 """
 
 import contextlib
+import copy
 import itertools
 import secrets
 import time
@@ -23,7 +27,7 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable
 from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, RunPart
+from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
 from meshcut.checkpoint.records import Checkpoint, Commit, Identity, Nan, NanCounts, Placement, Retained, Run, Save
 from meshcut.errors import BadInput
 
@@ -136,6 +140,21 @@ class CommitLog:
         protected = tuple(save for _, save in head.protected)
         return Retained(head.generation, head.oldest, head.latest, self._length, protected, self.identity)
 
+    @property
+    def has_proposal(self) -> bool:
+        """Whether a rollback has been proposed, and is neither done nor withdrawn."""
+        return self._head.proposed is not None
+
+    def as_proposed(self) -> "CommitLog":
+        """Returns a view, for reading only, of the log as it will be once any proposed rollback is done."""
+        view = copy.copy(self)
+        view._head = _after_rollback(self._head)
+        return view
+
+    def intact_commits(self) -> list[tuple[Commit, Placement | None]]:
+        """Returns the kept commits whose entries are intact, newest first, each with the placement of its time."""
+        return [(commit, self._placement(entry.head)) for entry, commit in self._kept(skip_damaged=True)]
+
     def checkpoint(self, step: int | None = None) -> Checkpoint | None:
         """Returns what is needed to read the commit of a step, or raises BadInput if that step is not kept.
 
@@ -168,15 +187,33 @@ class CommitLog:
         self._own_generation = self.generation
         return self.generation
 
-    def record_run(self, run: Run) -> None:
-        """Appends the run's record, unless the log has the same one. It takes effect with its last part."""
-        if run == self.run:
-            return
+    def record_run(self, run: Run, back_to_step: int | None = None) -> None:
+        """Appends the run's record, unless the log has the same one, and withdraws any proposed rollback.
+
+        With `back_to_step` it proposes a rollback, and the record takes effect only if `roll_back` carries that out.
+        """
+        if self.has_proposal:
+            self._append(lambda: (replace(self._head, proposed=None), Rollback("withdrawn")))
+        earlier = self._head if back_to_step is None else self._rolled_back(self._head, back_to_step)
+        goes_back = earlier != self._head
+        run_at = self._head.run_at if run == self.run else self._append_run(run, None if goes_back else "run_at")
+        if goes_back:
+            proposed = replace(earlier, run_at=run_at)
+            self._append(lambda: (replace(self._head, proposed=proposed), Rollback("proposed", back_to_step)))
+
+    def roll_back(self) -> None:
+        """Carries out the proposed rollback, if there is one. The later commits become garbage."""
+        if self.has_proposal:
+            self._append(lambda: (_after_rollback(self._head), Rollback("done")))
+
+    def _append_run(self, run: Run, pointer: str | None) -> int | None:
+        """Appends a run's record in parts, and returns the index of the last, to which `pointer` is set."""
         data = zlib.compress(msgspec.msgpack.encode(run))
         previous_at = None
         for start in range(0, len(data), RUN_PART_BYTES):
             part = RunPart(data[start : start + RUN_PART_BYTES], previous_at)
-            previous_at = self._record(part, "run_at" if start + RUN_PART_BYTES >= len(data) else None)
+            previous_at = self._record(part, pointer if start + RUN_PART_BYTES >= len(data) else None)
+        return previous_at
 
     def record_placement(self, placement: Placement) -> None:
         """Appends the placement, unless it is the current one."""
@@ -201,6 +238,8 @@ class CommitLog:
         The same entry retires all but the last `keep` commits, or none if `keep` is None.
         """
         run = self.run
+        if self.has_proposal:
+            raise ValueError("A proposed rollback must be done or withdrawn before the next commit.")
         if run is None or len(checksums) != run.schema.mesh.size:
             raise ValueError("A commit needs a recorded run, and a checksum from each of its ranks.")
         commit = Commit.of(Save(self.generation, step), checksums, digest, nans)
@@ -364,3 +403,10 @@ class CommitLog:
         if len(self._entries) > CACHED_ENTRIES:
             del self._entries[next(iter(self._entries))]
         return entry
+
+
+def _after_rollback(head: Head) -> Head:
+    """Returns the head with its proposed rollback done, or as it is if it has none."""
+    if head.proposed is None:
+        return head
+    return replace(head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at)

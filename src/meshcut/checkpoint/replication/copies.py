@@ -20,7 +20,7 @@ from pathlib import Path
 from meshcut import rpc
 from meshcut.checkpoint import locks
 from meshcut.checkpoint.disk import Disk, publish
-from meshcut.checkpoint.failures import BadCopy, SaveFailed, UnreadableCopy
+from meshcut.checkpoint.failures import BadCopy, SaveFailed, Unreachable, Unreadable, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement, Save
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.peers import (
@@ -114,27 +114,66 @@ class CopyService:
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
 
-    async def heal(self, checkpoint: Checkpoint) -> list[str]:
+    async def heal(
+        self, checkpoint: Checkpoint, dead: dict[rpc.Address, str] | None = None, trusts_headers: bool = False
+    ) -> list[str]:
         """Fetches the shards of a commit that belong on this machine and are missing or damaged.
 
-        It returns a message for each one that it could not repair.
+        It returns a message for each one that has no good copy anywhere. If one may have, it raises as `_repair` does.
+        `dead` collects the machines that do not answer, so that several calls wait for each only once. With
+        `trusts_headers`, a local copy of the right length and with the right header is not read any further.
         """
-        placement, save = checkpoint.current, checkpoint.commit.save
-        assert placement is not None
 
-        def repair(rank: int, checksum: int) -> str:
-            with contextlib.closing(Peers(self._secret)) as others:
-                sources = (copy for copy in others.copies(checkpoint, rank) if copy.machine.name != self.name)
-                problem = self._ensure_copy(save, rank, checksum, sources)
-            return problem and f"shard {rank} of step {save.step}: {problem}"
+        def repair(rank: int) -> str:
+            with contextlib.closing(Peers(self._secret, failures=dead)) as others:
+                return self._repair(checkpoint, rank, others, trusts_headers)
 
         loop = asyncio.get_running_loop()
-        repairs = [
-            loop.run_in_executor(self._pulling, repair, rank, checksum)
-            for rank, checksum in checkpoint.commit.shards.items()
-            if any(machine.name == self.name for machine in placement.holders(rank))
-        ]
-        return [problem for problem in await asyncio.gather(*repairs) if problem]
+        repairs = [loop.run_in_executor(self._pulling, repair, rank) for rank in self.ranks_to_keep(checkpoint)]
+        results = await asyncio.gather(*repairs, return_exceptions=True)
+        if errors := [result for result in results if isinstance(result, BaseException)]:
+            raise min(errors, key=lambda error: (isinstance(error, Unreachable), not isinstance(error, Unreadable)))
+        return [str(problem) for problem in results if problem]
+
+    def ranks_to_keep(self, checkpoint: Checkpoint) -> list[int]:
+        """Returns the ranks whose shards of a commit belong on this machine under the current placement."""
+        placement = checkpoint.current
+        assert placement is not None
+        ranks = checkpoint.commit.shards
+        return [rank for rank in ranks if any(machine.name == self.name for machine in placement.holders(rank))]
+
+    def _repair(self, checkpoint: Checkpoint, rank: int, others: Peers, trusts_headers: bool = False) -> str:
+        """Fetches a shard unless the local copy is intact. Returns "", or a message if no copy anywhere is.
+
+        It raises SaveFailed if this disk cannot take it or a working machine does not answer, Unreadable after read
+        errors, and Unreachable if only a machine outside the mesh may have it. That one may never come back.
+        """
+        save, checksum = checkpoint.commit.save, checkpoint.commit.shards[rank]
+        own = self._shards.local_copy(save, rank)
+        working = {machine.name for machine in checkpoint.current.machines} if checkpoint.current else set()
+        problems, silent, is_unreadable = [], set(), False
+        try:
+            with_retries(lambda: _check(own, checksum, trusts_headers), _is_unreadable)
+            return ""
+        except BadCopy as fault:
+            problems.append(f"{own.place} on {self.name} {fault}")
+            is_unreadable = _is_unreadable(fault)
+        for source in others.copies(checkpoint, rank):
+            try:
+                if source.machine.name != self.name:
+                    with_retries(functools.partial(self._copy, save, rank, checksum, source), _is_unreadable)
+                    return ""
+            except BadCopy as fault:
+                problems.append(f"{source.place} {fault}")
+                is_unreadable |= _is_unreadable(fault)
+            except rpc.ChannelClosed as fault:
+                problems.append(str(fault))
+                silent.add(source.machine.name)
+        message = f"shard {rank} of step {save.step}: {'; '.join(problems[:5])}"
+        if silent or is_unreadable:
+            error = SaveFailed if silent & working else Unreadable if is_unreadable else Unreachable
+            raise error(f"Cannot restore a copy of {message}.")
+        return message
 
     async def _replicate_shard(self, placement: Placement, pull: Pull) -> str:
         """Gets one shard its copies, and returns an error message or "" on success.
@@ -219,14 +258,6 @@ class CopyService:
             channel.send(Working())
         channel.send(Refusal(copying.result()) if copying.result() else Done())
 
-    def _ensure_copy(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
-        """Fetches a shard unless the local copy is intact, and returns an error message or "" on success."""
-        try:
-            ShardFile(self._shards.local_copy(save, rank), checksum).verify()
-        except BadCopy:
-            return self._fetch(save, rank, checksum, sources)
-        return ""
-
     def _fetch(self, save: Save, rank: int, checksum: int, sources: Iterable[Source]) -> str:
         """Copies a shard from the first source that is intact, and returns an error message or "" on success."""
         problems = []
@@ -244,6 +275,12 @@ class CopyService:
 
     def _copy(self, save: Save, rank: int, checksum: int, source: Source) -> None:
         self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
+
+
+def _check(copy: Source, checksum: int, trusts_header: bool) -> None:
+    shard = ShardFile(copy, checksum)
+    if not trusts_header:
+        shard.verify()
 
 
 def _is_unreadable(error: Exception) -> bool:

@@ -96,11 +96,14 @@ class Peers:
     share the pool if it may keep a connection open to every machine.
     """
 
-    def __init__(self, secret: Secret, open_connections: int = OPEN_CONNECTIONS) -> None:
+    def __init__(
+        self, secret: Secret, open_connections: int = OPEN_CONNECTIONS, failures: dict[Address, str] | None = None
+    ) -> None:
+        """Opens no connection yet. Pools that are given the same `failures` share what they learn of dead machines."""
         self._secret = secret
         self._open_connections = open_connections
         self._channels: dict[Address, BlockingChannel] = {}
-        self._failures: dict[Address, str] = {}
+        self._failures = {} if failures is None else failures
         self._turns: dict[Address, threading.Lock] = {}
 
     def copies(self, checkpoint: Checkpoint, rank: int) -> Iterator["RemoteCopy"]:

@@ -168,6 +168,13 @@ def _any_unreadable(faults: dict[str, Exception]) -> bool:
     return any(isinstance(fault, UnreadableCopy) for fault in faults.values())
 
 
+def explain_damage(step: int, problems: Sequence[str]) -> str:
+    """Returns the message for a commit that has lost shards, given a line on each."""
+    lines = "".join(f"  {problem}\n" for problem in problems)
+    advice = "Restore those files from a backup, or name an earlier step: `meshcut status` lists them."
+    return f"The commit of step {step} is damaged:\n{lines}{advice}"
+
+
 def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
     """Returns the error for these lost shards. It is Damaged only if every copy of one is known to be bad."""
 
@@ -181,10 +188,7 @@ def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Un
     if len(lost) > _SHARDS_NAMED:
         lines.append(f"  and {len(lost) - _SHARDS_NAMED} more\n")
     if any(map(is_damaged, lost)):
-        return Damaged(
-            f"The commit of step {step} is damaged:\n{''.join(lines)}"
-            "Restore those files from a backup, or name an earlier step: `meshcut status` lists them."
-        )
+        return Damaged(explain_damage(step, [line.strip() for line in lines]))
     return Unreachable(
         f"No good copy of these shards of step {step} can be reached:\n{''.join(lines)}"
         "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them. "

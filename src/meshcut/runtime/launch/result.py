@@ -1,5 +1,6 @@
 """The result that `train` returns, and that `meshcut train --json` prints."""
 
+import re
 from collections import Counter
 from dataclasses import dataclass
 
@@ -34,6 +35,11 @@ class TrainResult:
     """How many times the run had to recover."""
     stopped_by: int | None
     """The signal that ended the run early, if one did."""
+
+
+def advise_after_going_back(message: str) -> str:
+    """Corrects a message's advice to repeat the command, which would go back again and give up the new commits."""
+    return re.sub(r"the (same )?command again", "the command again without --from-step", message)
 
 
 class StepTimes:

@@ -88,19 +88,21 @@ def _is_recorded(log: checkpoint.CommitLog, prepared: PreparedRun) -> bool:
 
 
 def record_run(training: Training, cluster: Cluster, prepared: PreparedRun) -> checkpoint.CommitLog | None:
-    """Records the run unless the log has it already, goes back to `from_step` if that is set, and returns the log.
+    """Records the run unless the log has it already, proposes going back to any `from_step`, and returns the log.
+
+    The coordinator carries the proposal out once the step is restored. If that never happens, the run is unchanged.
 
     Standby coordinators start together, and may each have planned differently. The log's compare-and-swap lets one
     win. The others get None, and must prepare again, which makes them replay the winner's plan.
     """
     log = open_run_log(training, cluster)
-    if _is_recorded(log, prepared) and log.run_id and training.from_step is None:
+    if _is_recorded(log, prepared) and log.run_id and training.from_step is None and not log.has_proposal:
         return log
     with contextlib.suppress(checkpoint.Fenced):
         if log.run == prepared.replaces:
-            log.begin_generation(ADMISSION, "the run was recorded or changed", training.from_step)
+            log.begin_generation(ADMISSION, "the run was recorded or changed")
         if log.run == prepared.replaces:  # Beginning a generation reads any entries that were added meanwhile.
-            log.record_run(prepared.run)
+            log.record_run(prepared.run, training.from_step)
             return log
     time.sleep(random.uniform(0.1, 0.5))  # As in Raft, a random delay keeps two commands from colliding again.
     return None
@@ -125,7 +127,7 @@ def confirm_outcome(training: Training, log: checkpoint.CommitLog, step: int | N
         time.sleep(delay_s)
         try:
             log.refresh()
-            if step is None or ((latest := log.latest) and latest.step >= step):
+            if step is None or log.has_proposal or ((latest := log.latest) and latest.step >= step):
                 return
         except checkpoint.LogUnavailable:
             return
@@ -138,7 +140,7 @@ def confirm_outcome(training: Training, log: checkpoint.CommitLog, step: int | N
 def verify_commit(training: Training, cluster: Cluster, commit: checkpoint.Checkpoint | None) -> None:
     """Reads every shard of a commit, and raises Damaged naming those that are lost.
 
-    It does nothing for a run on local disks, whose shards are on other machines.
+    It does nothing for a run on local disks, whose shards the agents verify.
     """
     if commit and not cluster.etcd:
         with checkpoint.Shards(training.run_dir).reader(commit) as reader:

@@ -29,7 +29,7 @@ from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
-from meshcut.runtime.launch.result import TrainResult
+from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
     claim_directory,
@@ -81,7 +81,14 @@ def train(
         with signals.caught(), contextlib.ExitStack() as stack:
             return _launch(training, cluster, reporter, signals, stack)
     except Interrupted:
-        raise Stopped(signals.received or 0) from None
+        failure: MeshcutError = Stopped(signals.received or 0)
+    except MeshcutError as error:
+        if training.from_step is None:
+            raise
+        failure = error
+    if training.from_step is not None and reporter.has_seen_a_step:
+        failure.args = (advise_after_going_back(str(failure)),)
+    raise failure from None
 
 
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
@@ -129,29 +136,49 @@ def _launch(
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
 
-    # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
-    if (latest := log.latest) and latest.step >= training.steps and not cluster.needs_other_machines(training):
-        verify_commit(training, cluster, log.checkpoint())
-        reporter.note(f"Nothing is left to do: step {latest.step} is committed, and --steps is the total.")
-        reporter.record("resume", step=latest.step, generation=log.generation)
-        return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
+    latest, damage = log.as_proposed().latest, None
+    is_done = latest is not None and latest.step >= training.steps
+    if latest and is_done and not cluster.etcd:
+        damage = _confirm_last_commit(training, cluster, log)
+        # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
+        if not cluster.needs_other_machines(training):
+            if damage:
+                raise checkpoint.Damaged(damage)
+            reporter.note(f"Nothing is left to do: step {latest.step} is committed, and --steps is the total.")
+            reporter.record("resume", step=latest.step, generation=log.generation)
+            return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
-    coordinator.begin(coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path))
+    setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path)
+    config = msgspec.structs.replace(setup.config, verifies_last_commit=is_done and bool(cluster.etcd), damage=damage)
+    coordinator.begin(msgspec.structs.replace(setup, config=config))
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
+    if outcome.note:
+        reporter.note(outcome.note)
     if outcome.error:
-        if reporter.saw_damage:
+        if reporter.saw_damage:  # This names every lost shard, not just one worker's.
             log.refresh()
-            verify_commit(training, cluster, log.checkpoint())  # This names every lost shard, not just one worker's.
+            verify_commit(training, cluster, log.as_proposed().checkpoint())
         raise MeshcutError(outcome.error)
     if not cluster.etcd:
         confirm_outcome(training, log, outcome.committed_step)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
+
+
+def _confirm_last_commit(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> str | None:
+    """Reads the commit with which the command is to end, and returns why it cannot, or else goes back to it."""
+    try:
+        verify_commit(training, cluster, log.as_proposed().checkpoint())
+    except (checkpoint.Damaged, checkpoint.Unreachable) as error:
+        return str(error)
+    if training.from_step is not None:
+        log.roll_back()
+    return None
 
 
 @contextlib.contextmanager

@@ -12,7 +12,15 @@ import msgspec
 from meshcut.checkpoint import Checkpoint, Nan, Placement, Retained, Save
 from meshcut.checkpoint.records import NanCounts
 from meshcut.rpc import Address
-from meshcut.runtime.protocol.messages import STEP_DEADLINE_S, Finish, FromChild, FromCoordinator, Message, Outcome
+from meshcut.runtime.protocol.messages import (
+    STEP_DEADLINE_S,
+    Fault,
+    Finish,
+    FromChild,
+    FromCoordinator,
+    Message,
+    Outcome,
+)
 
 
 class Event(msgspec.Struct, frozen=True):
@@ -67,6 +75,8 @@ class LogState(msgspec.Struct, frozen=True):
     """The step of the latest commit, or None if there is none."""
     digest: str | None
     retained: Retained
+    has_proposal: bool = False
+    """Whether a rollback is proposed. Then `step` is the one to go back to, and `retained` still has the later ones."""
 
 
 class GenerationBegun(Event, frozen=True):
@@ -96,6 +106,12 @@ class NanRecorded(Event, frozen=True):
     """The log has accepted RecordNan, and protects the commit before the NaN from collection."""
 
     nan: Nan
+    log: LogState
+
+
+class RolledBack(Event, frozen=True):
+    """The log has accepted RollBack."""
+
     log: LogState
 
 
@@ -162,13 +178,17 @@ class RecordNan(Effect, frozen=True):
     nan: Nan
 
 
+class RollBack(Effect, frozen=True):
+    """Carry out the rollback that the log proposes, which gives up the later commits."""
+
+
 class Conclude(Effect, frozen=True):
     """End the coordinator's process with this outcome."""
 
     outcome: Outcome
 
 
-LogRequest = BeginGeneration | RecordPlacement | WriteCommit | RecordNan
+LogRequest = BeginGeneration | RecordPlacement | WriteCommit | RecordNan | RollBack
 
 # The agent. Coordinators are numbered as in its list of addresses, and children by the agent itself.
 
@@ -253,6 +273,16 @@ class Replicated(Event, frozen=True):
     """The time that copying took from training, with which it shares the cores and the link."""
 
 
+class Healed(Event, frozen=True):
+    """The answer to Heal."""
+
+    generation: int
+    error: str | None = None
+    """Why a copy could not be made although a good one may be at hand. No save may be committed until it has been."""
+    lost: Fault | None = None
+    """Why a shard of the latest commit is beyond repair for now, if one is."""
+
+
 class ToCoordinator(Effect, frozen=True):
     """Send a message to a coordinator, if it is connected."""
 
@@ -306,12 +336,18 @@ class Replicate(Effect, frozen=True):
     placement: Placement
     save: Save
     checksums: dict[int, int]
+    coordinator: int = 0
+    """The coordinator to ask for the kept commits, should some have vanished from this machine's disk."""
 
 
 class Heal(Effect, frozen=True):
-    """Restore any copies of a checkpoint's shards that this machine should hold and that are missing or damaged."""
+    """Restore this machine's missing or damaged copies of all kept commits. The answer is Healed."""
 
     checkpoint: Checkpoint
+    """The latest commit."""
+    generation: int
+    coordinator: int
+    """The coordinator to ask for the older commits."""
 
 
 class Collect(Effect, frozen=True):

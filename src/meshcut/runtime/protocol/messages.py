@@ -131,6 +131,8 @@ class Outcome(msgspec.Struct, frozen=True):
     measured_sent_bytes: int | None = None
     measured_process_bytes: int | None = None
     error: str | None = None
+    note: str | None = None
+    """What the user should know although it is no error."""
 
 
 # Between an agent and the coordinators.
@@ -236,6 +238,8 @@ class Status(Message, frozen=True):
     saves: tuple[SaveReport, ...] = ()
     save_retries: int = 0
     """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
+    is_healed: bool = False
+    """With local disks, whether the machine has verified or restored its copies of the kept commits."""
     fault: Fault | None = None
 
 

@@ -19,7 +19,6 @@ import msgspec
 
 from meshcut import rpc
 from meshcut.checkpoint import (
-    Checkpoint,
     CopyService,
     Disk,
     Etcd,
@@ -27,13 +26,20 @@ from meshcut.checkpoint import (
     SaveFailed,
     Schema,
     Shards,
-    open_log,
     remember_etcd,
 )
 from meshcut.checkpoint.replication.copies import remember_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.redundant import CONNECTIONS
-from meshcut.runtime.config import AgentSetup, ChildSetup, FetchProgram, PackedProgram, Program, Welcome
+from meshcut.runtime.config import (
+    AgentSetup,
+    ChildSetup,
+    FetchProgram,
+    KeptCommit,
+    PackedProgram,
+    Program,
+    Welcome,
+)
 from meshcut.runtime.input.ring import batches_ahead
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import listen_somewhere, network_towards
@@ -45,13 +51,12 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, FromChild, FromCoordinator
 from meshcut.runtime.services import admission
 from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_events
+from meshcut.runtime.services.healing import Healer, fetch_commits
 from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced
 
 FETCH_TIMEOUT_S = 20.0
 """A download starts again on another connection if no part of it comes for this long."""
-HEAL_AGAIN_S = 10.0
-"""The time between attempts to restore the copies of older commits."""
 CHECK_DIRECTORY_EVERY_S = 1.0
 REFUSE_AFTER_S = 3.0
 """A directory that is wrong from the start has this long to come right, since a network file system may lag."""
@@ -87,7 +92,8 @@ class AgentService(EventLoop):
         self._fetching: dict[int, asyncio.Task] = {}
         self._serving: asyncio.Task | None = None
         self._healing: asyncio.Task | None = None
-        self._etcd: Etcd | None = None
+        self._healer: Healer | None = None
+        self._schema: Schema | None = None
         self._shard_transfer_s = 0.0
         """How long the described links take to carry one shard from each worker."""
         self._heard_at: float | None = None
@@ -122,8 +128,8 @@ class AgentService(EventLoop):
                 if finish and finish.retained and self._copies:
                     self._cleanup_thread.submit(self._shards.collect, finish.retained)
                 self.finish(Done(finish.outcome if finish else None, error, exit_code))
-            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self._copies:
-                self._update_disk(self._copies, effect)
+            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self._healer:
+                self._update_disk(self._healer, effect)
 
     async def close(self) -> None:
         """Ends all children, closes the connections, and waits for pending writes to the disk."""
@@ -327,7 +333,8 @@ class AgentService(EventLoop):
             await asyncio.shield(self._serving)
         address_of_copies = rpc.Address(self._network.advertise, self._copies.address.port) if self._copies else None
         bundle = program.bundle
-        state_bytes = sum(math.prod(leaf.shape) * leaf.itemsize for leaf in Schema.of(bundle.mesh, bundle.state).leaves)
+        self._schema = Schema.of(bundle.mesh, bundle.state)
+        state_bytes = sum(math.prod(leaf.shape) * leaf.itemsize for leaf in self._schema.leaves)
         self._shard_transfer_s = state_bytes / bundle.mesh.size / bundle.target.between.bytes_per_s
         ahead = batches_ahead(bundle, self._setup.slots)
         self.feed(s.ProgramFetched(program.id, ahead, program.last_step, address_of_copies, program.step_deadline_s))
@@ -349,53 +356,50 @@ class AgentService(EventLoop):
             self.feed(s.MachineProbed(self._disk_timer.longest_call_s(), max(stolen_s - before_s, 0.0)))
 
     async def _serve_copies(self, etcd: Etcd) -> None:
-        setup, self._etcd = self._setup, etcd
+        setup = self._setup
         with contextlib.suppress(OSError, MeshcutError):  # The disk may be full, and each write claims it anyway.
             await asyncio.to_thread(self._shards.claim)
             await asyncio.to_thread(remember_etcd, setup.run_dir, etcd)
         start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         self._copies = await listen_somewhere(self._network, start)
+        self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
+        self.spawn(self._healer.keep_trying())
         self._has_own_disk.set()
         # Only a convenience for `meshcut serve`, so an error is dropped with the future.
         self._cleanup_thread.submit(remember_address, setup.run_dir, self._copies.address)
 
-    def _update_disk(self, copies: CopyService, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+    async def _fetch_commits(self, index: int) -> list[KeptCommit]:
+        return await fetch_commits(self._setup.coordinators[index], self._setup.secret, self._setup.timing)
+
+    def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         match effect:
             case s.Replicate():
-                self.spawn(self._replicate(copies, effect))
-            case s.Heal(checkpoint):
+                self.spawn(self._replicate(healer, effect))
+            case s.Heal():
                 if self._healing:
                     self._healing.cancel()
-                self._healing = self.spawn(self._heal(copies, checkpoint))
+                self._healing = self.spawn(self._heal(healer, effect))
             case s.Collect(retained):
+                healer.retained = retained
                 self._cleanup_thread.submit(self._shards.collect, retained)
             case s.Discard(save):
                 self._cleanup_thread.submit(self._shards.discard, save)
 
-    async def _replicate(self, copies: CopyService, order: s.Replicate) -> None:
+    async def _replicate(self, healer: Healer, order: s.Replicate) -> None:
         """Has a save copied. Most of the time that this takes is waiting, which costs training nothing."""
+        assert self._copies and self._schema
         error, began_at, cpu_began_s = None, time.monotonic(), time.process_time()
         try:
-            await copies.replicate(order.placement, order.save, order.checksums)
+            await self._copies.replicate(order.placement, order.save, order.checksums)
+            await healer.restore_vanished(order, self._schema)
         except SaveFailed as failure:
             error = str(failure)
         cpu_s = (time.process_time() - cpu_began_s) / self._setup.slots
         link_s = self._shard_transfer_s * (order.placement.copies - 1)
         self.feed(s.Replicated(order.save, error, min(cpu_s + link_s, time.monotonic() - began_at)))
 
-    async def _heal(self, copies: CopyService, checkpoint: Checkpoint) -> None:
-        """Restores this machine's copies of the latest commit at once, and those of the other kept commits later.
-
-        The delay saves work, because most older commits have been collected by then.
-        """
-        await copies.heal(checkpoint)
-        while True:
-            await asyncio.sleep(HEAL_AGAIN_S)
-            with contextlib.suppress(MeshcutError):
-                kept = await asyncio.to_thread(lambda: open_log(self._setup.run_dir, self._etcd).commits)
-                due = [commit for commit in reversed(kept) if commit.save <= checkpoint.commit.save]
-                if not any([await copies.heal(msgspec.structs.replace(checkpoint, commit=commit)) for commit in due]):
-                    return
+    async def _heal(self, healer: Healer, order: s.Heal) -> None:
+        self.feed(await healer.heal(order))
 
 
 async def serve(setup: AgentSetup, stop: asyncio.Event) -> Done:

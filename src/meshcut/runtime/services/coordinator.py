@@ -19,9 +19,12 @@ import msgspec
 
 from meshcut import rpc
 from meshcut.checkpoint import (
+    Commit,
     CommitLog,
     Fenced,
+    Identity,
     LogUnavailable,
+    Placement,
     Save,
     SaveFailed,
     Shards,
@@ -30,11 +33,21 @@ from meshcut.checkpoint import (
     ownership,
 )
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime.config import ADMISSION, CoordinatorSetup, EventLines, FetchProgram, Hello, PackedProgram, Welcome
+from meshcut.runtime.config import (
+    ADMISSION,
+    CoordinatorSetup,
+    EventLines,
+    FetchCommits,
+    FetchProgram,
+    Hello,
+    KeptCommit,
+    PackedProgram,
+    Welcome,
+)
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S, Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
 from meshcut.runtime.services.event_loop import MIRROR_EVERY_S, EventLoop, connections, mirror_events
 from meshcut.runtime.telemetry.events import EventTail, EventWriter
@@ -64,7 +77,7 @@ def answer(
             is_rivals = not log.leads and log.leader not in ("", ADMISSION, leader)
             if known_generation is not None and known_generation < log.generation and is_rivals:
                 return s.Fenced(log.generation)
-            is_first = log.leader in ("", ADMISSION) and log.latest is None
+            is_first = log.leader in ("", ADMISSION) and log.as_proposed().latest is None
             # The first check spares the new run an abort. The second is the one that no other writer can overtake.
             _check_run(log, run_key)
             log.begin_generation(leader, reason[:1000])
@@ -74,17 +87,20 @@ def answer(
         case s.RecordPlacement(placement):
             if placement:
                 log.record_placement(placement)
-            return s.Placed(log.checkpoint())
+            return s.Placed(log.as_proposed().checkpoint())
         case s.WriteCommit(step, checksums, digest, nans):
             log.commit(step, checksums, keep, digest, nans)
             return s.Committed(_state_of(log))
         case s.RecordNan(nan):
             log.record_nan(nan)
             return s.NanRecorded(nan, _state_of(log))
+        case s.RollBack():
+            log.roll_back()
+            return s.RolledBack(_state_of(log))
 
 
 def _check_run(log: CommitLog, run_key: bytes | None) -> None:
-    if run_key is not None and (log.run is None or log.run.key != run_key):
+    if run_key is not None and ((run := log.as_proposed().run) is None or run.key != run_key):
         raise MeshcutError(
             "Another `meshcut train` has changed this run with --allow-change, so this command may not lead it. "
             "Start it again with the same job and flags as that one."
@@ -92,8 +108,9 @@ def _check_run(log: CommitLog, run_key: bytes | None) -> None:
 
 
 def _state_of(log: CommitLog) -> s.LogState:
-    latest = log.latest
-    return s.LogState(latest.step if latest else None, latest.digest if latest else None, log.retained)
+    latest = log.as_proposed().latest
+    step, digest = (latest.step, latest.digest) if latest else (None, None)
+    return s.LogState(step, digest, log.retained, log.has_proposal)
 
 
 class CoordinatorService(EventLoop):
@@ -115,8 +132,9 @@ class CoordinatorService(EventLoop):
         self._finish_message: Finish | None = None
         """Once the run is over, the answer for any agent that connects while the others are being told."""
         self._packed: asyncio.Future[bytes] | None = None
+        self._kept: dict[Identity | None, asyncio.Future[list[tuple[Commit, Placement | None]]]] = {}
         listener.setblocking(False)
-        incoming = Hello | Status | Finish | FetchProgram | EventLines | Traced
+        incoming = Hello | Status | Finish | FetchProgram | FetchCommits | EventLines | Traced
         self._server = rpc.Server(listener, setup.secret, incoming, self._serve)
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
@@ -133,7 +151,7 @@ class CoordinatorService(EventLoop):
                 self.spawn(self._report_slow(fields))
             case s.Record(event, fields):
                 self._events.record(event, fields)
-            case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan():
+            case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan() | s.RollBack():
                 self.spawn(self._ask_log(effect))
             case s.Discard(save):
                 self._cleanup_thread.submit(self._shards.discard, save)
@@ -176,6 +194,8 @@ class CoordinatorService(EventLoop):
                         append_record(path, TracedAt(message, machine, agent, offset_s))  # The file is in memory.
                     case FetchProgram():
                         await self._send_program(channel)
+                    case FetchCommits():
+                        await self._send_commits(channel)
                     case EventLines(lines) if not self._events.closed:
                         self._events.merge(lines)
                         if agent is None:
@@ -221,6 +241,26 @@ class CoordinatorService(EventLoop):
                 await channel.drain()
                 await asyncio.sleep(0)  # Draining need not yield, and leases must not wait for the whole program.
 
+    async def _send_commits(self, channel: rpc.Channel) -> None:
+        """Sends the kept commits. They are read once for all agents, and not on the thread that writes the log."""
+        as_of = self._shards.owner
+        if as_of not in self._kept:
+            reading = asyncio.to_thread(lambda: self._open_log().as_proposed().intact_commits())
+            self._kept = {as_of: asyncio.ensure_future(reading)}
+        kept = self._kept[as_of]
+        while not (await asyncio.wait([kept], timeout=self._setup.config.timing.heartbeat_s))[0]:
+            channel.send(KeptCommit(None))
+        if kept.exception():
+            self._kept.pop(as_of, None)
+            channel.close()  # The agent asks again.
+            return
+        with contextlib.suppress(rpc.ChannelClosed):
+            for commit, written in kept.result():
+                channel.send(KeptCommit(commit, written))
+                await channel.drain()
+                await asyncio.sleep(0)
+            channel.send(KeptCommit(None, is_last=True))
+
     async def _mirror_to(self, address: rpc.Address) -> None:
         """Keeps another coordinator's events.jsonl up to date with this one's, when they share no disk."""
         async for channel in connections(address, self._setup.secret, StandingBy):
@@ -235,23 +275,28 @@ class CoordinatorService(EventLoop):
 
     async def _poll_log_for_the_end(self) -> None:
         """Lets a standby finish if it was away when the run ended, and so has no agent left to tell it."""
-        config = self._setup.config
+        config, note = self._setup.config, None
+        if config.verifies_last_commit:
+            note = "The last commit's shards were not verified, because too few machines have come."
+            await asyncio.sleep(VERIFY_PATIENCE_S - READ_LOG_EVERY_S)
         while True:
             await asyncio.sleep(READ_LOG_EVERY_S)
-            if self._coordinator.phase is Phase.STANDBY:
+            is_being_verified = config.verifies_last_commit and self._coordinator.hears_of_leader
+            if self._coordinator.phase is Phase.STANDBY and not is_being_verified:
                 with contextlib.suppress(MeshcutError, OSError):
                     latest = await asyncio.to_thread(lambda: self._open_log().latest)
                     if latest and latest.step >= config.last_step:
-                        self.feed(Finish(config.program, Outcome(latest.step, latest.digest)))
+                        outcome = Outcome(latest.step, latest.digest, error=config.damage, note=note)
+                        self.feed(Finish(config.program, outcome))
 
     async def _ask_log(self, request: s.LogRequest) -> None:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         self._has_asked_log.set()
-        if isinstance(result, s.GenerationBegun | s.Committed):
+        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         if isinstance(result, s.GenerationBegun) and isinstance(request, s.BeginGeneration) and request.takeover:
             self._events.record("leading", {"host": self._setup.machine, "generation": result.generation})
-            if result.log.step is not None:
+            if result.log.step is not None and not result.log.has_proposal:
                 self._events.record_if_missing("commit", {"step": result.log.step, "digest": result.log.digest})
         self.feed(result)
 

@@ -122,6 +122,8 @@ class Agent:
                 cost_s = report.cost_s + copy_s
                 self._progress.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
                 self._copy_oldest(self._progress)
+            case s.Healed(generation) if self._running and generation == self._running.generation:
+                self._healed(self._running, event)
             case s.MachineProbed(disk_call_s, stolen_s):
                 self._disk_call_s = disk_call_s
                 if self._progress:
@@ -184,8 +186,7 @@ class Agent:
             child.enter(self._now, State.RUNNING)
             child.finish(self._now, progress.start.step)
             self._effects.append(s.ToChild(child.id, m.Join(rank, progress.start, self._sent_lease, progress.ranks)))
-        if progress.start.checkpoint and progress.start.placement:
-            self._effects.append(s.Heal(progress.start.checkpoint))
+        self._heal(progress)
 
     def _abort(self, fault: Fault) -> None:
         """Ends this machine's part in its generation, and tells each running worker."""
@@ -273,11 +274,35 @@ class Agent:
 
     def _copy_oldest(self, progress: MachineProgress) -> None:
         """Starts copying the oldest save. Copying several at once would make the first commit as late as the last."""
-        if progress.copying and progress.start.placement and not progress.fault:
+        if progress.copying and not progress.is_healed:
+            self._heal(progress)
+        elif progress.copying and progress.start.placement and not progress.fault:
             report = next(iter(progress.copying.values()))
-            self._effects.append(
-                s.Replicate(progress.start.placement, Save(progress.generation, report.step), report.checksums)
-            )
+            save = Save(progress.generation, report.step)
+            self._effects.append(s.Replicate(progress.start.placement, save, report.checksums, self._leader or 0))
+
+    def _heal(self, progress: MachineProgress) -> None:
+        """Starts restoring this machine's copies of the kept commits, unless that is done or under way.
+
+        Saves wait for it, because after each commit another disk may be lost, and every kept commit must survive that.
+        """
+        checkpoint, is_due = progress.start.checkpoint, not (progress.is_healed or progress.is_healing)
+        if is_due and checkpoint and self._leader is not None:
+            progress.is_healing = True
+            self._effects.append(s.Heal(checkpoint, progress.generation, self._leader))
+
+    def _healed(self, progress: MachineProgress, result: s.Healed) -> None:
+        """Lets the waiting saves go on. After an error the oldest of them fails, and the next one tries again."""
+        progress.is_healing = False
+        has_nothing_to_run = self._program is not None and progress.start.step >= self._program.last_step
+        if has_nothing_to_run and (result.lost or result.error):
+            self._abort(result.lost or Fault(Cause.STORAGE, str(result.error), min(progress.ranks)))
+            return
+        progress.is_healed = not result.error
+        if result.error and progress.copying:
+            report = progress.copying.pop(next(iter(progress.copying)))
+            progress.saves[report.step] = msgspec.structs.replace(report, error=result.error)
+        self._copy_oldest(progress)
 
     def _probed(self, child: Child, probe: s.Probed) -> bool:
         """Replaces a child that the probe shows to be hung or overdue, and returns whether it did."""
@@ -460,6 +485,7 @@ class Agent:
             nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
             saves=tuple(progress.saves.values()),
             save_retries=progress.grant.save_retries,
+            is_healed=progress.is_healed,
             fault=progress.fault,
             costs=progress.costs,
         )

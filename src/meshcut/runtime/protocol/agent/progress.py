@@ -63,6 +63,9 @@ class MachineProgress:
         self.nan_changes: dict[int, NanChanges] = {}
         self.copying: dict[int, SaveReport] = {}
         """The saves that are on this machine's disk and are still being copied to others, by step."""
+        self.is_healed = not (start.checkpoint and start.placement)
+        """Whether this machine has its copies of the kept commits. Until then it finishes no save."""
+        self.is_healing = False
         self.saves: dict[int, SaveReport] = {}
         """The saves that are finished here and that the leader has not settled yet, by step."""
         self.moved_at = self._began_at = self._requested_at = now

@@ -45,3 +45,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     has_stages: bool = False
     """Whether the plan is a pipeline, whose machines load their links unequally."""
     links: ExpectedLinks | None = None
+    verifies_last_commit: bool = False
+    """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
+    damage: str | None = None
+    """What the command found wrong with that commit on a shared file system. The run ends with this error."""

@@ -43,6 +43,8 @@ from meshcut.runtime.protocol.wait_notice import WaitNotice
 
 LOG_PATIENCE_S = 60.0
 """A coordinator with no standby ends the run once the commit log has been failing for this long."""
+VERIFY_PATIENCE_S = 20.0
+"""A command that has nothing left to do waits this long for the machines whose disks hold the last commit."""
 
 
 class Phase(enum.Enum):
@@ -90,7 +92,7 @@ class Coordinator:
         self._save_before: int | None = None
         self._stopping = False
         self._serial = 0
-        self._now = self._ticked_at = self._not_before = now
+        self._now = self._ticked_at = self._not_before = self._had_machines_at = now
 
     def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
         """Applies one event or message, and returns the effects that the caller must carry out in order."""
@@ -103,8 +105,17 @@ class Coordinator:
         return effects
 
     @property
+    def hears_of_leader(self) -> bool:
+        """Whether any agent holds a lease, and so will pass on how the run ends."""
+        return self._membership.has_leader
+
+    @property
     def _committed(self) -> int | None:
         return self._log.step if self._log else None
+
+    @property
+    def _is_going_back(self) -> bool:
+        return self._log is not None and self._log.has_proposal
 
     def _apply(self, event: s.Event | m.Status | m.Finish) -> None:
         match event:
@@ -134,7 +145,7 @@ class Coordinator:
             case s.ShardMissing(rank, reason):
                 self._log_queue.answered()
                 self._fail(Fault(Cause.STORAGE, f"worker {rank} saves to another directory: {reason}", rank))
-            case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded():
+            case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded() | s.RolledBack():
                 self._log_queue.answered()
                 self._log_answered(event)
 
@@ -233,7 +244,7 @@ class Coordinator:
 
     # The log.
 
-    def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed | s.NanRecorded) -> None:
+    def _log_answered(self, answer: s.GenerationBegun | s.Placed | s.Committed | s.NanRecorded | s.RolledBack) -> None:
         match answer:
             case s.GenerationBegun(generation, log, last_ranks) if self.phase is Phase.CLAIMING:
                 self.generation, self._log, self._membership.last_ranks, self.phase = (
@@ -254,6 +265,9 @@ class Coordinator:
                     self._finish(explain_stop(nan.step, nan.leaf, log.step))
                 elif self._state:
                     self._state.unlogged_nans.remove(nan)
+            case s.RolledBack(log) if self.generation:
+                self._log = log
+                self._broadcast()
             case s.Committed(log) if log.step is not None:
                 self._log = log
                 self._record("commit", step=log.step, digest=log.digest, slowest=_slowest(self._last_save))
@@ -312,8 +326,13 @@ class Coordinator:
 
     def _gather(self) -> None:
         """Moves on to PLACING once every rank has an idle worker and the last failure has been handled."""
-        if self._stopping or (self._committed is not None and self._committed >= self._config.last_step):
-            self._finish(None)
+        is_done = self._committed is not None and self._committed >= self._config.last_step
+        if self._stopping or (is_done and not self._config.verifies_last_commit):
+            self._finish(self._config.damage)
+            return
+        is_short = self._membership.missing_slots or self._membership.missing_machines
+        if is_done and is_short and not self._is_going_back and self._now - self._had_machines_at >= VERIFY_PATIENCE_S:
+            self._finish_unverified()
             return
         self._assign()
         if self._now < self._not_before or not self._membership.endpoints(self.generation, self._config.program):
@@ -394,8 +413,12 @@ class Coordinator:
         """Commits the oldest complete save, and grants more steps."""
         window = state.window
         self._retries.progress(self._committed or 0, window.finished)
+        if self._is_going_back and self._log_queue.idle and self._has_restored(state):
+            self._log_queue.ask(s.RollBack())
         if window.settled >= window.last_step:
-            self._finish(None)
+            is_verified = not self._config.verifies_last_commit or self._has_restored(state)
+            if (self._stopping and self._log_queue.idle) or (is_verified and not self._is_going_back):
+                self._finish(None)
             return
         if window.grant_retry(self._now):
             self._send_assignments(self._membership.working)
@@ -413,6 +436,18 @@ class Coordinator:
         if window.extend(self._now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             self._discard_failed_save(state)
             self._send_assignments(self._membership.working)
+
+    def _has_restored(self, state: GenerationState) -> bool:
+        """Returns whether the state that the generation starts from has proved to be whole.
+
+        A step or a save shows that. If there is neither to do, each machine must have verified its copies.
+        """
+        if state.window.finished > state.start.step or ((report := state.complete_save()) and not report.error):
+            return True
+        statuses = (member.status for member in self._membership.working)
+        return self._config.verifies_last_commit and all(
+            status.joined == state.generation and status.is_healed for status in statuses
+        )
 
     def _move_slow_machines(self, state: GenerationState) -> None:
         """Asks for a save when slow machines are to give way, and ends the generation once that is committed."""
@@ -475,7 +510,7 @@ class Coordinator:
         self._membership.hand_over([member], self._membership.spares_for([member], committed), committed)
         self._fail(fault)
 
-    def _finish(self, error: str | None) -> None:
+    def _finish(self, error: str | None, note: str | None = None) -> None:
         """Ends the run, on every machine."""
         log, save = self._log, self._last_save
         outcome = m.Outcome(
@@ -484,10 +519,21 @@ class Coordinator:
             measured_sent_bytes=save.sent_bytes if save else None,
             measured_process_bytes=save.process_bytes if save else None,
             error=error,
+            note=note,
         )
+        if log and log.has_proposal:
+            step = log.retained.latest.step if log.retained.latest else None
+            note = f"The run has not gone back. Its latest commit is still that of step {step}."
+            outcome = m.Outcome(step, error=error, note=note if self._log_queue.idle else None)
         finish = m.Finish(self._config.program, outcome, log.retained if log else None, self.generation)
         self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         self._conclude(outcome)
+
+    def _finish_unverified(self) -> None:
+        """Ends a run that had nothing left to do, although machines that hold its last commit are away."""
+        fault = self._state.fault if self._state else None
+        note = f"The shards of step {self._committed} were not verified: {self._membership.describe_shortage()}."
+        self._finish(fault.reason if fault and fault.cause is Cause.DAMAGE else None, note)
 
     def _conclude(self, outcome: m.Outcome) -> None:
         self.phase = Phase.DONE
@@ -514,6 +560,8 @@ class Coordinator:
         if self.generation:
             self._watch_stragglers()
         is_short = self._membership.missing_slots or self._membership.missing_machines
+        if not is_short:
+            self._had_machines_at = self._now
         if is_short and (self.generation or not self._membership.has_leader):
             self._waiting.because(self._now, self._membership.describe_shortage())
         elif self._log_queue.idle:

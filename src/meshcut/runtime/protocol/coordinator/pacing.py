@@ -104,7 +104,7 @@ class StepWindow:
         self.settled = -1 if committed is None else committed
         """The last step whose save has been committed or abandoned, or -1 if there is none."""
         self.last_step = last_step
-        self.saves: list[int] = [0] if last_step == 0 else []
+        self.saves: list[int] = [0] if last_step == 0 and committed is None else []
         """The steps whose saves have been granted and have not been settled yet."""
         self.abandoned: int | None = None
         """The step of the last settled save, if that failed and is not being tried again."""

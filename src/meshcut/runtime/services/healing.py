@@ -1,0 +1,149 @@
+"""Restores one machine's copies of the kept commits, when machines have only local disks.
+
+After each commit another `--copies` - 1 disks may be lost, so by then every kept commit must have all its copies again.
+A machine therefore finishes no save until it has checked its own. It does so when a generation begins, and whenever a
+save has vanished from its disk. The steps do not wait for this.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from meshcut import rpc
+from meshcut.checkpoint import (
+    Checkpoint,
+    Commit,
+    CopyService,
+    Machine,
+    Retained,
+    Save,
+    SaveFailed,
+    Schema,
+    Shards,
+    Unreachable,
+)
+from meshcut.checkpoint.failures import Unreadable
+from meshcut.checkpoint.shards.reader import explain_damage
+from meshcut.runtime.config import FetchCommits, KeptCommit
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import Cause, Fault, Timing
+
+HEAL_AGAIN_S = 10.0
+"""The time between attempts to restore a copy whose only source is out of reach."""
+UNREADABLE_PATIENCE_S = 20.0
+"""Saves wait this long for a copy that gives read errors. One bad sector must not keep the run from committing."""
+
+
+async def fetch_commits(address: rpc.Address, secret: rpc.Secret, timing: Timing) -> list[KeptCommit]:
+    """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure."""
+    with contextlib.closing(await rpc.connect(address, secret, KeptCommit)) as channel:
+        channel.send(FetchCommits())
+        parts: list[KeptCommit] = []
+        while not (parts and parts[-1].is_last):
+            parts.append(await asyncio.wait_for(channel.receive(), timing.silence_s))
+        return parts
+
+
+class Healer:
+    """The agent's part that keeps its copies complete. `ask(index)` fetches the kept commits from a coordinator."""
+
+    def __init__(
+        self, copies: CopyService, shards: Shards, ask: Callable[[int], Awaitable[list[KeptCommit]]], timing: Timing
+    ) -> None:
+        self.retained: Retained | None = None
+        """What the leader last said must be kept."""
+        self._copies = copies
+        self._shards = shards
+        self._ask = ask
+        self._timing = timing
+        self._generation = 0
+        self._spares: tuple[Machine, ...] = ()
+        self._seen: set[Save] = set()
+        """The saves that have been on this disk, and should be still."""
+        self._verified: set[tuple[Save, tuple[int, ...]]] = set()
+        """The older commits' shards that this process has read to the end. Of those it checks only the headers."""
+        self._out_of_reach: list[Checkpoint] = []
+
+    async def heal(self, order: s.Heal) -> s.Healed:
+        """Restores the copies of all kept commits, newest first."""
+        latest, lost = order.checkpoint, None
+        self._generation = order.generation
+        self._spares, self._out_of_reach = latest.spares, []
+        try:
+            lost = await self._restore([latest], trusts_headers=False)
+            kept = await self._kept(order.coordinator, order.generation, latest)
+            await self._restore([each for each in kept if each.commit.save < latest.commit.save], trusts_headers=True)
+        except SaveFailed as error:
+            return s.Healed(order.generation, str(error), lost)
+        await self._look()
+        return s.Healed(order.generation, None, lost)
+
+    async def restore_vanished(self, order: s.Replicate, schema: Schema) -> None:
+        """Restores the commits that have gone from the disk while the agent ran, or raises SaveFailed.
+
+        Normally there are none, and this costs one listing of a directory.
+        """
+        self._generation = max(self._generation, order.save.generation)
+        if vanished := await self._look():
+            run = self._shards.owner.run if self._shards.owner else ""
+            like = Checkpoint(Commit.of(order.save, ()), schema, None, order.placement, self._spares, run)
+            kept = await self._kept(order.coordinator, order.save.generation, like)
+            await self._restore([each for each in kept if each.commit.save in vanished], trusts_headers=False)
+            self._seen -= {save for save in vanished if kept and save <= kept[0].commit.save}  # Later ones are open.
+            await self._look()
+
+    async def _look(self) -> set[Save]:
+        """Notes which saves are on the disk, and returns those that were there before and should still be."""
+        try:
+            present = set(await asyncio.to_thread(self._shards.saves))
+        except OSError:
+            return set()
+        self._seen = {save for save in self._seen | present if not self._is_garbage(save)}
+        return self._seen - present
+
+    async def keep_trying(self) -> None:
+        """Tries for ever to restore the copies for which saves did not wait, until their commits are retired."""
+        while True:
+            await asyncio.sleep(HEAL_AGAIN_S)
+            for checkpoint in list(waiting := self._out_of_reach):
+                with contextlib.suppress(SaveFailed, Unreachable):
+                    if not self._is_garbage(checkpoint.commit.save):
+                        await self._copies.heal(checkpoint)
+                    waiting.remove(checkpoint)
+
+    def _is_garbage(self, save: Save) -> bool:
+        return self.retained is not None and self.retained.is_garbage(save)
+
+    async def _restore(self, checkpoints: list[Checkpoint], trusts_headers: bool) -> Fault | None:
+        """Restores the copies of these commits, or raises SaveFailed. Returns why one of them is beyond repair."""
+        lost, gives_up_at = None, time.monotonic() + UNREADABLE_PATIENCE_S
+        dead: dict[rpc.Address, str] = {}
+        while checkpoints:
+            checkpoint, *later = checkpoints
+            shards = checkpoint.commit.save, tuple(self._copies.ranks_to_keep(checkpoint))
+            try:
+                if problems := await self._copies.heal(checkpoint, dead, trusts_headers and shards in self._verified):
+                    lost = Fault(Cause.DAMAGE, explain_damage(checkpoint.commit.step, problems))
+                else:
+                    self._verified.add(shards)
+            except Unreachable as error:
+                if isinstance(error, Unreadable) and time.monotonic() < gives_up_at:
+                    continue
+                self._out_of_reach.append(checkpoint)
+                lost = Fault(Cause.MACHINE, str(error))
+            checkpoints = later
+        self._verified = {shards for shards in self._verified if not self._is_garbage(shards[0])}
+        return lost
+
+    async def _kept(self, coordinator: int, generation: int, like: Checkpoint) -> list[Checkpoint]:
+        """Returns the kept commits. It asks until the coordinator answers, since no commit could be made before."""
+        while generation == self._generation:
+            try:
+                parts = await self._ask(coordinator)
+                return [replace(like, commit=part.commit, written=part.written) for part in parts if part.commit]
+            except (rpc.ChannelClosed, TimeoutError):
+                await asyncio.sleep(self._timing.heartbeat_s)
+        raise SaveFailed("The generation has ended.")

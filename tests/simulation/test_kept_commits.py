@@ -1,0 +1,160 @@
+"""Commits survive a failed rollback and one lost disk after another, and a command ends well only on an intact one."""
+
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from meshcut.checkpoint import Save, Shards
+from meshcut.runtime.config import ADMISSION
+from meshcut.runtime.protocol import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
+from meshcut.runtime.protocol.messages import Outcome
+from tests.checkpoint.support import Node
+from tests.simulation.oracle import Violation
+from tests.simulation.test_scripted_faults import Scripted
+
+
+class Rerun(Scripted):
+    """A run that has committed steps 5 and 10, and whose commands are then given again."""
+
+    verifies = False
+
+    def __init__(self, **settings) -> None:
+        super().__init__(**{"ranks": 2, "slots": 1, "copies": 2, "last_step": 10, "commit_every": 5, **settings})
+        self.run(5)
+        assert self.kept == [5, 10]
+
+    @property
+    def kept(self) -> list[int]:
+        return [commit.step for commit in self.open_log().commits]
+
+    def save(self, step: int) -> Save:
+        return self.open_log().checkpoint(step).commit.save
+
+    def coordinator_config(self, index: int) -> CoordinatorConfig:
+        return msgspec.structs.replace(super().coordinator_config(index), verifies_last_commit=self.verifies)
+
+    def copies_of(self, save: Save) -> list[int]:
+        paths = [Shards(self.run_dir).path(save, rank) for rank in range(self.setup.ranks)]
+        return [sum(disk.is_durable(path) for disk in self.disks) for path in paths]
+
+    def lose_shard(self, step: int, rank: int) -> None:
+        path = Shards(self.run_dir).path(self.save(step), rank)
+        for disk in (disk for disk in self.disks if disk.is_durable(path)):
+            disk.remove(path)
+            disk.restart(lambda: True)
+
+    def again(self, steps: int, from_step: int | None = None, absent: str = "") -> None:
+        """Does what `meshcut train` does before its coordinator starts, and starts every machine's command."""
+        log = self.open_log()
+        log.begin_generation(ADMISSION)
+        log.record_run(log.run, from_step)
+        latest = log.as_proposed().latest
+        self.setup, self.outcomes = replace(self.setup, last_step=steps), []
+        self.verifies = bool(self.setup.copies and latest and latest.step >= steps)
+        self.oracle.reported_step = latest.step if latest else -1
+        for machine in self.machines.values():
+            if machine.name != absent:
+                machine.start_soon()
+
+    def end(self, seconds: float = 30) -> Outcome:
+        self.run(seconds)
+        return self.outcomes[-1]
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_step_that_cannot_be_restored_costs_no_later_commit(copies):
+    with Rerun(copies=copies) as world:
+        world.lose_shard(5, rank=1)
+        world.again(20, from_step=5)
+        outcome = world.end()
+        assert "shard 1" in outcome.error and "still that of step 10" in outcome.note
+        assert world.copies_of(world.save(10)) == [copies or 1] * 2
+        world.again(20)
+        assert world.end().committed_step == 20 and world.events("resume")[-1]["step"] == 10
+
+
+@pytest.mark.parametrize("from_step", [0, 5])
+def test_a_first_step_that_fails_costs_no_commit(from_step):
+    with Rerun() as world:
+        world.raises_at = from_step + 1
+        world.again(20, from_step)
+        assert "boom" in world.end().error
+        assert [world.copies_of(world.save(step)) for step in world.kept] == [[2, 2], [2, 2]]
+
+
+@pytest.mark.parametrize(("from_step", "steps", "kept"), [(5, 5, [5]), (5, 7, [5, 7]), (0, 0, [0]), (0, 3, [3])])
+def test_a_rollback_happens_once_wherever_its_writer_is_killed(from_step, steps, kept):
+    def play(kills_at: int | None) -> int:
+        with Rerun() as world:
+            world.again(steps, from_step)
+            began_at = world.writes
+
+            def kill(writer) -> bool:
+                for process in writer.machine.processes:
+                    process.kill()
+                writer.machine.start_soon()
+                return False
+
+            world.trap = (began_at + kills_at, kill) if kills_at else None
+            outcome = world.end(15)
+            assert (outcome.committed_step, outcome.error, world.kept) == (steps, None, kept), kills_at
+            return world.writes - began_at
+
+    for write in range(1, play(None) + 1):
+        play(write)
+
+
+def test_going_back_to_the_last_step_verifies_it_first():
+    with Rerun() as world:
+        world.lose_shard(5, rank=0)
+        world.again(5, from_step=5)
+        assert "shard 0" in world.end().error
+        assert world.kept == [5, 10] and world.copies_of(world.save(10)) == [2, 2]
+
+
+@pytest.mark.parametrize("fault", ["none", "slow disk", "full disk", "paused source"])
+def test_every_kept_commit_has_all_its_copies_when_the_next_is_reported(fault):
+    with Rerun(keep=5) as world:
+        old, emptied = [world.save(5), world.save(10)], world.machines["host0"].disk
+        emptied.root = Node({})
+        emptied.slow_s, emptied.full = (0.5 if fault == "slow disk" else 0.0), int(fault == "full disk")
+        world.operator.later(3, setattr, emptied, "full", 0)
+
+        def check(event: str) -> None:
+            if event == "commit" and [world.copies_of(save) for save in old] != [[2, 2], [2, 2]]:
+                raise Violation("durability", "an older commit is still on one disk")
+            if event == "resume" and fault == "paused source" and len(world.events("resume")) == 1:
+                world.machines["host1"].agent.pause()
+                world.operator.later(7, world.machines["host1"].agent.wake)
+
+        world.on_event = check
+        world.again(15)
+        assert world.end(60).committed_step == 15
+
+
+def test_an_older_commit_that_is_beyond_repair_holds_nothing_up():
+    with Rerun(keep=5) as world:
+        world.lose_shard(5, rank=0)
+        world.again(15)
+        assert world.end().committed_step == 15 and not world.events("save_failed")
+
+
+def test_a_command_with_nothing_to_do_verifies_and_restores_the_copies():
+    with Rerun() as world:
+        world.machines["host0"].disk.root = Node({})
+        world.again(10)
+        outcome = world.end()
+        assert (outcome.committed_step, outcome.error, outcome.note) == (10, None, None)
+        assert [world.copies_of(world.save(step)) for step in (5, 10)] == [[2, 2], [2, 2]]
+        world.lose_shard(10, rank=1)
+        world.again(10)
+        assert "shard 1" in world.end().error
+
+
+def test_a_command_with_nothing_to_do_says_so_if_it_cannot_verify():
+    with Rerun() as world:
+        world.again(10, absent="host1")
+        outcome = world.end(VERIFY_PATIENCE_S + 2)
+        assert outcome.error is None and "not verified" in outcome.note and "host1" in outcome.note
