@@ -410,7 +410,7 @@ def test_a_link_that_is_cut_between_a_dial_and_its_greeting_is_found_in_time():
         address = msgspec.structs.replace(ranks.addresses[0], port=peer.getsockname()[1])
         connecting = start_connecting(ranks, 1, [address, ranks.addresses[1]])
         with peer.accept()[0], deaf(address.port):
-            wait_until(lambda: (silence := ranks.transports[1].longest_silence()) and silence.seconds > 2)
+            wait_until(lambda: (silence := ranks.transports[1].longest_silence()) and silence.seconds > 1)
             assert fault_of(connecting)[::2] == ("connect", 0)
 
 
