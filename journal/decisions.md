@@ -26,6 +26,8 @@ the element and the instruction (`backends/disturb.py`).
 1. No decision reads two copies of one rounded value.
 2. Two copies of a decision read the same bits.
 
+A [third](#listing-what-is-harmless-and-not-what-is-exact) came later.
+
 The options, of which only the last was built:
 
 | Option | Why not |
@@ -100,16 +102,48 @@ more ways to write a tie. Three others were lost: a masked sum in two steps, an 
 threshold that bisection finds by counting. The last was among the "two different decisions" that we had thought could disagree only by chance.
 
 A third review found two more ways for an element to meet itself across microbatches, with gradients 300 times too large or NaN. One is
-the sum of a group that has one member, as in GRPO's advantages. The other is a median, which is the mean of two picks. Both now count
-as picks. So three reviews in a row have each found a new spelling: this analysis lists the ways to be exact, and is not closed by
-construction. Storing every small array that crosses from one pass to another, whatever reads it, would close it for microbatches.
+the sum of a group that has one member, as in GRPO's advantages. The other is a median, which is the mean of two picks.
+
+## Listing what is harmless, and not what is exact
+
+Three reviews in a row had each found a new spelling, because the analysis listed the ways to be exact. So there is a third rule: **no
+operation at all combines two copies of a value** (`passes/meetings.py`), except in four ways that each have a reason
+(`passes/harmless.py`). They are a derivative, a normalization with a fair epsilon, a residual connection or gate around a dense matmul, and
+a softmax with nothing steep before or after it. The last three hold only for large arrays. What we fail to recognise now costs memory, and not the answer.
+
+| Option | Verdict |
+|---|---|
+| Store every small array that crosses between passes | It leaves `x - x.max(0)` on large arrays, recomputation and tiling as they were |
+| Give both copies one compiled body | The planner shards each pass by itself, and XLA inlines and fuses calls. Not built |
+| Allow no exception | Tiled logits and batch normalization in microbatches would store the arrays that they exist to avoid |
+| **Follow every copy, with four exceptions** | |
+
+The repair is the old one: the later copy reads the first. Recomputing a scan has a cheaper one, and computes a row's sum again along
+with its array. The same search, over values with several readers, finds what XLA must not compute twice. It replaced the part of
+`float_flow.py` that listed picks, medians and groups of one. What is left there follows a difference of two *views* through matmuls, as
+in a table of distances.
+
+The main job's plan on 64x8 has the same hash as before, and "deep" in 4 stages has the same time, peak and traffic. Two golden plans
+changed, each by storing a value that meets its own pooled elements: the U-Net's time rose by 0.02%, and the neural operator took another sharding with the same bytes.
+`DecideOnce` takes 5.4 s on the unrolled decoder's 33,000 operations, where it took 5.0 (one run each, on a busy machine).
+
+We then wrote 32 new spellings, each for a vector and for a large array, and ran them in 4 microbatches on two workers. They include cumulative
+sums and products, quantiles, masked means, a matrix of groups that arrives as floats, and a maximum found by a loop. In 54 of the 64, `jax.jit` agrees with
+itself without fusion, and Meshcut agreed with it in all of those. The other ten are no fair test: one device gives NaN for `sqrt(1 - (x - min) / ptp)`.
+
+Wrong guesses on the way:
+
+- Value numbering calls two hand-written calls of `rotate` copies, and a table of sines a copy in every layer. The first version stored them and changed ten golden plans.
+- We believed that one device does not keep the mean of equal numbers exact. For 4, 8, 16 and 64 of them it did in all 2,000 trials. So a mean is let be only
+  if its difference is not magnified, and `(x - mean) / (std + 1e-8)` is stored.
+- A loop's carry had never been followed into the previous trip, so the maximum of a layer's *input* was not seen to come from another copy.
 
 ## What the rules do not cover
 
-- A tie that is not a cancellation is followed through five roundings, and not through a plain sum or a dense matmul. Beyond that
-  it needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`, which one device does not round alike reliably.
-- A softmax of a matrix may subtract the maximum of another copy of its input. The error is a last bit of the logits, as in flash attention, unless they are
-  huge for a reason that the graph does not show, such as a temperature that is an argument.
+- A tie that needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`. One device does not round those alike reliably.
+- A large softmax may subtract the maximum of another copy of its input. The error is a last bit of the logits, as in flash attention, unless they are
+  huge for a reason that lies before their matmul.
+- A large channel that is constant over the batch may come out of a normalization as ±1e-5 and not as 0, and a ReLU may follow. Any sharding of the sum can do the same.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
   Storing scalars too would add a loop to every step that clips its gradients, for a case that plain `jax.jit` has as well.

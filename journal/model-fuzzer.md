@@ -113,14 +113,14 @@ were off by 10% on three devices, with or without disturbed bits. A ranking in t
 The three seeds are now clean, and so were the 266 cases that ran of 70 more models with such a scatter, a checkpoint and a mesh.
 No campaign of 20,000 cases has run since that fix.
 
-The other seeds that the judge called wrong were each replayed. We did not loosen the judge for them, so a campaign still fails on one or two models in a thousand.
+The other seeds that the judge called wrong were each replayed. We did not loosen the judge for them, so those campaigns failed on one or two models in a thousand.
 
 | Seeds | Cause | How we know |
 |---|---|---|
 | 606, 833, 2546, 3768, 62596 | Diverged logits, and the test mode gives a softmax's maximum other bits | All are right undisturbed. 606, 2546 and 62596 are also right when every softmax's input is stored, and the other two were not tried so. |
 | 2757 | The same with a loss of 4e7 to 8e14, and NaN even undisturbed | Plain `jax.jit` gives NaN too. Only the reference without fusion does not. |
 | 3143, 12441, 13314 | Activations above 1e15. The test mode spoils the exact zero in the derivative of a saturated `tanh`. | Right undisturbed, and right when the derivative is written as `1 - t**2` |
-| 10085, 12281 | Activations of 1e30 and of 1e6 | Right undisturbed. We did not find which cancellation the mode spoils. |
+| 10085, 12281 | Activations of 1e30 and of 1e6 | Right undisturbed. The causes are [below](#the-false-alarms). |
 | 3285, 4054 | 16 layers in bfloat16, disturbed | Undisturbed, the error is at most 0.06 of the tolerance. Disturbed, it reached 2.35. |
 | 4536 | A true near-tie: two of a router's probabilities are one last bit apart, after the activations have decayed | Right undisturbed, and with three of seven disturbances. Nudging the inputs cannot move a probability of nearly 1/4. |
 | 64033 | The rounding of XLA's unoptimized code, at 1.2 times the tolerance | Plain `jax.jit` with the same options has the same error in every leaf. With a user's options Meshcut is as near to float64 as the reference. |
@@ -129,6 +129,23 @@ The other seeds that the judge called wrong were each replayed. We did not loose
 **An independent review of the wider tolerances.** With the repair of decisions switched off, the judge before and after them failed the same nine of ten drawn
 models with a maximum. But the allowance for a large loss also applied to undisturbed cases, which need none, and it no longer does. Two guesses were wrong.
 The loss does not show that a model has diverged: seed 606 has a loss of 2.7 with activations of 1e4 and more. And twice the tolerance is not enough for bfloat16.
+
+## The false alarms
+
+Switching off one part of the test mode at a time showed two faults in it, both now mended.
+
+- Clipping compares the norm of the gradients with a limit, so the mode took every gradient for the input of a decision, and gave each of its readers
+  other bits. That spoils `g + g * tanh(x)` at -1. It alone explains 12281, and 10085, 12441 and 13314 clip their gradients too.
+- It disturbed a division by exactly 1, which is exact. That is how a saturated softmax's derivative cancels. Seed 10085 needed both cures.
+
+In 64033 the cause is XLA's two approximations of `tanh`, which differ by up to 6 last bits. Plain `jax.jit` with the cases' options misses the tolerance by the same factor of 1.2.
+
+Nudging the inputs cannot show that, nor a near-tie between saturated values. So after a mismatch, the judge runs the *reference* 64 times with random rounding errors
+(Monte Carlo arithmetic, `rounding.py`). If every error is within 4 times that spread, the case is *ill-conditioned*: neither clean nor wrong. A campaign fails if over 1% of its models are.
+The measurement reads nothing from Meshcut, and keeps exact ties, so a lost gradient is still wrong. For 12 of 13 drawn models in float32 or float64 it allows less than the old tolerance,
+and for the other 1.2 times as much. It takes 10 to 50 core-seconds, which is why it is not made beforehand.
+
+We did not excuse a case because plain `jax.jit` with fusion errs as much. That loses the gradients of maxima too, and would excuse the very fault that we look for.
 
 **Still open.** Seed 1804 of the first campaign and 61622 of the third are refused although a slightly larger cap finds a plan that fits ([one-search.md](one-search.md)).
 So are 103228 and 153202 of the fourth, which we have not examined. In the last, twice the cap finds a plan that is 26% below it.

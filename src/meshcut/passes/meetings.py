@@ -63,7 +63,12 @@ class _Reach(NamedTuple):
         return self.direct.members | self.every.members
 
     def __or__(self, other: "_Reach") -> "_Reach":
+        if self is _NOTHING or other is _NOTHING:
+            return other if self is _NOTHING else self
         return _Reach(self.direct | other.direct, self.every | other.every)
+
+
+_NOTHING = _Reach()
 
 
 def find_meetings(flow: "Decisions") -> Iterator[Meeting]:
@@ -82,10 +87,11 @@ class _Meetings:
                 shrinks = any(operand.type.size > result.type.size for operand in op.operands)
                 if is_float(result) and result not in flow.whole and (shrinks or flow.may_vary_itself(result)):
                     groups[op.origin, position].append(result)
-        self._copies_of = {value: group for group in groups.values() if len(group) > 1 for value in group}
-        self._values = sorted(self._copies_of, key=flow.position)
+        copied = [group for group in groups.values() if len(group) > 1]
+        self._values = sorted((value for group in copied for value in group), key=flow.position)
         # A carry holds the previous trip's values, which are other values, so those get the lower half of the bits.
         self._bits = {value: 1 << (len(self._values) + number) for number, value in enumerate(self._values)}
+        self._others = {value: bits for group in copied for value, bits in self._other_copies(group)}
         self._small_bits = self._in_any_trip(self._harmless.small.intersection(self._values))
         self._varying_bits = self._in_any_trip(filter(flow.may_vary_itself, self._values))
         self._reaches: dict[Value, _Reach] = {}
@@ -102,25 +108,27 @@ class _Meetings:
                 first, second = self._nearest_copies(clash, reduce(or_, operands).members)
                 if not self._harmless.is_softmax(op, second):
                     yield Meeting(op, first, second)
-                passed = _Reach()
+                passed = _NOTHING
             self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
 
     def _own(self, value: Value, shift: int = 0) -> _Reach:
         if value not in self._bits:
-            return _Reach()
-        own = _Copies(self._bits[value] >> shift, sum(map(self._bits.__getitem__, self._others(value))) >> shift)
+            return _NOTHING
+        own = _Copies(self._bits[value] >> shift, self._others[value] >> shift)
         return _Reach(own, own if value in self._from_arguments else _Copies())
 
-    def _others(self, value: Value) -> list[Value]:
-        """Returns a value's other copies. Code that the user wrote twice, side by side, is twice on one device too."""
-
-        def place(copy: Value) -> Hashable:
-            op = self.flow.producers[copy]
-            return self.flow.nests[op], op.source.is_recomputed
-
-        return [
-            each for each in self._copies_of[value] if place(each) != place(value) and self.flow.both_run(each, value)
-        ]
+    def _other_copies(self, group: list[Value]) -> Iterator[tuple[Value, int]]:
+        """Yields each value with its copies. What the user wrote twice, side by side, is no copy of ours."""
+        places: dict[Hashable, list[Value]] = defaultdict(list)
+        for value in group:
+            op = self.flow.producers[value]
+            places[self.flow.nests[op], op.source.is_recomputed].append(value)
+        for here in places.values():
+            elsewhere = (
+                there for there in places.values() if there is not here and self.flow.both_run(here[0], there[0])
+            )
+            bits = sum(self._bits[value] for there in elsewhere for value in there)
+            yield from ((value, bits) for value in here)
 
     @cached_property
     def _from_arguments(self) -> set[Value]:
@@ -139,14 +147,14 @@ class _Meetings:
             if value in self.flow.updates:
                 sources = self.flow.sources_of([self.flow.updates[value]])
                 parts += [self._own(source, shift=len(self._values)) for source in sources]
-            self._reaches[value] = reduce(or_, parts, _Reach())
+            self._reaches[value] = reduce(or_, parts, _NOTHING)
         return self._reaches[value]
 
     def _passed_on(self, op: Op, operands: list[_Reach]) -> _Reach:
         """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
-        reach = reduce(or_, operands, _Reach())
-        if not reach.members or is_derivative(op):
-            return _Reach()
+        reach = reduce(or_, operands, _NOTHING)
+        if reach is _NOTHING or is_derivative(op):
+            return _NOTHING
         if not reach.direct.members & ~self._small_bits:
             return reach
         if self._harmless.is_mean_of_many(op):
@@ -155,7 +163,7 @@ class _Meetings:
 
     def _clash(self, op: Op, operands: list[_Reach]) -> int:
         """Returns the copies that meet in an operation."""
-        operands = [each for each in operands if each.members]
+        operands = [each for each in operands if each is not _NOTHING]
         if len(operands) < 2 or name_of(op) == "add_any":
             return 0
         is_negated = any(name_of(each) == "neg" for each in filter(None, map(self.flow.producers.get, op.operands)))
@@ -178,7 +186,7 @@ class _Meetings:
         bit = clash.bit_length() - 1
         shift = 0 if bit >= count else count
         last = self._values[bit % count]
-        other = next(each for each in self._others(last) if present & self._bits[each] >> shift)
+        other = self._values[((present & self._others[last] >> shift).bit_length() - 1) % count]
         first, second = sorted((other, last), key=self.flow.position)
         return first, second
 

@@ -25,6 +25,8 @@ FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR}
 PLANNER_FAILURES = {Kind.FALSELY_REFUSED, Kind.RUNAWAY}
 """These give no wrong answer, and are only counted unless `--strict` is given."""
 SEEDS_PER_PROCESS = 25
+MOST_ILL_CONDITIONED = 0.01
+"""A larger share of such models, beyond the first two, would mean that the judge excuses faults."""
 
 Record = dict[str, Any]
 """What the log keeps of a seed."""
@@ -126,4 +128,5 @@ def main() -> int:
     summary = totals({seed: log.records[seed] for seed in seeds}, failing)
     spent = {"wall_s": round(time.monotonic() - started), "core_s": round(sum(os.times()[:4]))}
     print(json.dumps(summary | spent))
-    return int(bool(summary["failed_seeds"] or summary["never_on_a_mesh"]))
+    excuses_too_many = len(summary["ill_conditioned_seeds"]) > 2 + MOST_ILL_CONDITIONED * len(seeds)
+    return int(bool(summary["failed_seeds"] or excuses_too_many or summary["never_on_a_mesh"]))

@@ -26,7 +26,7 @@ _INLINED |= {"custom_jvp_call": "call_jaxpr", "custom_vjp_call": "call_jaxpr"}
 
 
 def with_random_rounding(function: Callable[..., Any]) -> Callable[..., list[jax.Array]]:
-    """Returns a function of a seed and the same arguments, which returns the leaves of the results."""
+    """Returns a function of a seed and the same arguments, which returns the results' leaves."""
 
     def noisy(seed: jax.Array, *arguments: Any) -> list[jax.Array]:
         return _Interpreter(seed).run(jax.make_jaxpr(function)(*arguments), *jax.tree.leaves(arguments))
@@ -100,8 +100,9 @@ class _Interpreter:
         noisy = self._flipped(result, name)
         if name in _SUMS:
             # In another order, a sum errs by last bits of its terms, which may be far larger than the sum itself.
-            sizes = applied_to(abs)
-            noisy += self._flipped(sizes, name) - sizes
+            if result.dtype.itemsize > 2:  # Narrower floats are added up in float32.
+                sizes = applied_to(abs)
+                noisy += self._flipped(sizes, name) - sizes
             is_exact = (applied_to(lambda each: each != 0) <= 1) | _is_round(result)
         elif name == "tanh" and result.dtype == np.float32:
             # XLA's two approximations differ by up to 6 last bits, and one stops just short of 1.
@@ -119,7 +120,7 @@ class _Interpreter:
         bits = _bits_of(array)
         salt = (self.seed + np.uint32(sum(name.encode()) << 16)) * np.uint32(0x9E3779B1) | np.uint32(1)
         # In odd runs, sums and functions err the same way for all elements, as a long sum or an approximation can.
-        is_biased = (self.seed % 2 == 1) & (name not in _BASIC)
+        is_biased = (self.seed % 2 == 1) & (name not in _BASIC and array.dtype.itemsize > 2)
         flips = (bits.astype(np.uint32) * salt) >> np.uint32(32 - NOISY_BITS[str(array.dtype)])
         shifted = jnp.where((salt * salt * salt) >> np.uint32(31), bits + 1, bits - 1)
         noisy = jnp.where(is_biased, shifted, bits ^ flips.astype(bits.dtype))

@@ -10,6 +10,7 @@ from meshcut.target import Link, Target
 from tests.fuzz.models.campaign import FAILURES, PLANNER_FAILURES, record_of, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
+from tests.fuzz.models.reference import draw_samples, rounding_spreads
 from tests.support.campaigns import Log, Result, run_in_processes
 
 SCANNED = Model(
@@ -55,10 +56,11 @@ def test_the_search_chooses_every_rewrite_on_a_mesh_and_the_answer_is_right(rewr
 
 @pytest.mark.parametrize("rewrite", ["Microbatch", "RematerializeScans"])
 def test_the_fuzzer_finds_a_gradient_that_a_recomputed_maximum_loses(rewrite, monkeypatch):
-    """The test above passes with the same cases. Here the compiler no longer knows which operations decide."""
+    """The test above passes with the same cases. Here the compiler sees no decisions and no meetings."""
     monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
     monkeypatch.setattr("meshcut.passes.decisions.find_meetings", lambda flow: [])
     monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
+    monkeypatch.setattr("meshcut.passes.materialize.find_forks", lambda flow: [])
     assert first_outcome_with(rewrite).kind == Kind.WRONG
 
 
@@ -134,3 +136,10 @@ def test_a_log_that_was_cut_short_is_resumed(tmp_path):
     path.write_text(path.read_text() + '\n[4, {"dev')
     Log(path).add(5, "five")
     assert Log(path).records == {3: {"devices": 2}, 5: "five"}
+
+
+def test_random_rounding_keeps_the_ties_of_a_well_conditioned_model():
+    """Otherwise it would lose the gradient of the maximum itself, and excuse a compiler that does."""
+    (sample, *_) = draw_samples(model := replace(SHORT, depth=2, loss="worst_example"), seed=0)
+    (spread,) = rounding_spreads(model, [sample])
+    assert 0 < spread["1/gradients/embedding"] < sample.tolerances["1/gradients/embedding"]
