@@ -26,7 +26,7 @@ from meshcut.spmd.program import (
 )
 
 LOOKAHEAD = 16
-"""How many of the coming slow reshards are considered before each heavy instruction."""
+"""How many of the slow reshards that could start are considered before each heavy instruction."""
 
 
 def make_reshards_async(body: Body, estimates: Estimates) -> None:
@@ -72,7 +72,10 @@ class _Reorderer:
         """The time of all the arithmetic before each position."""
         self.needed_at = self._first_needs()
         self.unsent = dict.fromkeys(filter(estimates.is_slow, body.instructions))
-        self.travel_s = {each: estimates.travel_s(each) for each in self.unsent if isinstance(each, Reshard)}
+        self.waits_for = self._last_dependencies()
+        self.travel_s: dict[Instruction, float] = {
+            each: estimates.travel_s(each) for each in self.unsent if isinstance(each, Reshard)
+        }
         self.held_bytes = {each: block_bytes([*each.operands, *each.results]) for each in self.unsent}
         self.ordered: list[Instruction] = []
         self.issued: set[Instruction] = set()
@@ -103,6 +106,15 @@ class _Reorderer:
             for producer in filter(None, map(self.producers.get, instruction.operands)):
                 needs[producer] = min(needs[producer], need)
         return needs
+
+    def _last_dependencies(self) -> dict[Instruction, Instruction | None]:
+        """Returns, for each instruction, the last heavy instruction or slow reshard that it depends on."""
+        last: dict[Instruction, Instruction | None] = {}
+        for instruction in self.instructions:
+            producers = filter(None, map(self.producers.get, instruction.operands))
+            found = (last[each] if is_light(each) and each not in self.unsent else each for each in producers)
+            last[instruction] = max(filter(None, found), key=self.position.__getitem__, default=None)
+        return last
 
     def _issue(self, instruction: Instruction) -> None:
         """Appends an instruction to the order, or its done if it is in flight."""
@@ -144,7 +156,12 @@ class _Reorderer:
 
     def _start_what_can(self, position: int) -> None:
         """Starts the reshards that can travel during the work at `position`, as far as memory allows."""
-        for reshard in list(itertools.islice(self.unsent, LOOKAHEAD)):
+        # Gradients are made in the reverse of the order in which the optimizer needs them, so the next few reshards
+        # of the program are often the last to be ready.
+        least_s = self.estimates.least_work_s
+        ready = (each for each in self.unsent if not self.waits_for[each] or self.waits_for[each] in self.issued)
+        useful = (each for each in ready if self.position[each] < position or self.travel_s[each] >= least_s)
+        for reshard in list(itertools.islice(useful, LOOKAHEAD)):
             assert isinstance(reshard, Reshard)
             is_overdue = self.position[reshard] < position
             spare_s = self.clock_s[self.needed_at[reshard]] - self.clock_s[position]
