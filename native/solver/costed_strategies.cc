@@ -65,7 +65,7 @@ Options Costs::options(int node, const CostedStrategy& now, int move, const Cand
 double Costs::reshard_seconds(int index, const CostedStrategy& producer, const CostedStrategy& consumer) {
   const Edge& edge = model_.edges[index];
   const int from = producer.arrays[edge.producer_port], to = consumer.arrays[edge.consumer_port];
-  return from == to ? 0 : edge.trips * reshard_seconds(from, to);
+  return from == to ? 0 : reshard_seconds(edge, from, to);
 }
 
 double Costs::copy_bytes(int index, const CostedStrategy& producer, const CostedStrategy& consumer) const {

@@ -55,10 +55,13 @@ class Costs {
     return seconds + node.trips * costed.own_traffic_s + node.work_s * costed.fraction_of_work;
   }
 
-  // Returns the time of one reshard between two of the arrays that CostedStrategy::arrays numbers.
-  double reshard_seconds(int from, int to) {
-    return reshards_.get(from, to, [&] {
-      return solver::reshard_seconds(model_.network, *arrays_[from].type, arrays_[from].sharding, arrays_[to].sharding);
+  // Returns the time of an edge's reshards between two of the arrays that CostedStrategy::arrays numbers.
+  double reshard_seconds(const Edge& edge, int from, int to) {
+    return edge.trips * reshards_[static_cast<int>(edge.exposure)].get(from, to, [&] {
+      const Sharding &source = arrays_[from].sharding, &destination = arrays_[to].sharding;
+      const bool splits_rows = source.slots.sub_axes_in(0) | destination.slots.sub_axes_in(0);
+      return solver::reshard_seconds(model_.network_for(edge.exposure, splits_rows), *arrays_[from].type, source,
+                                     destination);
     });
   }
 
@@ -87,7 +90,7 @@ class Costs {
   std::pmr::vector<std::pmr::unordered_map<Assignment, const CostedStrategy*, Hash>> by_kind_;
   std::vector<Array> arrays_;
   std::pmr::map<ArrayType, std::pmr::unordered_map<Sharding, int, Hash>> array_numbers_;
-  FlatMap<double> reshards_;  // Seconds, by the numbers of the two arrays.
+  FlatMap<double> reshards_[kExposures];  // Seconds, by the numbers of the two arrays.
   std::map<std::vector<int>, int> moves_;
   FlatMap<Options> options_;  // By the numbers of the strategy and the move.
   std::vector<const CostedStrategy*> latest_options_;

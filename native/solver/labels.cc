@@ -211,7 +211,7 @@ void Labels::tabulate_reshards() {
   for (const Edge& edge : model_.edges)
     reshards_of_.push_back(&reshards_[{kind(edge.producer).port_sets[edge.producer_port],
                                        kind(edge.consumer).port_sets[edge.consumer_port],
-                                       is_same_reduction(model_, edge)}]);
+                                       is_same_reduction(model_, edge), edge.exposure}]);
   std::vector<decltype(reshards_)::value_type*> entries;
   for (auto& entry : reshards_) entries.push_back(&entry);
   constexpr double kPairsPerThread = 1e6;
@@ -224,8 +224,9 @@ void Labels::tabulate_reshards() {
     table.same[0].assign(rows, -1), table.same[1].assign(columns, -1);
     for (int row = 0; row < rows; ++row)
       for (int column = 0; column < columns; ++column) {
-        const double least = least_reshard_seconds(from.type.rank(), from.counts[row], from.block_bytes[row],
-                                                   to.counts[column], to.block_bytes[column], std::get<2>(key));
+        const double least =
+            least_reshard_seconds(from.type.rank(), from.counts[row], from.block_bytes[row], to.counts[column],
+                                  to.block_bytes[column], std::get<2>(key), std::get<3>(key));
         table.seconds[0][row * columns + column] = table.seconds[1][column * rows + row] = static_cast<float>(least);
         if (least == 0 && from.counts[row] == to.counts[column]) table.same[0][row] = column, table.same[1][column] = row;
       }
@@ -289,12 +290,14 @@ double Labels::own_traffic_seconds(const Node& node, const Counts& label, int sl
 // Restates `reshard_seconds` in cost.cc, for the best alignment that the counts allow. That is the cheaper of a direct
 // transfer, and a reduce-scatter followed by a gather.
 double Labels::least_reshard_seconds(int rank, const Counts& from, double from_bytes, const Counts& to, double to_bytes,
-                                     bool is_same_reduction) const {
+                                     bool is_same_reduction, Exposure exposure) const {
   struct Change {
     int summed, lacking, unused;
   };
-  const Network& network = model_.network;
   const std::size_t classes = classes_.size();
+  bool splits_rows = false;
+  for (std::size_t each = 0; each < classes; ++each) splits_rows |= from[each] || to[each];
+  const Network& network = model_.network_for(exposure, splits_rows);
   std::array<Change, kMaxSubAxes> changes;
   Transfer direct, scatter, gather;
   direct.machine_share = scatter.machine_share = 1 / static_cast<double>(network.num_shards(network.inside_sub_axes & tracked_));
@@ -358,7 +361,8 @@ std::vector<double> Labels::least_edge_seconds(const Choice& choice) const {
     const ArrayType& type = model_.nodes[edge.producer].ports[edge.producer_port].type;
     const Counts from = counts_at(edge.producer, edge.producer_port), to = counts_at(edge.consumer, edge.consumer_port);
     least.push_back(edge.trips * least_reshard_seconds(type.rank(), from, block_bytes(type, from), to,
-                                                       block_bytes(type, to), is_same_reduction(model_, edge)));
+                                                       block_bytes(type, to), is_same_reduction(model_, edge),
+                                                       edge.exposure));
   }
   return least;
 }

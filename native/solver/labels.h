@@ -80,7 +80,7 @@ class Labels {
   double least_comm_fraction(const Slot& slot, std::int64_t shards) const;
   double own_traffic_seconds(const Node& node, const Counts& label, int slot) const;
   double least_reshard_seconds(int rank, const Counts& from, double from_bytes, const Counts& to, double to_bytes,
-                               bool is_same_reduction) const;
+                               bool is_same_reduction, Exposure exposure) const;
 
   const Model& model_;
   const std::vector<int>& kind_of_;
@@ -92,7 +92,7 @@ class Labels {
   std::vector<Kind> kinds_;
   std::vector<PortLabels> port_sets_;
   std::map<std::pair<ArrayType, std::vector<Counts>>, int> port_set_numbers_;
-  std::map<std::tuple<int, int, bool>, Reshards> reshards_;
+  std::map<std::tuple<int, int, bool, Exposure>, Reshards> reshards_;
   std::vector<const Reshards*> reshards_of_;
 };
 

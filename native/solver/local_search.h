@@ -138,7 +138,7 @@ class LocalSearch {
     const Edge& edge = model_.edges[index];
     const int from = producer->arrays[edge.producer_port], to = consumer->arrays[edge.consumer_port];
     if (from == to) return 0;
-    return edge_weights_[index] * (edge.trips * costs_.reshard_seconds(from, to)) +
+    return edge_weights_[index] * costs_.reshard_seconds(edge, from, to) +
            consumer->block_bytes[edge.consumer_port] * prices_.copies[index];
   }
 

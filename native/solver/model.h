@@ -42,17 +42,33 @@ struct Node {
   double work_s;  // The time that the node's arithmetic would take unsplit, over all its trips.
 };
 
+// How much of a reshard's time the step waits for. planner/exposure.py says which edges are of which kind.
+enum class Exposure {
+  kFull,
+  kBucketed,  // It shares its rounds with other reshards.
+  kHidden,    // It also travels beside arithmetic.
+  kStreamed,  // It is hidden if neither end splits the leading dimension, and otherwise bucketed.
+};
+constexpr int kExposures = 4;
+
 // An edge is one use of a value. It costs a reshard if its two ports have different shardings.
 struct Edge {
   int producer, producer_port, consumer, consumer_port;
   double trips;
+  Exposure exposure;
 };
 
 struct Model {
   Network network;
+  Network bucketed, hidden;  // The same mesh, with only the part of each link's costs that such a reshard exposes.
   Slots axes;  // The sub-axes of each mesh axis.
   std::vector<Node> nodes;
   std::vector<Edge> edges;
+
+  const Network& network_for(Exposure exposure, bool splits_rows) const {
+    if (exposure == Exposure::kFull) return network;
+    return exposure == Exposure::kBucketed || (exposure == Exposure::kStreamed && splits_rows) ? bucketed : hidden;
+  }
 };
 
 // Prices are the seconds charged for each byte of a block: for reading or writing it, and for the memory that it takes.

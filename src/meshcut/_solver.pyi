@@ -3,6 +3,7 @@
 A sub-axis is named by its position in `Mesh.sub_axes`, and a slot by its position in a strategy.
 """
 
+import enum
 from collections.abc import Mapping, Sequence
 
 _Slots = Sequence[Sequence[int]]
@@ -46,8 +47,16 @@ class Node:
         self, slots: Sequence[Slot], compound_dims: _Slots, ports: Sequence[Port], trips: float, work_s: float
     ) -> None: ...
 
+class Exposure(enum.Enum):
+    FULL = 0
+    BUCKETED = 1
+    HIDDEN = 2
+    STREAMED = 3
+
 class Edge:
-    def __init__(self, producer: int, producer_port: int, consumer: int, consumer_port: int, trips: float) -> None: ...
+    def __init__(
+        self, producer: int, producer_port: int, consumer: int, consumer_port: int, trips: float, exposure: Exposure
+    ) -> None: ...
 
 class Prices:
     def __init__(self, ports: Sequence[Sequence[float]], copies: Sequence[float]) -> None: ...
@@ -63,7 +72,14 @@ class Measurement:
 
 class Solver:
     def __init__(
-        self, network: Network, axes: _Slots, nodes: Sequence[Node], edges: Sequence[Edge], most_tracked: int
+        self,
+        network: Network,
+        bucketed: Network,
+        hidden: Network,
+        axes: _Slots,
+        nodes: Sequence[Node],
+        edges: Sequence[Edge],
+        most_tracked: int,
     ) -> None: ...
     def solve(
         self, prices: Prices, starts: Sequence[Sequence[_Strategy]], effort: Effort

@@ -1,5 +1,6 @@
 """Overlap changes when data moves between machines, and neither how much moves nor the answer."""
 
+import functools
 import random
 
 import jax
@@ -9,12 +10,14 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.planner.exposure import Discounts
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.solver import Solver
 from meshcut.runtime import LocalPool
 from meshcut.spmd import AsyncDone, AsyncStart, Compute, Control, Program, Stream, overlap, partition
 from meshcut.spmd.bucketing import bucket_reshards
-from meshcut.spmd.overlap import streams
+from meshcut.spmd.overlap import async_reshards, streams
+from meshcut.spmd.timeline import Lane, simulate
 from meshcut.spmd.traffic import traffic
 from meshcut.spmd.verifier import InvalidProgram, verify
 from meshcut.target import Link, Target
@@ -82,7 +85,8 @@ def programs(case: str, seed: int | None) -> tuple[Program, Program]:
     function, arguments, shardings = CASES[case]
     problem = problem_of(function, arguments, MESH, shardings, shardings and [P(), *shardings[:-1]])
     if seed is None:
-        search = Solver(problem, TARGET)
+        # Reshards inside a loop and streams beside it tie once both are discounted, and these tests need each kind.
+        search = Solver(problem, TARGET).with_discounts(Discounts(rounds=1, hidden_bytes=1))
         strategies = search.strategies(MemoryBudgetSearch(search).fastest.choice)
     else:
         strategies = problem.random_strategies(random.Random(seed))
@@ -169,6 +173,44 @@ def test_products_run_while_an_unrolled_programs_transfers_travel():
         if isinstance(instruction, Compute) and instruction.rule.is_heavy:
             products_in_flight.append(flying > 0)
     assert np.mean(products_in_flight) > 0.5
+
+
+def test_gradients_leave_as_they_are_made_however_many_are_needed_before_them():
+    """The results ask for the first layer's gradient first, and the backward pass makes it last."""
+    layers = 3 * async_reshards.LOOKAHEAD
+
+    def loss(weights, x):
+        return functools.reduce(lambda x, w: jnp.tanh(x @ w), weights, x).sum()
+
+    arguments = [*[draw(WIDTH, WIDTH)] * layers, draw(BATCH, WIDTH)]
+    whole = [P(None, None)] * layers
+    problem = problem_of(lambda *all: jax.grad(loss)(all[:-1], all[-1]), arguments, MESH, [*whole, P("data")], whole)
+    solver = Solver(problem, TARGET)
+    program = partition(problem.sharded(solver.strategies(MemoryBudgetSearch(solver).fastest.choice), TARGET))
+    overlap.overlap(program, TARGET)
+    timeline = simulate(program, TARGET)
+    assert timeline.seconds - timeline.busy_s(Lane.ARITHMETIC) < 0.5 * timeline.busy_s(Lane.BETWEEN)
+
+
+def test_the_solver_discounts_a_stream_only_if_its_stack_is_not_split_by_layer():
+    def resharding_s(split, discounts):
+        stack = jax.ShapeDtypeStruct((6, WIDTH, WIDTH), np.float32)
+
+        def layers(weights, x):
+            return jax.lax.scan(lambda x, w: (x @ w, None), x, weights)[0]
+
+        problem = problem_of(layers, [stack, draw(600, WIDTH)], MESH, [split, P("data")], [P("data")])
+        solver = Solver(problem, TARGET).with_discounts(discounts)
+        fastest = MemoryBudgetSearch(solver).fastest
+        assert np.all(
+            np.array(solver.relaxed_edge_seconds(fastest.choice))
+            <= np.array(solver.measure(fastest.choice).edge_seconds) * (1 + 1e-9)
+        )
+        return fastest.reshard_seconds
+
+    by_row = P(None, "data")
+    assert resharding_s(by_row, Discounts(1, 0.5)) < 0.6 * resharding_s(by_row, Discounts(1, 1))
+    assert resharding_s(P("data"), Discounts(1, 0.5)) > 0.75 * resharding_s(P("data"), Discounts(1, 1))
 
 
 def test_the_verifier_rejects_a_result_that_is_used_before_it_has_arrived():

@@ -19,7 +19,7 @@ from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_job
-from meshcut.passes import PipelineStages
+from meshcut.passes import Microbatch, PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -64,6 +64,19 @@ def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():
         seconds += [each.predicted_s for each in forced if each.estimated_bytes <= budget_bytes]
         assert free.estimated_bytes <= budget_bytes and free.predicted_s <= 1.02 * min(seconds)
         seconds.append(free.predicted_s)
+
+
+def test_microbatches_make_room_for_kept_activations_unless_the_links_are_unknown():
+    def planned(target):
+        layer = jax.checkpoint(lambda x, w: x + jnp.tanh(jnp.tanh(x @ w) @ w.T) @ w)
+        root = variant_of(residual_job({"data": 4}, layers=8, rows=1 << 15, width=512, layer=layer), target)
+        budget_bytes = 1.2 * root.least_bytes
+        return best_candidate(root, budget_bytes), best_candidate(with_microbatches(root, 2), budget_bytes)
+
+    free, forced = planned(Target(between=meshcut.Link(2e9), inside=meshcut.Link(2e9)))
+    assert free.predicted_s <= 1.02 * forced.predicted_s
+    free, forced = planned(Target())
+    assert not any(isinstance(each, Microbatch) for each in free.rewrites) and forced.predicted_s < free.predicted_s
 
 
 def test_of_plans_that_tie_the_one_that_sends_least_is_taken():

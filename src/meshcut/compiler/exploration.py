@@ -19,12 +19,19 @@ from functools import partial
 from typing import NamedTuple
 
 from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
-from meshcut.compiler.proposals.keep_activations import keepable_s, propose_keeping_activations
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.proposals.keep_activations import (
+    keepable_after_halving_s,
+    keepable_s,
+    propose_keeping_activations,
+)
+from meshcut.compiler.proposals.loops import propose_loops
+from meshcut.compiler.proposals.microbatches import propose_microbatches
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput
 from meshcut.passes import Microbatch
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
+from meshcut.target import Link
 from meshcut.units import describe_bytes
 
 logger = logging.getLogger(__name__)
@@ -33,8 +40,6 @@ MOST_MOVED_OPERATIONS = 200_000
 """The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
 MOST_MOVES = 60
 """The same limit for small functions, in moves."""
-LEAST_PROGRESS = 0.02
-"""Sizes that differ by less than this fraction count as the same, since the estimate of memory is no more exact."""
 UNEVENNESS = 2
 """An array is expected to take up to this multiple of what an even split over the whole mesh would leave of it."""
 
@@ -88,15 +93,26 @@ class Exploration:
             task.run()
 
     def _most_promising(self) -> _Task | None:
-        answers = (each.solutions.best_found(self.budget_bytes) for each in self.solved)
-        best_s = min((each.seconds for each in answers if each.peak_bytes <= self.limit_bytes), default=math.inf)
-        tasks = [task for entry in self.entries for task in self._tasks(entry) if task.promise_s * (1 + TIE) < best_s]
+        answers = ((each, each.solutions.best_found(self.budget_bytes)) for each in self.solved)
+        fitting = (
+            self._scale(each) * answer.seconds for each, answer in answers if answer.peak_bytes <= self.limit_bytes
+        )
+        best_s = min(fitting, default=math.inf)
+        scaled = (
+            task._replace(promise_s=self._scale(entry.variant) * task.promise_s)
+            for entry in self.entries
+            for task in self._tasks(entry)
+        )
+        tasks = [task for task in scaled if task.promise_s * (1 + TIE) < best_s]
         if best_s < math.inf or (self.effort_spent < 1 / 2 and self.entries[0].variant.fixed_bytes < self.limit_bytes):
             return min(tasks, key=lambda task: task.promise_s, default=None)
         # Cheap moves have not sufficed, or cannot. So each kind of move is now taken as far as it saves memory.
         order = (None, *MEMORY_SAVERS)
         tasks = [task for task in tasks if task.move is None or self._is_leanest(task.entry, task.move)]
         return min(tasks, key=lambda task: (order.index(task.move), task.entry.variant.least_bytes), default=None)
+
+    def _scale(self, variant: Variant) -> float:
+        return timeline_scale(variant, self.solved)
 
     def _is_leanest(self, entry: _Entry, move: Proposer) -> bool:
         """Returns whether an entry is about the smallest of those that a move may follow."""
@@ -114,10 +130,21 @@ class Exploration:
             yield _Task(self._promise_s(entry), entry, partial(self._solve, variant))
         pays = fits and self._paid_s(entry) > 2 * TIE * self._free_s(entry)
         has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
-        if (is_too_large or pays) and has_slack and self.effort_spent < 1:
-            for move in (each for each in entry.savers if each not in entry.made):
+        for move in (each for each in entry.savers if each not in entry.made and has_slack and self.effort_spent < 1):
+            unlocked_s = self._unlocked_s(entry) if fits and move is propose_microbatches else 0
+            if is_too_large or pays or unlocked_s > 2 * TIE * self._free_s(entry):
                 promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
-                yield _Task(promise_s, entry, partial(self._move, entry, move), move)
+                yield _Task(promise_s - unlocked_s, entry, partial(self._move, entry, move), move)
+
+    def _unlocked_s(self, entry: _Entry) -> float:
+        """Estimates what more microbatches would save by making room for kept activations.
+
+        They fetch the weights once more each. So they are not worth the risk if the links' speed is only the default.
+        """
+        variant = entry.variant
+        if self.budget_bytes is None or not entry.may_keep or variant.target.between == Link():
+            return 0
+        return keepable_after_halving_s(variant, self.budget_bytes) + self._unkept_s(entry)
 
     def _towards_the_smallest(self) -> _Task | None:
         """If nothing fits, solves the variant that should need least, since a refusal must mean that it does not."""
@@ -143,7 +170,9 @@ class Exploration:
 
     def _move(self, entry: _Entry, move: Proposer) -> None:
         entry.made.add(move)
-        variants = _all_that_apply(move(entry.variant, self.limit_bytes / self._shortfall()))
+        if move is propose_loops or move not in entry.variant.proposed:  # Only loops depend on the budget.
+            entry.variant.proposed[move] = _all_that_apply(move(entry.variant, self.limit_bytes / self._shortfall()))
+        variants = entry.variant.proposed[move]
         operations = sum(len(each.problem.nodes) for each in (entry.variant, *variants))
         self.effort_spent += max(operations / MOST_MOVED_OPERATIONS, 1 / MOST_MOVES)
         for variant in variants:
@@ -240,6 +269,15 @@ def add_solved(variant: Variant, solved: list[Variant], budget_bytes: float | No
         if variant.solutions.fastest.seconds > (1 + 2 * CLOSE_TO_BOUND) * expected_s:
             variant.solutions.within(None)  # The relative's shardings do not suit it after all.
     solved.append(variant)
+
+
+def timeline_scale(variant: Variant, solved: list[Variant]) -> float:
+    """Returns the factor that makes the solver's sums comparable between variants with a pipeline and without.
+
+    Overlap hides far more of the one's traffic than of the other's, so one timeline of each kind is simulated.
+    """
+    firsts = {each.pipeline: each for each in reversed(solved)}
+    return firsts[variant.pipeline].timeline_over_sum if len(firsts) > 1 else 1
 
 
 def _situation(entry: _Entry, move: Proposer) -> Hashable:

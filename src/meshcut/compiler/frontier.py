@@ -4,15 +4,19 @@ Every solution of every variant is a point on one *frontier* of seconds and byte
 found for. exploration.py adds the points. The solver's costs then pick a few finalists, and their timelines the winner.
 """
 
+import logging
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
-from meshcut.compiler.exploration import LEAST_PROGRESS, Exploration, add_solved
+from meshcut.compiler.exploration import Exploration, add_solved, timeline_scale
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals.stages import proposed_pipeline
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.planner.memory_budget import TIE
 from meshcut.planner.solver import Solution
+
+logger = logging.getLogger(__name__)
 
 FINALISTS = 6
 """The most candidates that are lowered to programs, so that their timelines can rank them."""
@@ -35,6 +39,7 @@ class Frontier:
         staged = proposed_pipeline(root) if root.may_rewrite and root.may_pipeline else None
         self._starts = [root, staged] if staged else [root]
         self._solved: list[Variant] = [root] if root.is_solved else []
+        self._candidates: dict[Point, Candidate] = {}
         self._last_limit_bytes: float | None = None
         """The budget of the latest search, if there has been one."""
 
@@ -44,11 +49,31 @@ class Frontier:
         Of those that tie, it takes the one that sends least.
         """
         self.explore(budget_bytes)
-        finalists = self._finalists(self._solved, budget_bytes)
-        if len(finalists) == 1:
-            return finalists[0]
-        enough_s = (1 + TIE) * min(each.lower().timeline.seconds for each in finalists)
-        return next(each for each in finalists if each.lower().timeline.seconds <= enough_s)
+        return self._by_timeline(self._solved, budget_bytes)
+
+    def best_like(self, candidate: Candidate, budget_bytes: float) -> Candidate:
+        """Answers as `best` does, but from the points so far of the variant that a candidate belongs to."""
+        return self._by_timeline([each for each in self._solved if each.problem is candidate.problem], budget_bytes)
+
+    def _by_timeline(self, variants: list[Variant], budget_bytes: float | None) -> Candidate:
+        points = self._finalists(variants, budget_bytes)
+        first = _first_that_ties(points, self._seconds)
+        opinions = first.variant.solutions.second_opinions(first.solution, budget_bytes)
+        points += [Point(first.variant, each) for each in opinions]
+        if len(points) == 1 or self._is_sum_enough(self._candidate(first, budget_bytes)):
+            return self._candidate(first, budget_bytes)
+        timelines = {each: self._candidate(each, budget_bytes).lower().timeline.seconds for each in points}
+        for (_, each), seconds in timelines.items():
+            logger.debug(
+                "A finalist of %.4g bytes sums to %.5g s, and takes %.5g s", each.peak_bytes, each.seconds, seconds
+            )
+        return self._candidate(_first_that_ties(points, timelines.__getitem__), budget_bytes)
+
+    @staticmethod
+    def _is_sum_enough(candidate: Candidate) -> bool:
+        """Returns whether the order of the instructions hardly matters, so that other plans need no timelines."""
+        is_in_order = not candidate.overlaps and candidate.target.exposed_fraction == 1
+        return is_in_order and math.isclose(candidate.lower().timeline.seconds, candidate.predicted_s, rel_tol=2 * TIE)
 
     def explore(self, budget_bytes: float | None) -> None:
         """Adds the points that could be the best for a budget."""
@@ -61,7 +86,7 @@ class Frontier:
         # Only the winner gets a thorough search. The variants started from each other, so they were compared fairly.
         def rank(each: Variant) -> tuple[float, float]:
             answer = each.solutions.best_found(budget_bytes)
-            return max(answer.peak_bytes, limit_bytes), answer.seconds
+            return max(answer.peak_bytes, limit_bytes), self._seconds(Point(each, answer))
 
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):
@@ -72,23 +97,32 @@ class Frontier:
 
     def best_found(self, budget_bytes: float | None, among: list[Variant] | None = None) -> Candidate:
         """Answers as `best` does, but from the points so far and by the solver's costs alone."""
-        finalists = self._finalists(among or self._solved, budget_bytes)
-        enough_s = (1 + TIE) * min(each.predicted_s for each in finalists)
-        return next(each for each in finalists if each.predicted_s <= enough_s)
+        best = _first_that_ties(self._finalists(among or self._solved, budget_bytes), self._seconds)
+        return self._candidate(best, budget_bytes)
 
-    def _finalists(self, variants: list[Variant], budget_bytes: float | None) -> list[Candidate]:
+    def _seconds(self, point: Point) -> float:
+        """Returns the solver's sum for a point, in a form that can be compared with any other point's."""
+        return point.solution.seconds * timeline_scale(point.variant, self._solved)
+
+    def _finalists(self, variants: list[Variant], budget_bytes: float | None) -> list[Point]:
         """Returns the few fastest points within the budget, and those that send least first."""
         points = [Point(each, solution) for each in variants for solution in each.solutions.found]
         smallest_bytes = min(point.solution.peak_bytes for point in points)
         if budget_bytes is not None and budget_bytes < smallest_bytes:
             budget_bytes = (1 + LEAST_PROGRESS) * smallest_bytes
         fitting = (point for point in points if budget_bytes is None or point.solution.peak_bytes <= budget_bytes)
-        distinct = {f"{point.solution.seconds:.4e}": point for point in sorted(fitting, key=_seconds, reverse=True)}
-        fastest = sorted(distinct.values(), key=_seconds)[:FINALISTS]
+        distinct = {f"{self._seconds(point):.4e}": point for point in sorted(fitting, key=self._seconds, reverse=True)}
+        fastest = sorted(distinct.values(), key=self._seconds)[:FINALISTS]
         # The order of the instructions changes only the time that is spent on reshards.
-        enough_s = (1 + TIE) * _seconds(fastest[0]) + fastest[0].solution.reshard_seconds / FINALISTS
-        near = sorted((point for point in fastest if _seconds(point) <= enough_s), key=_received_bytes)
-        return [variant.candidate_of(solution, budget_bytes) for variant, solution in near]
+        enough_s = (1 + TIE) * self._seconds(fastest[0]) + fastest[0].solution.reshard_seconds / FINALISTS
+        return sorted((point for point in fastest if self._seconds(point) <= enough_s), key=_received_bytes)
+
+    def _candidate(self, point: Point, budget_bytes: float | None) -> Candidate:
+        """Returns a point as a candidate. One that is a finalist under several budgets is lowered only once."""
+        known = self._candidates.get(point)
+        if known is None or not known.is_lowered:
+            known = self._candidates[point] = point.variant.candidate_of(point.solution, budget_bytes)
+        return known
 
     def include(self, variant: Variant) -> None:
         """Adds a variant's fastest solution, although the search has passed it over."""
@@ -107,8 +141,9 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
     return frontier.best_found(budget_bytes)
 
 
-def _seconds(point: Point) -> float:
-    return point.solution.seconds
+def _first_that_ties(points: list[Point], seconds: Callable[[Point], float]) -> Point:
+    enough_s = (1 + TIE) * min(map(seconds, points))
+    return next(each for each in points if seconds(each) <= enough_s)
 
 
 def _received_bytes(point: Point) -> float:

@@ -48,6 +48,10 @@ class Candidate:
         """Partitions the function into its per-device program."""
         return self._lowered
 
+    @property
+    def is_lowered(self) -> bool:
+        return "_lowered" in vars(self)
+
     @cached_property
     def _lowered(self) -> "PlannedFunction":
         choices = {field.name: getattr(self, field.name) for field in fields(Candidate)}

@@ -17,7 +17,6 @@ from dataclasses import dataclass, replace
 from itertools import chain, islice, zip_longest
 
 from meshcut.compiler.building import Builder, Built, build_effort
-from meshcut.compiler.exploration import LEAST_PROGRESS
 from meshcut.compiler.frontier import Frontier
 from meshcut.compiler.mesh_search import with_inner_axis
 from meshcut.compiler.named_boundary import with_boundary_of, with_named_boundary
@@ -29,7 +28,7 @@ from meshcut.compiler.proposals.microbatches import with_any_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
 from meshcut.compiler.proposals.stages import with_stages
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
 from meshcut.sharding.mesh import divisors

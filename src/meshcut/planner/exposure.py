@@ -8,12 +8,18 @@ A reshard can hide behind arithmetic that does not wait for it. In a loop over l
 but not of a reshard of the activations, which sits between two matmuls. Nothing overlaps a whole loop, so the same
 gather is not hidden either if it is done for all layers before the loop starts.
 
+On GPUs the platform hides such reshards. Between CPU machines Meshcut does (spmd/overlap/), and can also stream a whole
+stack beside its loop, unless the stack is split by layer. Those that it cannot hide still share a bucket's latency.
+
 A reshard can also cost more than its own time. That is so inside the layers of a pipeline on several CPU machines.
 """
 
 from collections.abc import Mapping
+from dataclasses import replace
+from typing import NamedTuple
 
-from meshcut.ir import Loop, Op, Region, Value
+from meshcut._solver import Exposure
+from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.planner.problem import Problem
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -24,6 +30,31 @@ STRAGGLING = 6
 The hops keep interrupting one device of a machine or another. Without such collectives, each device makes up for that
 in its own slack. With them, all of the machine's devices wait for every interruption.
 """
+
+
+class Discounts(NamedTuple):
+    """A guess at how much of its cost a reshard exposes, if no arithmetic waits for it at once."""
+
+    rounds: float
+    """The fraction of its latency that it pays, since a bucket pays only once."""
+    hidden_bytes: float
+    """The fraction of the time of its bytes between machines that it pays, if it can travel beside arithmetic."""
+
+    def applied_to(self, target: Target) -> tuple[Target, Target]:
+        """Returns the target as a bucketed reshard sees it, and as a hidden one does."""
+        inside, between = (
+            replace(link, latency_s=self.rounds * link.latency_s) for link in (target.inside, target.between)
+        )
+        fastest = max(inside.bytes_per_s, between.bytes_per_s)
+        hidden = replace(between, bytes_per_s=min(between.bytes_per_s / self.hidden_bytes, fastest))
+        return replace(target, inside=inside, between=between), replace(target, inside=inside, between=hidden)
+
+
+DISCOUNTS = Discounts(rounds=0.1, hidden_bytes=0.9)
+"""The guess that steers the search. A bucket holds about ten transfers. Hidden bytes are nearly free only until the
+link is full, which a sum cannot express, so they get just enough to win ties. At 0.4, one plan was 60% slower."""
+OTHER_DISCOUNTS = (Discounts(rounds=1, hidden_bytes=1), Discounts(rounds=0.1, hidden_bytes=0.4))
+"""A more and a less careful guess. The best plan is solved again under each, and the timeline chooses among them."""
 
 
 def straggling(target: Target, mesh: Mesh) -> float:
@@ -45,6 +76,27 @@ def exposed_fractions(problem: Problem, target: Target) -> list[float]:
     return [target.exposed_fraction if value in hidden else 1.0 for value in values]
 
 
+def is_overlapped_by_meshcut(problem: Problem, target: Target) -> bool:
+    """Returns whether the discounts apply. A GPU schedules its own transfers, and a pipeline's are its hops."""
+    return target.exposed_fraction == 1 and target.has_slow_links(problem.mesh) and not problem.stage_sub_axes
+
+
+def exposures(problem: Problem, target: Target) -> list[Exposure]:
+    """Returns, for each of the problem's edges, what bucketing and overlap (spmd/) can be expected to do for it."""
+    found: dict[Value, Exposure] = {}
+    if is_overlapped_by_meshcut(problem, target):
+        work_s = {node.op: node.trips * target.seconds(node.rule.work) for node in problem.nodes if node.op}
+        nested = [(region, op) for op in problem.graph.walk() for region in op.regions]
+        for region, parent in [(problem.graph, None), *nested]:
+            if parent is None or any(map(work_s.get, region.walk())):
+                free = _off_the_path(region, parent, work_s)
+                found |= dict.fromkeys(free, Exposure.BUCKETED)
+                found |= dict.fromkeys(_hidden_in(region, parent, work_s), Exposure.HIDDEN)
+                found |= dict.fromkeys(free & _stacks_in(region), Exposure.STREAMED)
+    values = (problem.nodes[edge.producer].values[edge.producer_port] for edge in problem.edges)
+    return [found.get(value, Exposure.FULL) for value in values]
+
+
 def _in_stages_layers(graph: Region) -> set[Value]:
     bodies = [region for region in graph.walk_regions() if any(op.name == "unless_idle" for op in region.ops)]
     inner = [region for body in bodies for region in body.walk_regions()]
@@ -56,6 +108,11 @@ def _hidden_in(region: Region, parent: Op | None, work_s: Mapping[Op, float]) ->
     own_s, all_s = (sum(work_s.get(op, 0) for op in ops) for ops in (region.ops, region.walk()))
     if own_s <= all_s / 2:
         return set()  # Most of the arithmetic is in nested loops, if there is any.
+    return _off_the_path(region, parent, work_s)
+
+
+def _off_the_path(region: Region, parent: Op | None, work_s: Mapping[Op, float]) -> set[Value]:
+    """Returns the region's own values that are not on a path from one piece of arithmetic, or one trip, to the next."""
     late, urgent = set(), set()
     if isinstance(parent, Loop) and region is parent.body:
         late.update(parent.split_operands(region.params)[1])
@@ -67,3 +124,14 @@ def _hidden_in(region: Region, parent: Op | None, work_s: Mapping[Op, float]) ->
         if work_s.get(op) or op.regions or not urgent.isdisjoint(op.results):
             urgent.update(op.operands)
     return {*region.params, *(result for op in region.ops for result in op.results)} - (late & urgent)
+
+
+def _stacks_in(region: Region) -> set[Value]:
+    """Returns the values that the region's scans read or write row by row, under all their names."""
+    stacks: set[Value] = set()
+    for scan in (op for op in region.ops if isinstance(op, Scan)):
+        stacks.update(scan.split_operands(scan.operands)[2], scan.split_results(scan.results)[1])
+    for op in (op for op in region.ops if isinstance(op, Identity)):
+        for pair in zip(op.operands, op.results, strict=True):
+            stacks.update(() if stacks.isdisjoint(pair) else pair)
+    return stacks

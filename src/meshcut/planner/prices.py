@@ -23,6 +23,11 @@ def rent(price: np.ndarray, memory: np.ndarray) -> float:
     return float(np.cumsum(price * memory)[-1])  # Unlike `sum`, this adds in an order that NumPy documents.
 
 
+def least_cost(found: Sequence[Solution], price: np.ndarray, budget_bytes: float) -> float:
+    """Returns the least that any of the solutions costs in seconds and rent, less the rent of the whole budget."""
+    return min(each.seconds + rent(price, each.memory - budget_bytes) for each in found)
+
+
 def hardest_price(found: Sequence[Solution], budget_bytes: float, most_rent_s: float) -> tuple[np.ndarray, float]:
     """Returns the prices under which the cheapest solution costs most, and that cost, less the budget's rent.
 
@@ -41,7 +46,7 @@ def hardest_price(found: Sequence[Solution], budget_bytes: float, most_rent_s: f
         steady = sum(each / each.sum() for each in excesses) / len(excesses)
         price = (1 - STEADYING) * price + STEADYING * price.sum() * steady
     price *= most_rent_s / budget_bytes
-    return price, min(each.seconds + rent(price, each.memory - budget_bytes) for each in found)
+    return price, least_cost(found, price, budget_bytes)
 
 
 def _maximise_last(rows: np.ndarray, limits: np.ndarray) -> list[float]:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshcut.compiler.proposals.remat import in_branches
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.ir import Value
 from meshcut.passes import TileTemporaries
 from meshcut.passes.tiling import Site, Sites, Split
@@ -23,8 +23,6 @@ GOAL = 0.7
 """The fraction of the budget to aim for. The rest is for gathered weights, and for what the mesh splits unevenly."""
 LEAST_CUT = 0.8
 """The goal is also at most this fraction of the present peak, which has already proved to be too much."""
-NEGLIGIBLE = 0.02
-"""An array that takes less than this fraction of the budget is not worth a loop."""
 LEAST_ROOM = 0.05
 """Tiles may always take this fraction of the budget. Making them smaller would only add trips."""
 MOST_REPEATED = 1.0
@@ -80,7 +78,7 @@ class _Chooser:
         seen: set[Value] = set()
         taken: set[Site] = set()
         for value, (first, last) in sorted(self.liveness.buffers.items(), key=lambda pair: -pair[0].type.bytes):
-            if self._bytes(value) < NEGLIGIBLE * self.budget_bytes:
+            if self._bytes(value) < LEAST_PROGRESS * self.budget_bytes:
                 break
             if value in seen or value not in self.places or self.profile[first : last + 1].max() <= self.goal_bytes:
                 continue
@@ -91,7 +89,7 @@ class _Chooser:
                 loops.append(loop)
                 taken.update(members)
                 self.profile = self.profile - loop.held
-        if self.profile.max() > peak_bytes - NEGLIGIBLE * max(peak_bytes, self.budget_bytes):
+        if self.profile.max() > peak_bytes - LEAST_PROGRESS * max(peak_bytes, self.budget_bytes):
             return ()
         return tuple(Temporary(*self.places[loop.value], loop.dim, self._trips(loop)) for loop in loops)
 

@@ -72,7 +72,8 @@ def _with_more(variant: Variant, fewer: Microbatch) -> Iterator[Variant]:
     for count in dict.fromkeys([least, *(each for each in divisors(examples) if each >= least)][:3]):
         with contextlib.suppress(PassDoesNotApply):
             if count > fewer.count:
-                yield _split(variant, replace(fewer, count=count))
+                more = replace(fewer, count=count)
+                yield _split(variant, more) if fewer.count == 1 else variant.then(more)  # The code grows no further.
             return
 
 

@@ -2,16 +2,13 @@
 
 from collections.abc import Iterator
 
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.ir import Cond, Region
 from meshcut.passes import RematerializeBranches, RematerializeGroups, RematerializeScans, RematerializeSegments
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.groups import best_group, find_stacks
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.remat.segments import choose_segments
-
-LEAST_SAVING = 0.02
-"""The fraction of a variant's memory that recomputing something must promise to save."""
 
 
 def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
@@ -71,4 +68,4 @@ def _in_groups(variant: Variant) -> Iterator[Variant]:
 
 
 def _least_bytes(variant: Variant) -> float:
-    return LEAST_SAVING * variant.least_bytes * variant.mesh.size
+    return LEAST_PROGRESS * variant.least_bytes * variant.mesh.size

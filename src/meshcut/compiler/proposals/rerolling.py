@@ -15,6 +15,7 @@ from meshcut.ir import Region, Value
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import MergeRowSlices, Reroll
 from meshcut.passes.rerolling import find_tables
+from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import SubAxes
 
 LEAST_OPERATIONS = 8000
@@ -25,8 +26,6 @@ LEAST_REMOVED = 200
 """How many operations rerolling one family of layers must remove."""
 LEAST_COLUMNS_PER_COPY = 2
 """The loops' bodies must have this many operations for each stack that is copied, or the graph would hardly shrink."""
-MOST_TIME = 0.005
-"""The limit on the copies' estimated time, as a fraction of the arithmetic. The real time can be 5 times as long."""
 NEGLIGIBLE_S = 1e-3
 """Copies that take less than this are always allowed."""
 MOST_MEMORY = 0.15
@@ -107,7 +106,7 @@ def _is_quick(rolled: Variant, before: _Copies) -> bool:
     added_bytes = _copies_in(rolled.graph).moved_bytes - before.moved_bytes
     # A copy reads each byte and writes it.
     seconds = 2 * _device_share(rolled) * added_bytes / rolled.target.memory_bytes_per_s
-    return seconds <= NEGLIGIBLE_S or seconds <= MOST_TIME * rolled.work_s
+    return seconds <= NEGLIGIBLE_S or seconds <= TIE * rolled.work_s
 
 
 def _device_share(variant: Variant) -> float:
