@@ -659,6 +659,11 @@ goes back, looks only at the latest commit, and never runs a finished command ag
 | With agents and nothing left to do, a missing shard gave exit code 0. | The command reads the commit on a shared file system. On local disks the agents verify and restore their copies. |
 | After `--from-step 0` was stopped, the message advised the same command, which would delete the new commits. | Once the run has gone back, every such advice says to leave the flag out. |
 
+A fifth attack found two more, both in etcd. A member wiped its data to join a majority that was another cluster; it now compares the
+cluster's identifier first. And one flipped bit in one member's database, which etcd does not checksum, hid or damaged the last entry. The client now asks
+the other members for an entry that is missing or fails its checksum, and for the one after the last. That does not repair the member, and a good
+member that takes over 0.5 s to answer is not heard. Replaying the checksummed WAL would repair it, but only until etcd's first snapshot.
+
 **Going back.** Three designs were weighed, and only the last was built.
 
 - Verify the step before logging the rollback. That cannot cover `--from-step 0`, whose `init` or weights may fail on one machine only.

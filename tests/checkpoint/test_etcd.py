@@ -1,3 +1,4 @@
+import re
 import shutil
 import signal
 import subprocess
@@ -7,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from meshcut import checkpoint
+from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.wal import log_end
 from meshcut.cli.etcd import etcd_settings_with_standbys
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import assert_holds_step, save_step, small_schema, start_run
 from tests.support.needs import needs_etcd
@@ -175,6 +177,39 @@ def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, t
     cluster.start_together(0, 1, 2)
     cluster.wait_for(0, 1, 2)
     assert steps(tmp_path, cluster.settings(1)) == [1]
+
+
+@pytest.mark.parametrize("offset", [1, 70], ids=["key", "value"])
+def test_a_flipped_bit_in_one_members_database_hides_no_commit(cluster, tmp_path, monkeypatch, offset):
+    monkeypatch.setattr(client, "SECOND_OPINION_S", 30)
+    start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS)
+    assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
+    member = EtcdCluster(cluster.settings(0))._members[0][1]
+    member.post(member.get_url("/maintenance/hash"), json={})  # This writes the database out.
+    cluster.kill(0, 1, 2)
+    path = cluster.data_dir(0) / "member" / "snap" / "db"
+    data = bytearray(path.read_bytes())
+    for found in re.finditer(max(re.findall(rb"/log/\d{9}", data)), bytes(data)):
+        data[found.start() + offset] ^= 1
+    path.write_bytes(data)
+    for index, address in enumerate(cluster.members.addresses):
+        command = cluster.members.command(address, cluster.data_dir(index))
+        cluster.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    cluster.wait_for(0, 1, 2)
+    assert steps(tmp_path, cluster.settings(0, 1, 2)) == [1]
+
+
+def test_a_member_never_discards_the_data_of_another_cluster(cluster, tmp_path):
+    cluster.kill(0)
+    shutil.rmtree(cluster.data_dir(0))
+    with TrialCluster(tmp_path / "other") as other:
+        other.kill(0, 1, 2)
+        shutil.copytree(other.data_dir(0), cluster.data_dir(0))
+    before = log_end(cluster.data_dir(0))
+    cluster.wait_for(1, 2)
+    with pytest.raises(MeshcutError, match="another cluster"):
+        cluster.start(0)
+    assert log_end(cluster.data_dir(0)) == before
 
 
 def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):

@@ -11,11 +11,16 @@ from etcd3gw.exceptions import Etcd3Exception
 
 from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.checkpoint.log import entries
 from meshcut.errors import BadInput
 
 REQUEST_TIMEOUT_S = 2.0
 RETRY_FOR_S = 8.0
 """How long a request is retried. It is long enough to give up on a silent member and wait for an election."""
+SECOND_OPINION_S = 0.5
+"""How long a member has to show an entry that another one lacks. If it is silent, it is not asked again."""
+
+_FAILURES = (Etcd3Exception, OSError, ValueError, msgspec.ValidationError)
 
 
 class _Stored(msgspec.Struct):
@@ -62,7 +67,7 @@ class EtcdCluster:
                 endpoint, client = self._members[0]
                 try:
                     return msgspec.convert(client.post(client.get_url(path), json=request), Reply, strict=False)
-                except (Etcd3Exception, OSError, ValueError, msgspec.ValidationError) as error:
+                except _FAILURES as error:
                     problems.append(f"  {endpoint}: {_explain(error)}\n")
                     self._members.append(self._members.pop(0))
             if time.monotonic() > deadline:
@@ -73,11 +78,14 @@ class EtcdCluster:
 class EtcdLog:
     """An `EntryStore` that keeps entry 17 under the key `meshcut/NAME/log/000000017`.
 
-    All its reads are linearizable, so a member that is cut off or behind never answers one.
+    All its reads are linearizable, so a member that is cut off or behind never answers one. But etcd does not
+    checksum its database, so an entry that one member lacks or has damaged is also looked for on the others.
     """
 
     def __init__(self, etcd: Etcd) -> None:
         self._cluster = EtcdCluster(etcd)
+        witnesses = etcd.endpoints if len(etcd.endpoints) > 1 else ()
+        self._witnesses = [_client(endpoint, etcd, SECOND_OPINION_S) for endpoint in witnesses]
         self._prefix = f"meshcut/{quote(etcd.name, safe='')}/log/"
 
     def create(self, index: int, data: bytes) -> bool:
@@ -90,10 +98,30 @@ class EtcdLog:
     def read(self, index: int) -> bytes | None:
         """Returns the entry, or None if it does not exist."""
         found = self._cluster.call("/kv/range", {"key": _text(self._key(index))}).kvs
-        return found[0].value if found else None
+        data = found[0].value if found else None
+        return data if _is_intact(data, index) else self._second_opinion(index) or data
 
     def last(self) -> int:
         """Returns the highest index, or -1 if there are no entries."""
+        last = self._last_key()
+        while self._second_opinion(last + 1):
+            last += 1
+        return last
+
+    def _second_opinion(self, index: int) -> bytes | None:
+        """Returns an intact copy of the entry from any member's own database, which holds only what was committed."""
+        request = {"key": _text(self._key(index)), "serializable": True}
+        for client in list(self._witnesses):
+            try:
+                reply = msgspec.convert(client.post(client.get_url("/kv/range"), json=request), Reply, strict=False)
+            except _FAILURES:
+                self._witnesses.remove(client)
+                continue
+            if reply.kvs and _is_intact(reply.kvs[0].value, index):
+                return reply.kvs[0].value
+        return None
+
+    def _last_key(self) -> int:
         # Counting uses only etcd's index, whereas asking for the highest key loads and sorts every value.
         count = self._from(0, count_only=True).count
         if not count:
@@ -116,7 +144,14 @@ class EtcdLog:
         )
 
 
-def _client(endpoint: str, etcd: Etcd) -> Etcd3Client:
+def _is_intact(data: bytes | None, index: int) -> bool:
+    try:
+        return data is not None and bool(entries.decode(data, index))
+    except ValueError:
+        return False
+
+
+def _client(endpoint: str, etcd: Etcd, timeout_s: float = REQUEST_TIMEOUT_S) -> Etcd3Client:
     try:
         url = urlsplit(endpoint if "//" in endpoint else f"{'https' if etcd.ca_file else 'http'}://{endpoint}")
         if url.scheme not in ("http", "https") or not url.hostname:
@@ -124,9 +159,7 @@ def _client(endpoint: str, etcd: Etcd) -> Etcd3Client:
         port = url.port or 2379
     except ValueError:
         raise BadInput(f"{endpoint!r} is not an etcd endpoint. Write it as http://HOST:PORT or https://...") from None
-    client = Etcd3Client(
-        url.hostname, port, url.scheme, etcd.ca_file, etcd.key_file, etcd.cert_file, REQUEST_TIMEOUT_S, "/v3/"
-    )
+    client = Etcd3Client(url.hostname, port, url.scheme, etcd.ca_file, etcd.key_file, etcd.cert_file, timeout_s, "/v3/")
     client.session.trust_env = False  # Ignore any web proxy that the environment names.
     return client
 

@@ -22,7 +22,7 @@ from meshcut.checkpoint.disk import Disk, publish
 from meshcut.checkpoint.etcd.certificates import is_ip
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.log_comparison import ask_log_end, serving_log_end
-from meshcut.checkpoint.etcd.wal import NO_LOG, LogEnd, is_unreadable, log_end
+from meshcut.checkpoint.etcd.wal import NO_LOG, LogEnd, cluster_id, is_unreadable, log_end
 from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import MeshcutError
@@ -130,7 +130,14 @@ class Members:
         self, cluster: EtcdCluster, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]
     ) -> list[str]:
         """Replaces this member by a new one with no data, and returns the command that runs it."""
-        listed = cluster.call("/cluster/member/list", {}).members
+        reply = cluster.call("/cluster/member/list", {})
+        listed, ours = reply.members, cluster_id(data_dir)
+        if ours is not None and ours != int(reply.header["cluster_id"]):
+            raise MeshcutError(
+                f"{data_dir} holds the data of another cluster than the one that the other members have formed, and "
+                "may be its only copy. A cluster cannot be grown with --new. To use this data, give the --members that "
+                "it had before. To join the others without it, name an empty directory."
+            )
         former = next((member for member in listed if self._peer_url(me) in member.peer_urls), None)
         if new and former and not former.client_urls and not self._rejoin_marker(data_dir).exists():
             return self.command(me, data_dir)  # It is a founder that starts late, and has never voted.

@@ -15,9 +15,10 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-# These numbers are from etcd's walpb.Record and raftpb.Entry.
+# These numbers are from etcd's walpb.Record, etcdserverpb.Metadata and raftpb.Entry.
 _RECORD_KIND, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
-_KIND_ENTRY, _KIND_CHECKSUM_SO_FAR = 2, 4
+_KIND_METADATA, _KIND_ENTRY, _KIND_CHECKSUM_SO_FAR = 1, 2, 4
+_METADATA_CLUSTER = 2
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
 _FRAME = struct.Struct("<Q")
 
@@ -43,7 +44,7 @@ def log_end(data_dir: Path) -> LogEnd:
     Snapshots are ignored, because they hold only entries that a majority of the other members had.
     """
     for file in sorted((data_dir / "member" / "wal").glob("*.wal"), reverse=True):
-        if entries := list(_intact_entries(file.read_bytes())):
+        if entries := list(_intact_records(file.read_bytes(), _KIND_ENTRY)):
             last = _fields(entries[-1])  # The last one counts, since a new leader can overwrite a higher one.
             return LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0))
     return NO_LOG
@@ -54,8 +55,16 @@ def is_unreadable(data_dir: Path) -> bool:
     return any((data_dir / "member" / "wal").glob("*.wal")) and log_end(data_dir) == NO_LOG
 
 
-def _intact_entries(file: bytes) -> Iterator[bytes]:
-    """Yields the Raft entries in a WAL file, up to the first record that is torn or damaged."""
+def cluster_id(data_dir: Path) -> int | None:
+    """Returns the identifier of the cluster whose data this is, or None if that cannot be read."""
+    for file in sorted((data_dir / "member" / "wal").glob("*.wal")):
+        for metadata in _intact_records(file.read_bytes(), _KIND_METADATA):
+            return _fields(metadata).get(_METADATA_CLUSTER)
+    return None
+
+
+def _intact_records(file: bytes, wanted_kind: int) -> Iterator[bytes]:
+    """Yields the records of one kind in a WAL file, up to the first record that is torn or damaged."""
     offset = checksum = 0
     while offset + _FRAME.size <= len(file):
         (frame,) = _FRAME.unpack_from(file, offset)
@@ -71,7 +80,7 @@ def _intact_entries(file: bytes) -> Iterator[bytes]:
         checksum = claimed if kind == _KIND_CHECKSUM_SO_FAR else google_crc32c.extend(checksum, data)
         if checksum != claimed:
             return
-        if kind == _KIND_ENTRY:
+        if kind == wanted_kind:
             yield data
         offset += length + padding
 
