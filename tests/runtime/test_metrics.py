@@ -4,6 +4,8 @@ import io
 
 import numpy as np
 
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.metrics import to_json, to_message
 from meshcut.runtime.telemetry import events
 
@@ -42,3 +44,13 @@ def test_a_line_that_is_finished_during_a_read_is_returned_whole(tmp_path, monke
     monkeypatch.setattr(events, "open", lambda name, _: io.BufferedReader(GrowsAtItsEnd(name)), raising=False)
     tail = events.EventTail(tmp_path)
     assert tail.read() + tail.read() == [b'{"a":1}\n', b'{"b":2}\n']
+
+
+def test_large_metrics_are_sent_once_and_then_ever_more_rarely_until_they_are_acknowledged():
+    progress = MachineProgress(0.0, 1, (0,), m.Start(0, None, None, ()), m.Grant(2, (), 0, -1))
+    large = m.StepMetrics(1, to_message({"histogram": np.zeros(1 << 14)}))
+    progress.step_done(0.0, m.StepDone(1, 1, large, {}, 0.0))
+    assert not progress.metrics
+    assert [tick / 2 for tick in range(24) if progress.take_large_metrics(tick / 2)] == [0.0, 1.5, 4.5, 10.5]
+    progress.set_grant(12.0, m.Grant(3, (), 1, -1))
+    assert not progress.take_large_metrics(100.0)

@@ -14,6 +14,8 @@ from meshcut.checkpoint.failures import DiskFull
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.progress import MOST_REPEATED_BYTES
+from meshcut.runtime.protocol.metrics import to_message
 from tests.simulation import arithmetic
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, park, sleep
@@ -21,6 +23,9 @@ from tests.simulation.network import LOOPBACK_S
 
 if TYPE_CHECKING:
     from tests.simulation.agent import AgentProcess
+
+LARGE_METRICS = to_message({"histogram": np.zeros(MOST_REPEATED_BYTES // 8 + 1)})
+"""An agent does not repeat these in every Status, so they can be lost."""
 
 
 class GenerationOver(Exception):
@@ -241,7 +246,7 @@ class WorkerProcess(ChildProcess):
             state = arithmetic.advance(state, self._all_reduce(generation, step, state))
             self.world.oracle.stepped(rank, step, state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
-            metrics = m.StepMetrics(step, {}) if rank == 0 else None
+            metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
             self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s))
 
     def _await_turn(self, generation: int, step: int) -> str:

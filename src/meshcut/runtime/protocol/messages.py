@@ -6,7 +6,7 @@ import msgspec
 
 from meshcut.checkpoint import Checkpoint, Identity, Placement, Retained, Save
 from meshcut.rpc import Address
-from meshcut.runtime.protocol.metrics import Metrics
+from meshcut.runtime.protocol.metrics import ArrayMetric, Metrics
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -98,6 +98,12 @@ class StepMetrics(msgspec.Struct, frozen=True):
     step: int
     metrics: Metrics
     evaluation: Metrics | None = None
+
+    @property
+    def array_bytes(self) -> int:
+        """The size of the metrics that are not scalars."""
+        values = (*self.metrics.values(), *(self.evaluation or {}).values())
+        return sum(value.data.nbytes for value in values if isinstance(value, ArrayMetric))
 
 
 class SaveReport(msgspec.Struct, frozen=True):

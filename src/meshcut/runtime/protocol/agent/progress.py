@@ -3,6 +3,8 @@
 It adds up the workers' reports, so that the leader hears each once.
 """
 
+from dataclasses import dataclass
+
 from meshcut.checkpoint.shards import digest
 from meshcut.runtime.protocol.messages import (
     BatchesReady,
@@ -20,6 +22,8 @@ from meshcut.runtime.protocol.messages import (
 )
 from meshcut.runtime.protocol.nans import add_changes
 
+MOST_REPEATED_BYTES = 4096
+"""A step's metrics are repeated in every Status unless their arrays are larger than this."""
 SETTLING_S = 0.5
 """The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
 REFILL_S = 0.5
@@ -45,6 +49,15 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
     )
 
 
+@dataclass
+class _LargeMetrics:
+    """One step's metrics that are sent again only after a while, since heartbeats would queue behind the copies."""
+
+    metrics: StepMetrics
+    due_at: float = float("-inf")
+    patience_s: float = 1.5
+
+
 class MachineProgress:
     """The steps, saves and batches of one machine in one generation.
 
@@ -60,6 +73,7 @@ class MachineProgress:
         self.finished = start.step
         self.fault: Fault | None = None
         self.metrics: list[StepMetrics] = []
+        self._large_metrics: list[_LargeMetrics] = []
         self.nan_changes: dict[int, NanChanges] = {}
         self.copying: dict[int, SaveReport] = {}
         """The saves that are on this machine's disk and are still being copied to others, by step."""
@@ -136,12 +150,22 @@ class MachineProgress:
         if grant != self.grant:
             self.grant, self.moved_at = grant, now
             self.metrics = [metrics for metrics in self.metrics if metrics.step > grant.finished]
+            self._large_metrics = [each for each in self._large_metrics if each.metrics.step > grant.finished]
             self.nan_changes = {step: changes for step, changes in self.nan_changes.items() if step > grant.finished}
             self.saves = {step: report for step, report in self.saves.items() if step > grant.settled}
 
+    def take_large_metrics(self, now: float) -> list[StepMetrics]:
+        """Returns the large metrics of finished steps that have never been sent, or seem to have been lost."""
+        due = [each for each in self._large_metrics if each.metrics.step <= self.finished and each.due_at <= now]
+        for each in due:
+            each.due_at, each.patience_s = now + each.patience_s, 2 * each.patience_s
+        return [each.metrics for each in due]
+
     def step_done(self, now: float, done: StepDone) -> bool:
         """Notes that a worker has finished a step, and returns whether it was the last on this machine to do so."""
-        if done.metrics:
+        if done.metrics and done.metrics.array_bytes > MOST_REPEATED_BYTES:
+            self._large_metrics.append(_LargeMetrics(done.metrics))
+        elif done.metrics:
             self.metrics.append(done.metrics)
         if done.nan_changes:
             self.nan_changes[done.step] = add_changes([self.nan_changes.get(done.step, {}), done.nan_changes])

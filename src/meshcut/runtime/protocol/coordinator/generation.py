@@ -1,6 +1,7 @@
 """The leader's view of one generation: which steps and saves every machine has finished."""
 
 from collections import deque
+from itertools import takewhile
 
 from meshcut.checkpoint import Nan
 from meshcut.checkpoint.records import NanCounts
@@ -49,7 +50,8 @@ class GenerationState:
         for report in status.saves:
             if report.step > self.window.settled and status.save_retries == self.window.save_retries:
                 self._reports.setdefault(report.step, {})[status.agent] = report
-        steps = range(self.window.finished + 1, min(self._finished.values()) + 1)
+        finished = range(self.window.finished + 1, min(self._finished.values()) + 1)
+        steps = list(takewhile(self._metrics.__contains__, finished))  # Large metrics may come after the news.
         if steps:
             self.window.finish(now, steps[-1])
         return [self._metrics.pop(step) for step in steps]
@@ -84,7 +86,9 @@ class GenerationState:
 
     def complete_save(self) -> SaveReport | None:
         """Returns the mesh's report on the oldest unsettled save, once every machine has reported on it."""
-        reports = self._reports.get(self.window.saves[0], {}) if self.window.saves else {}
+        if not self.window.saves or self.window.saves[0] > self.window.finished:
+            return None
+        reports = self._reports.get(self.window.saves[0], {})
         return merge_reports(list(reports.values())) if len(reports) == len(self._finished) else None
 
     def settle(self, now: float, step: int, is_committed: bool = True) -> None:
