@@ -692,3 +692,15 @@ restart with `--keep 0` waits until the whole history has been read. Checking on
 **A finished run** on local disks could have been verified by saving its last step again. That would need room on the disk, and
 leave one more copy of the state for each rerun. It waits 20 s for its agents, because they have normally left, and a command that
 is repeated after the end should not hang. It then says that it has verified nothing.
+
+## Other faults from the fourth and fifth attacks on the runtime
+
+| Fault | Cure |
+|---|---|
+| Machines mixed two versions of the weights, a library, `evaluate` or the metrics' names, and a standby led with old source. | [run-identity.md](run-identity.md#two-more-things-needed-an-identity) |
+| `--init-from ""` loaded any weights in the working directory. | It is refused, and `none` forgets remembered weights. |
+| A stuck read of the weights, or a paused Orbax reader, was never reported. A read error ended the run. | They go through the disk's timer, and count as a shard's would. The reader is killed, not waited for. |
+| Workers exceeded their bound by holding the last step's metrics, the weights' headers, or the job's source. | None of the three is held any more. |
+| 79 MB of metrics a step, or 3.6 MB on a link of 50 Mbit/s, made leases run out for ever. | The worker leaves out what the event would. Large metrics are sent once, and again after 1.5, 3 and 6 s if no grant acknowledges them. The simulator now loses some. |
+
+A connection of their own for metrics would spare heartbeats even the one copy. It was not needed at 50 Mbit/s, since the window of steps shrinks with the link.

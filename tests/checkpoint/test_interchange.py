@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import tracemalloc
 from unittest import mock
 
@@ -127,6 +128,16 @@ def test_a_worker_holds_nothing_for_unused_weights_and_reads_the_rest_through_it
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < 500_000 and disk.read_through.called and disk.read_into.called
+
+
+def test_a_read_error_in_the_weights_is_the_machines_fault_and_not_the_jobs(tmp_path, monkeypatch):
+    safetensors.numpy.save_file({"b": np.ones(7, "float32")}, tmp_path / "model.safetensors")
+    bias = leaf(MESH, "b", (7,), "float32")
+    initial, _ = checkpoint.check_weights(str(tmp_path), [bias])
+    monkeypatch.setattr("meshcut.checkpoint.retries.RETRY_DELAYS_S", ())
+    monkeypatch.setattr(checkpoint.Disk, "read_into", mock.Mock(side_effect=OSError(errno.EIO, "I/O error")))
+    with pytest.raises(checkpoint.Unreachable), checkpoint.reopen_weights(initial, checkpoint.Disk()) as stored:
+        stored.read_block(bias, 0, np.zeros(7, "float32"))
 
 
 @pytest.mark.parametrize("source", ["", "params="])

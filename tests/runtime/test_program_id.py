@@ -3,9 +3,11 @@
 import sys
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
+from meshcut.runtime.input.job_code import SourceFile
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from tests.runtime.commands import JOB
@@ -29,10 +31,10 @@ JOB_WITH_A_LIBRARY = """
 import jax.numpy as jnp, numpy as np, meshcut, edited_library
 
 def build(mesh):
-    floor = float(open(edited_library.__file__ + ".floor").read())
+    floor, name = open(edited_library.__file__ + ".floor").read().split()
     return meshcut.Job(
-        mesh, lambda key: jnp.ones(4), edited_library.batch, lambda state, batch: (state + batch, {}), {},
-        evaluate=lambda state, batch: jnp.maximum(state, floor).sum(), eval_batch=np.float32,
+        mesh, lambda key: jnp.ones(4), edited_library.batch, lambda state, batch: (state + batch, {name: batch}), {},
+        evaluate=lambda state, batch: jnp.maximum(state, float(floor)).sum(), eval_batch=np.float32,
     )
 """
 
@@ -43,16 +45,21 @@ def test_a_library_outside_the_jobs_folder_and_the_evaluation_are_part_of_the_id
     monkeypatch.syspath_prepend(tmp_path)
     training = Training(job, {"data": 1}, steps=5, run_dir=tmp_path / "run", eval_every=1)
 
-    def prepare(later_batches: int, floor: int):
+    def prepare(later_batches: int, floor: int, metric: str = "loss"):
         (tmp_path / "edited_library.py").write_text(
             f"import numpy\nbatch = lambda i: numpy.float32(i * {later_batches})"
         )
-        (tmp_path / "edited_library.py.floor").write_text(str(floor))
+        (tmp_path / "edited_library.py.floor").write_text(f"{floor} {metric}")
         prepared = prepare_run(training, Cluster(), training.job_source, say=print)
         sys.modules.pop("edited_library", None)
         return prepared
 
     first, edited = prepare(1, 2), prepare(100, 2)
-    assert len({first.program.id, edited.program.id, prepare(1, 3).program.id}) == 3
+    assert len({first.program.id, edited.program.id, prepare(1, 3).program.id, prepare(1, 2, "x").program.id}) == 4
     assert first.run.key != edited.run.key
     assert replace(edited, replaces=first.run).job_changes == ["its source has been edited"]
+
+
+def test_a_worker_that_decodes_a_program_does_not_copy_its_source():
+    encoded = msgspec.msgpack.encode(SourceFile.of("tables.py", b"TABLE = 1"))
+    assert msgspec.msgpack.decode(encoded, type=SourceFile).compressed.obj is encoded

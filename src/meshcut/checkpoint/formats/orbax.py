@@ -104,7 +104,10 @@ def open_orbax(path: Path) -> Iterator[BlockingChannel]:
     with theirs:
         process = subprocess.Popen(command, stdin=theirs.fileno(), env=os.environ | {"JAX_PLATFORMS": "cpu"})
     with process, contextlib.closing(BlockingChannel(ours, Catalogue | bytearray | list[str])) as helper:
-        yield helper
+        try:
+            yield helper
+        finally:
+            process.kill()  # It only reads, and waiting for it to exit could hang.
 
 
 def arrays_in_orbax(path: Path, helper: BlockingChannel) -> dict[str, OrbaxArray]:

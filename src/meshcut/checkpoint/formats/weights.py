@@ -17,6 +17,7 @@ import numpy as np
 import xxhash
 
 from meshcut.checkpoint.disk import Bytes, Disk
+from meshcut.checkpoint.failures import Unreachable
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.orbax import OrbaxArray, arrays_in_orbax, item_directory, open_orbax
 from meshcut.checkpoint.records import InitialArray, InitialWeights
@@ -173,6 +174,8 @@ def _unchanged(source: str, paths: Collection[str], disk: Disk) -> Iterator[dict
         raise BadInput(
             f"Cannot read the weights on {socket.gethostname()}: {error}. They must be at that path on every machine."
         ) from None
+    except OSError as error:
+        raise Unreachable(f"cannot read {source}: {error}") from None
 
 
 def _stamp(path: Path) -> str:

@@ -22,15 +22,21 @@ import msgspec
 
 
 class SourceFile(msgspec.Struct, frozen=True):
-    """One Python file. The text is compressed, because it travels to every worker with the program."""
+    """One Python file. The text is compressed, because it travels to every machine with the program."""
 
     path: str
-    compressed: bytes
+    compressed: memoryview
+    """Decoding does not copy this, so it takes no memory in a worker, which never reads it."""
+
+    @staticmethod
+    def of(path: str | Path, text: bytes) -> "SourceFile":
+        """Returns the file with this text."""
+        return SourceFile(str(path), memoryview(zlib.compress(text, 1)))
 
     @staticmethod
     def read(path: str | Path) -> "SourceFile":
         """Reads a file from the disk."""
-        return SourceFile(str(path), zlib.compress(Path(path).read_bytes(), 1))
+        return SourceFile.of(path, Path(path).read_bytes())
 
     @property
     def text(self) -> bytes:
@@ -61,7 +67,7 @@ class JobCode(msgspec.Struct, frozen=True):
                 modules[name] = SourceFile.read(file)
                 earlier.append(name)
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        return JobCode(SourceFile(str(path), zlib.compress(text, 1)), others, tuple(earlier))
+        return JobCode(SourceFile.of(path, text), others, tuple(earlier))
 
     @property
     def hash(self) -> str:

@@ -148,8 +148,9 @@ def _program_id(program: Program, from_step: int | None) -> str:
     """
     bundle, code, weights = program.bundle, program.code, program.weights
     compiled = bundle.program_hash, bundle.plan_hash, bundle.evaluate_hash, bundle.numerics, bundle.engine
+    leaves = {name: (function.inputs, function.outputs) for name, function in bundle.functions.items()}
     described = msgspec.structs.asdict(program) | {
-        "bundle": (*compiled, bundle.cap_bytes),
+        "bundle": (*compiled, leaves, bundle.cap_bytes),
         "code": code and (code.job_file.text, {name: file.text for name, file in code.modules.items()}),
         "weights": weights and weights.arrays,
         "etcd": program.etcd and program.etcd.name,
