@@ -116,6 +116,18 @@ def test_a_worker_loads_no_other_weights_than_the_command_found(tmp_path, troubl
         file.write_bytes(content + b" ")
 
 
+def test_a_file_that_is_replaced_once_its_header_has_been_read_is_refused(tmp_path, monkeypatch):
+    def replace_after_reading(path, read=weights._arrays_in):
+        arrays = read(path)
+        safetensors.numpy.save_file({"a": np.zeros(3, "float32"), "b": np.ones(7, "float32")}, path)
+        return arrays
+
+    safetensors.numpy.save_file({"b": np.ones(7, "float32")}, tmp_path / "model.safetensors")
+    monkeypatch.setattr(weights, "_arrays_in", replace_after_reading)
+    with pytest.raises(BadInput, match="changed while it was being read"):
+        checkpoint.check_weights(str(tmp_path), [leaf(MESH, "b", (7,), "float32")])
+
+
 def test_a_worker_holds_nothing_for_unused_weights_and_reads_the_rest_through_its_timer(tmp_path):
     unused = {f"expert{index}": np.zeros(1, "float32") for index in range(5000)}
     safetensors.numpy.save_file({"b": np.ones(7, "float32"), **unused}, tmp_path / "model.safetensors")

@@ -11,13 +11,17 @@ from meshcut.runtime.telemetry import events
 
 
 def test_the_largest_arrays_are_left_out_once_an_event_has_too_many_numbers_or_lists():
-    for shape, most_kept in (((1 << 14,), 64), ((1 << 14, 1), 4)):
-        arrays = {f"large{index}": np.ones(shape, np.float32) for index in range(100)}
+    for dtype, shape, most_kept in (
+        ("float32", (1 << 14,), 64),
+        ("float32", (1 << 14, 1), 4),
+        ("complex64", (1 << 14,), 4),
+    ):
+        arrays = {f"large{index}": np.ones(shape, dtype) for index in range(100)}
         arrays |= {"small": np.arange(3), "loss": np.array(0.5)}
         reported = to_json(to_message(arrays))
         assert list(reported) == list(arrays) and (reported["small"], reported["loss"]) == ([0, 1, 2], 0.5)
         assert most_kept // 2 <= sum(isinstance(value, list) for value in reported.values()) <= most_kept
-        assert reported["large99"] == f"float32{list(shape)} is too large to report"
+        assert reported["large99"] == f"{dtype}{list(shape)} is too large to report"
 
 
 def test_a_line_that_is_finished_during_a_read_is_returned_whole(tmp_path, monkeypatch):

@@ -87,20 +87,23 @@ def open_weights(source: str) -> Iterator[Weights]:
     A source of the form "params=PATH" puts "params/" before the name of every array.
     """
     prefix, path = _split(source)
-    if not path.exists():
-        raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
+    parts = _parts_of(path)
     with contextlib.ExitStack() as stack:
-        files = sorted(path.glob("*.safetensors")) if path.is_dir() else [path]
-        arrays: dict[str, FileArray | OrbaxArray] = {}
-        for file in files:
-            found = _arrays_in(file)
+        arrays: dict[str, StoredArray] = {}
+        for part in parts:
+            found = arrays_in_orbax(part, stack.enter_context(open_orbax(part))) if part.is_dir() else _arrays_in(part)
             if repeated := found.keys() & arrays.keys():
                 raise BadInput(f"{min(repeated)} is in more than one file of {path}. Name just one of the files.")
             arrays |= found
-        if not files:
-            path = item_directory(path)
-            arrays |= arrays_in_orbax(path, stack.enter_context(open_orbax(path)))
         yield Weights(source, {"/".join(filter(None, [prefix, name])): array for name, array in arrays.items()})
+
+
+def _parts_of(path: Path) -> list[Path]:
+    """Returns the absolute paths of the safetensors files, or else of the Orbax tree."""
+    if not path.exists():
+        raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
+    path = path.absolute()
+    return (sorted(path.glob("*.safetensors")) or [item_directory(path)]) if path.is_dir() else [path]
 
 
 def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[InitialWeights, str]:
@@ -111,7 +114,8 @@ def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[InitialWeigh
     prefix, path = _split(source)
     absolute = f"{prefix}={path.absolute()}" if prefix else str(path.absolute())
     by_name = {leaf.name: leaf for leaf in leaves}
-    with open_weights(source) as weights:
+    parts = [str(part) for part in _parts_of(path)]
+    with _unchanged(source, parts, Disk()) as stamps, open_weights(source) as weights:
         used = [name for name in by_name if name in weights.names]
         unused = [name for name in weights.names if name not in by_name]
         if not used:
@@ -121,9 +125,9 @@ def check_weights(source: str, leaves: Iterable[LeafLike]) -> tuple[InitialWeigh
             )
         for name in used:
             weights.check(by_name[name])
-        arrays = [weights.arrays[name] for name in used]
-        with _unchanged(source, {str(array.path.absolute()) for array in arrays}, Disk()) as stamps:
-            described = dict(zip(used, map(_describe, arrays), strict=True))
+        described = {name: _describe(weights.arrays[name]) for name in used}
+    # A file that appeared meanwhile has no stamp, so workers will compute its checksums.
+    stamps = {array.path: stamps.get(array.path, "") for array in described.values()}
     note = f"{len(used)} of the state's {len(by_name)} leaves start from {source}."
     if fresh := [name for name in by_name if name not in weights.names]:
         note += f" Left to `init`: {_some(fresh)}."
@@ -156,7 +160,7 @@ def _describe(array: StoredArray) -> InitialArray:
     checksum = xxhash.xxh3_128()
     for piece in array.pieces():
         checksum.update(piece)
-    return InitialArray(str(array.path.absolute()), array.place, array.shape, array.dtype, checksum.hexdigest())
+    return InitialArray(str(array.path), array.place, array.shape, array.dtype, checksum.hexdigest())
 
 
 @contextlib.contextmanager

@@ -16,6 +16,8 @@ MAX_JSON_COST = 1 << 20
 """The most numbers in one event. The coordinator renews no lease while it converts them, which takes about 0.2 s."""
 _LIST_COST = 16
 """A list counts as this many numbers, because Python's garbage collector visits it again and again."""
+_COMPLEX_COST = 16
+"""A complex number counts as this many, because it is spelled as a string."""
 
 
 class ArrayMetric(msgspec.Struct, frozen=True):
@@ -36,10 +38,10 @@ def to_message(arrays: dict[str, np.ndarray]) -> Metrics:
     """
     converted: Metrics = {}
     total_cost = 0
-    for name, array in sorted(arrays.items(), key=lambda item: _json_cost(item[1].shape)):
+    for name, array in sorted(arrays.items(), key=lambda item: _json_cost(item[1])):
         if not array.shape:
             converted[name] = _jsonable(array.item())
-        elif array.size <= MAX_METRIC_SIZE and (total_cost := total_cost + _json_cost(array.shape)) <= MAX_JSON_COST:
+        elif array.size <= MAX_METRIC_SIZE and (total_cost := total_cost + _json_cost(array)) <= MAX_JSON_COST:
             converted[name] = ArrayMetric(array.shape, array.dtype.name, array.reshape(-1).view(np.uint8).data)
         else:
             converted[name] = f"{array.dtype.name}{list(array.shape)} is too large to report"
@@ -51,15 +53,22 @@ def to_json(metrics: Metrics) -> dict[str, Any]:
     return {name: _nested_lists(value) if isinstance(value, ArrayMetric) else value for name, value in metrics.items()}
 
 
-def _json_cost(shape: tuple[int, ...]) -> int:
-    lists = sum(math.prod(shape[:dim]) for dim in range(len(shape)))
-    return math.prod(shape) + _LIST_COST * lists
+def _json_cost(array: np.ndarray) -> int:
+    lists = sum(math.prod(array.shape[:dim]) for dim in range(array.ndim))
+    return array.size * (_COMPLEX_COST if array.dtype.kind == "c" else 1) + _LIST_COST * lists
 
 
 def _nested_lists(metric: ArrayMetric) -> list[Any]:
     array = np.frombuffer(metric.data, metric.dtype).reshape(metric.shape)
-    is_valid_json = array.dtype.kind != "c" and np.isfinite(array).all()
-    return array.tolist() if is_valid_json else _jsonable(array.tolist())
+    if array.dtype.kind == "c":
+        return _jsonable(array.tolist())
+    if np.isfinite(array).all():
+        return array.tolist()
+    numbers = array.astype(np.float64)
+    values = numbers.astype(object)
+    for spelling, is_meant in (("nan", np.isnan), ("inf", np.isposinf), ("-inf", np.isneginf)):
+        values[is_meant(numbers)] = spelling
+    return values.tolist()
 
 
 def _jsonable(value: Any) -> Any:
