@@ -8,7 +8,7 @@ from meshcut import checkpoint
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
-from meshcut.target import Target
+from meshcut.target import Link, Target
 from tests.runtime.commands import JOB, train
 
 pytestmark = pytest.mark.processes
@@ -32,7 +32,8 @@ def test_a_resume_keeps_saving_and_evaluating_as_before_until_it_is_told_otherwi
 def test_only_a_resume_for_other_machines_is_told_that_the_plan_was_not_made_for_them(tmp_path):
     def notes_for(workers_per_machine: int) -> list[str]:
         notes: list[str] = []
-        options = {"target": Target.for_machines(workers_per_machine)}
+        # Bytes decide on these links, so that the planner clearly prefers "data" inside machines, and records that.
+        options = {"target": Target(workers_per_machine, between=Link(1e5, 0))}
         training = Training(JOB, {"data": 2, "model": 2}, 1, tmp_path, compiler_options=options)
         record_run(training, Cluster(), prepare_run(training, Cluster(), training.job_source, notes.append))
         return [note for note in notes if "keeps the plan" in note]
