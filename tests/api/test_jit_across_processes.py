@@ -88,7 +88,7 @@ attempt("constant", lambda x: (x * (own + 2)).sum())
 attempt("shape", jnp.sum, rows=8 << own)
 attempt("option", jnp.sum, memory=f"{own + 1}GB")
 attempt("error", lambda x: x.sum() + 1 / own)
-with mock.patch.object(driver, "with_named_boundary", wraps=driver.with_named_boundary) as planning:
+with mock.patch.object(driver, "search", wraps=driver.search) as planning:
     planning.side_effect = meshcut.DoesNotFit("no room") if own else None
     attempt("refusal", jnp.sum)
 if own == 0:

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
 from meshcut.backends.interface import BuildingBackend, HeldBytes
@@ -35,6 +35,10 @@ class Built(NamedTuple):
     functions: dict[str, PlannedFunction]
     bundle: Bundle
 
+    @property
+    def main(self) -> PlannedFunction:
+        return self.functions[main_name(self.functions)]
+
 
 @dataclass
 class Builder:
@@ -45,8 +49,8 @@ class Builder:
     backend: BuildingBackend
     numerics: dict[str, str]
     cap_bytes: int | None
-    room_bytes: float | Literal["cap"] | None = "cap"
-    """The memory that the auxiliary functions are planned for."""
+    room_bytes: float | None = None
+    """The memory that the auxiliary functions are planned for, if that is limited."""
     _builds: dict[tuple[str, str], list[tuple[PlannedFunction, Future[Executable]]]] = field(default_factory=dict)
     """The builds so far, by the function's name and the numerics. Two candidates usually have the same `init`."""
 
@@ -78,9 +82,10 @@ class Builder:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         main = planned[main_name(planned)]
         functions, building = {}, {}
-        room_bytes = self.cap_bytes if self.room_bytes == "cap" else self.room_bytes
         for name in dict.fromkeys([*planned, *self.traced]):
-            functions[name] = planned.get(name) or plan_auxiliary(name, self.traced[name], main, room_bytes).lower()
+            functions[name] = (
+                planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.room_bytes).lower()
+            )
             building[name] = self.start(name, functions[name])
         # The figures are worked out while XLA compiles.
         mesh, target = main.problem.mesh, main.target

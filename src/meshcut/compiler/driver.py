@@ -12,7 +12,6 @@ import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -23,16 +22,12 @@ from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
 from meshcut.compiler.building import Builder, Built, plan_hash
 from meshcut.compiler.compiled import Compiled
-from meshcut.compiler.mesh_search import with_inner_axis
-from meshcut.compiler.named_boundary import with_named_boundary
-from meshcut.compiler.options import Options
+from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import PlannedFunction, main_name
-from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.refusal import refusal
+from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
-from meshcut.compiler.smallest import SmallestPlans
-from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, as_target
 from meshcut.frontend.function import TracedFunction
@@ -82,10 +77,12 @@ def compile_function(
 
 
 @_without_garbage_collection()
-def compile_for_jax_arrays(traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend) -> Compiled:
+def compile_for_jax_arrays(
+    traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, has_last_resorts: bool = True
+) -> Compiled:
     """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
     builder = Builder({"call": traced}, "jax", backend, {}, options.cap_bytes())
-    return _search(builder, mesh, options, names_boundary=True)
+    return _search(builder, mesh, options, True, has_last_resorts)
 
 
 def accelerator_of(options: Options) -> Accelerator | None:
@@ -148,11 +145,13 @@ def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_
     return Compiled(bundle, entry.plan_file, cap_bytes, lambda: planned)
 
 
-def _search(builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False) -> Compiled:
-    cap_bytes = builder.cap_bytes
-    with own_settings(builder.traced[main_name(builder.traced)].settings):
+def _search(
+    builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, has_last_resorts: bool = True
+) -> Compiled:
+    function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
+    with own_settings(function.settings):
         if options.replay is None:
-            built = _plan_and_build(builder, mesh, options, names_boundary)
+            built = search(Request(function, mesh, options, names_boundary, has_last_resorts), builder)
         else:
             built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
@@ -160,27 +159,16 @@ def _search(builder: Builder, mesh: Mesh, options: Options, names_boundary: bool
         return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
 
-def _plan_and_build(builder: Builder, mesh: Mesh, options: Options, names_boundary: bool) -> Built:
-    function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
-    as_written = partial(
-        Variant.as_written, mesh=mesh, target=options.target, memo=cache.SOLUTIONS if options.cache else None
-    )
-    smallest = SmallestPlans(as_written(function), options, builder, names_boundary)
-    if names_boundary:
-        function = with_named_boundary(function, mesh, options)
-
-    def root(may_roll: bool) -> Variant:
-        return with_inner_axis(starting_point(as_written(function), options, cap_bytes, may_roll))
-
-    return search(root, builder, smallest)
-
-
 def _build_again(builder: Builder, planned: dict[str, PlannedFunction]) -> Built:
     """Builds a stored plan in each of the ways that a search may have, until one fits."""
     main = planned[main_name(planned)]
-    unpipelined = builder.without_pipelining(main.target)
+    unpipelined, round_bytes = (
+        builder.without_pipelining(main.target),
+        builder.cap_bytes and round_down(builder.cap_bytes),
+    )
     builds = []
-    for each in (builder, builder.with_room(None), unpipelined, unpipelined.with_room(main.estimated_bytes)):
+    ways = builder.with_room(round_bytes), builder, unpipelined.with_room(round_bytes)
+    for each in (*ways, unpipelined.with_room(main.estimated_bytes)):
         builds.append(each.build_planned(planned))
         if builder.cap_bytes is None or builds[-1].bundle.peak_bytes <= builder.cap_bytes:
             break

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from meshcut.compiler.frontier import FIRST_BUDGET, best_candidate
-from meshcut.compiler.options import Options
+from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
@@ -30,7 +30,7 @@ def with_named_boundary(function: TracedFunction, mesh: Mesh, options: Options) 
         return function
     root = starting_point(Variant.as_written(function, mesh, options.target), options)
     cap_bytes = options.cap_bytes()
-    return with_boundary_of(best_candidate(root, None if cap_bytes is None else FIRST_BUDGET * cap_bytes))
+    return with_boundary_of(best_candidate(root, None if cap_bytes is None else FIRST_BUDGET * round_down(cap_bytes)))
 
 
 def with_boundary_of(candidate: Candidate) -> TracedFunction:

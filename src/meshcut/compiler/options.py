@@ -5,6 +5,15 @@ from typing import Literal
 
 from meshcut.target import Target
 
+ROUND_NUMBERS = (*range(10, 16), *range(16, 32, 2), 32, 36, 40, 44, 48, 50, 55, 60, 64, 70, 75, 80, 88, 95)
+"""The leading digits of the caps that a search starts from. They are 4% to 13% apart, and include the usual caps."""
+
+
+def round_down(cap_bytes: int) -> int:
+    """Returns the largest of the `ROUND_NUMBERS`, times a power of ten, that is within a cap."""
+    unit = 10 ** max(len(str(cap_bytes)) - 2, 0)
+    return max((each * unit for each in ROUND_NUMBERS if each * unit <= cap_bytes), default=cap_bytes)
+
 
 @dataclass(frozen=True)
 class Options:

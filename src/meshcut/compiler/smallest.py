@@ -1,8 +1,7 @@
-"""Builds the plans that need least memory, whatever they cost in time. They alone decide a refusal.
+"""Builds the plans that need least memory, whatever they cost in time.
 
-The search for a fast plan (search.py) steers by the cap, so a slightly different cap can lead it to other plans. But a
-function has one sequence of smallest plans, and the cap only decides where that stops. So every cap from the size that
-a refusal quotes upwards fits.
+A function has one sequence of these plans, and the cap only decides where that stops. So if a refusal quotes the size
+of one, every cap from that size upwards fits.
 
 The sequence starts from what the flags could force: each number of microbatches, and pipeline stages. Each start
 *descends* by recomputing and tiling for as long as that saves memory, and the variants on the way are solved for the
@@ -13,130 +12,146 @@ import contextlib
 import logging
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import chain, islice, zip_longest
 
 from meshcut.compiler.building import Builder, Built, build_effort
-from meshcut.compiler.frontier import Frontier
-from meshcut.compiler.mesh_search import with_inner_axis
-from meshcut.compiler.named_boundary import with_boundary_of, with_named_boundary
-from meshcut.compiler.options import Options
+from meshcut.compiler.exploration import LEAST_PROGRESS
+from meshcut.compiler.frontier import FIRST_BUDGET, Frontier
+from meshcut.compiler.named_boundary import with_boundary_of
+from meshcut.compiler.options import round_down
 from meshcut.compiler.planned_function import Candidate
-from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_any_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
 from meshcut.compiler.proposals.stages import with_stages
-from meshcut.compiler.variant import LEAST_PROGRESS, Variant
+from meshcut.compiler.request import Request
+from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.function import TracedFunction
+from meshcut.passes import Microbatch
 from meshcut.sharding.mesh import divisors
 
 logger = logging.getLogger(__name__)
 
-DOUBT = 1.5
-"""The estimate of memory is taken to be at most this multiple of the truth. It counts arrays that XLA fuses away."""
-MOST_EFFORT = 16_000
-"""The limit on one sequence, in its variants' operations and its plans' `build_effort`. It is a minute or so."""
-MOST_PLANS = 10
-"""The same limit for small functions, in starts and in plans."""
+DOUBTS = (1.5, 4)
+"""The estimate of memory counts arrays that XLA fuses away. It is taken to be at most the first multiple of the truth,
+and if there is effort to spare, the second."""
+MOST_EFFORT = 12_000
+"""The limit on one sequence, in the units of `build_effort`. It is a minute or so."""
+MOST_PLANS = 8
+"""The same limit for small functions, in plans."""
+LUCK = 0.5
+"""XLA's own buffers are taken to differ between plans by at most this fraction of the smallest plan's estimate."""
 
 
 @dataclass
 class SmallestPlans:
     """One function's sequence of smallest plans."""
 
-    as_written: Variant
-    options: Options
-    """The flags, which every plan obeys. The cap among them is not read."""
+    request: Request
     builder: Builder
-    names_boundary: bool
-    """Whether the arguments and results must have shardings that a `jax.Array` can have (named_boundary.py)."""
-    _smallest: Built | None = None
-    _effort = 0
+    _built: list[Built] = field(default_factory=list)
+    _effort: float = 0
 
-    def within(self, cap_bytes: int) -> Built:
-        """Returns the first plan that fits the cap, or else the smallest of all."""
-        for built in self._builds(cap_bytes):
-            if built.bundle.peak_bytes < self._least_bytes:
-                self._smallest = built
-            if built.bundle.peak_bytes <= cap_bytes:
-                break
-        assert self._smallest
-        return self._smallest
+    def builds(self, cap_bytes: int) -> Iterator[Built]:
+        """Yields the plans, starting with the one that should need least."""
+        yield from self._builds_from(root := self._root(may_roll=True))
+        if root.least_bytes <= (DOUBTS[1] if self._has_effort_to_spare else DOUBTS[0]) * self._least_bytes:
+            # Saving memory takes message buffers and code, so the plan that ignores it may be the smallest.
+            self._built.append(self.builder.with_room(None).build(Frontier(self.request.root(None)).best(None)))
+            yield self._built[-1]
+        # Unrolled layers take minutes to plan, so where they can save little they are tried only for a cap that near.
+        if may_fit_unrolled(root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
+            self._effort = 0
+            yield from self._builds_from(self._root(may_roll=False))
+
+    def rival_caps(self, cap_bytes: int) -> list[int]:
+        """Returns the round caps under which a search might find a plan that fits a cap, although none of these do.
+
+        If there is effort to spare, they include larger ones, whose plans may need less than their estimates.
+        """
+        estimated_bytes = min(each.main.estimated_bytes for each in self._built)
+        floor_bytes = self._least_bytes - LUCK * estimated_bytes
+        if cap_bytes <= floor_bytes:
+            return []
+        most_bytes = self._least_bytes + LUCK / 4 * estimated_bytes
+        caps, above_bytes = [], int(most_bytes if self._has_effort_to_spare else cap_bytes) + 1
+        while above_bytes > floor_bytes and FIRST_BUDGET * round_down(above_bytes - 1) > estimated_bytes:
+            caps.append(above_bytes := round_down(above_bytes - 1))
+        return caps
+
+    def close_counts(self) -> list[int]:
+        """Returns the two values of --microbatches whose plans came closest, if there is effort to spare for them."""
+        options = self.request.options
+        if (
+            options.as_written
+            or options.microbatches
+            or options.stages not in (None, 1)
+            or not self._has_effort_to_spare
+        ):
+            return []
+        close = (each for each in self._built if each.bundle.peak_bytes <= (1 + LUCK / 4) * self._least_bytes)
+        counts = (_microbatches_of(each.main) for each in sorted(close, key=lambda each: each.bundle.peak_bytes))
+        return list(dict.fromkeys(counts))[:2]
 
     @property
     def _least_bytes(self) -> float:
-        return self._smallest.bundle.peak_bytes if self._smallest else math.inf
+        return min((each.bundle.peak_bytes for each in self._built), default=math.inf)
 
-    def _may_be_smaller(self, estimated_bytes: float) -> bool:
-        return estimated_bytes <= DOUBT * self._least_bytes
+    @property
+    def _has_effort_to_spare(self) -> bool:
+        return self._effort < 2 / 3 * MOST_EFFORT
 
-    def _builds(self, cap_bytes: int) -> Iterator[Built]:
-        yield from self._builds_from(root := self._lean_root(may_roll=True))
-        if self._may_be_smaller(root.least_bytes):
-            # Saving memory takes message buffers and code, so the plan that ignores it may be the smallest.
-            yield self.builder.with_room(None).build(self._fastest())
-        # Unrolled layers take minutes to plan, so where they can save little they are tried only for a cap that near.
-        # That adds plans as the cap grows, and never takes one away.
-        if may_fit_unrolled(root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
-            yield from self._builds_from(self._lean_root(may_roll=False))
+    def _root(self, may_roll: bool) -> Variant:
+        """Where the arguments' shardings must be named first, they are those of the smallest solution as written."""
+        request = replace(self.request, names_boundary=False)
+        root = request.root(None, may_roll)
+        if self.request.names_boundary and root.function.has_open_boundary:
+            return replace(request, function=with_boundary_of(_smallest_of(root))).root(None, may_roll)
+        return root
 
     def _builds_from(self, root: Variant) -> Iterator[Built]:
-        self._effort = 0
         for candidate in islice(self._candidates(root), MOST_PLANS):
-            yield self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate)
+            self._built.append(self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate))
             self._effort += build_effort(candidate)
+            yield self._built[-1]
             if self._effort > MOST_EFFORT:
                 return
 
     def _candidates(self, root: Variant) -> Iterator[Candidate]:
-        """Yields the smallest solution of each variant that may be the smallest, and then the fastest of each."""
-        solved = list[tuple[Variant, Candidate]]()
-        for variant in self._variants(root):
-            if self._may_be_smaller(variant.least_bytes) and not any(variant.is_alike(each) for each, _ in solved):
-                self._effort += len(variant.problem.nodes)
-                solved.append((variant, smallest := _smallest_of(variant)))
-                if self._may_be_smaller(smallest.estimated_bytes):
-                    yield smallest
-            if self._smallest and self._effort > MOST_EFFORT:
+        """Yields the smallest solution of each variant that may need less than the plans so far."""
+        solved = list[Variant]()
+        for variant in self._hopeful_variants(root):
+            if not any(map(variant.is_alike, solved)):
+                solved.append(variant)
+                self._effort += len(variant.problem.nodes) * len(root.mesh.sub_axes) / 4
+                if (candidate := _smallest_of(variant)).estimated_bytes <= DOUBTS[1] * self._least_bytes:
+                    yield candidate
+            if self._built and self._effort > MOST_EFFORT:
                 return
-        for variant, smallest in solved:
-            fastest = replace(variant.candidate_of(variant.solutions.fastest, None), overlaps=False)
-            if fastest.strategies != smallest.strategies and self._may_be_smaller(fastest.estimated_bytes):
-                yield fastest
 
-    def _variants(self, root: Variant) -> Iterator[Variant]:
-        """Yields the end of each descent, and then the variants on their ways."""
-        descents = list[list[Variant]]()
-        for starts in islice(_starts(root), MOST_PLANS):
-            new = sorted((list(_descent(start)) for start in starts), key=lambda descent: descent[-1].least_bytes)
-            self._effort += sum(len(variant.problem.nodes) for variant in chain(*new)) // 4
-            yield from (descent[-1] for descent in new)
-            if descents and not self._may_be_smaller(new[0][-1].least_bytes):
+    def _hopeful_variants(self, root: Variant) -> Iterator[Variant]:
+        """Yields the variants of the most extreme starts, the smallest first, and then those of the next."""
+        doubtful = []
+        for starts in filter(None, _starts(root)):
+            variants = sorted(chain(*map(_descent, starts)), key=lambda each: each.least_bytes)
+            self._effort += sum(len(each.problem.nodes) for each in variants) / 4
+            if variants[0].least_bytes > DOUBTS[0] * self._least_bytes:
                 break  # Fewer microbatches would need still more.
-            descents += (descent[:-1] for descent in new)
-        yield from filter(None, chain(*zip_longest(*descents)))
+            for variant in variants:
+                if variant.least_bytes <= DOUBTS[0] * self._least_bytes:
+                    yield variant
+                else:
+                    doubtful.append(variant)
+        for variant in doubtful:
+            if self._has_effort_to_spare and variant.least_bytes <= DOUBTS[1] * self._least_bytes:
+                yield variant
 
-    def _fastest(self) -> Candidate:
-        """Returns the plan that the function would get with no cap."""
-        function = self.as_written.function
-        if self.names_boundary:
-            function = with_named_boundary(function, self.as_written.mesh, replace(self.options, memory=None))
-        return Frontier(self._root(function)).best(None)
 
-    def _lean_root(self, may_roll: bool) -> Variant:
-        root = self._root(self.as_written.function, may_roll)
-        if self.names_boundary and root.function.has_open_boundary:
-            return self._root(with_boundary_of(_smallest_of(root)), may_roll)
-        return root
-
-    def _root(self, function: TracedFunction, may_roll: bool = True) -> Variant:
-        """Returns a new variant, since one that another search has solved would remember that search's budget."""
-        old = self.as_written
-        new = Variant.as_written(function, old.mesh, old.target, memo=old.memo)
-        return with_inner_axis(starting_point(new, self.options, may_roll=may_roll))
+def _microbatches_of(plan: Candidate) -> int:
+    """Returns the value of --microbatches that allows a plan's rewrites, or else 1."""
+    return next((each.count for each in plan.rewrites if isinstance(each, Microbatch) and each.is_batch), 1)
 
 
 def _smallest_of(variant: Variant) -> Candidate:

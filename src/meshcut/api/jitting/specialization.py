@@ -95,17 +95,19 @@ class Specialization:
         with _mesh_in_context({}), own_settings(self._traced.settings):
             likely = with_named_boundary(self._traced, Mesh.of(self.mesh.shape), self._options)
         with suppress(DoesNotFit):
-            return self._build(self._with_state([leaf.spec for leaf in likely.inputs]))
+            return self._build(self._with_state([leaf.spec for leaf in likely.inputs]), has_last_resorts=False)
         fitting = self._build(self._traced)  # The search may find room in other shardings.
         chosen = [(fitting[1].in_shardings[each], self._convention.arguments[each].ndim) for each in state]
         with suppress(DoesNotFit):
             return self._build(self._with_state([Spec.parse(*each, self._name) for each in chosen]))
         return fitting
 
-    def _build(self, traced: TracedFunction) -> tuple[Plan, Loaded]:
+    def _build(self, traced: TracedFunction, has_last_resorts: bool = True) -> tuple[Plan, Loaded]:
         backend = InProcessBackend(self.mesh, self._convention, dict(self._options.xla_options))
         with _mesh_in_context({}):
-            compiled = compile_for_jax_arrays(traced, Mesh.of(self.mesh.shape), self._options, backend)
+            compiled = compile_for_jax_arrays(
+                traced, Mesh.of(self.mesh.shape), self._options, backend, has_last_resorts
+            )
         return Plan(compiled, self._name), backend.loaded[compiled.bundle.functions["call"].code]
 
     def _with_state(self, specs: Sequence[Spec]) -> TracedFunction:

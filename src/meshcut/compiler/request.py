@@ -1,0 +1,37 @@
+"""Defines what a search is asked to plan, and the variant from which it starts under each cap."""
+
+from dataclasses import dataclass, replace
+
+from meshcut.compiler import cache
+from meshcut.compiler.mesh_search import with_inner_axis
+from meshcut.compiler.named_boundary import with_named_boundary
+from meshcut.compiler.options import Options
+from meshcut.compiler.proposals import starting_point
+from meshcut.compiler.variant import Variant
+from meshcut.frontend.function import TracedFunction
+from meshcut.sharding import Mesh
+
+
+@dataclass(frozen=True)
+class Request:
+    """A function, its mesh, and the flags that its plan must obey."""
+
+    function: TracedFunction
+    mesh: Mesh
+    options: Options
+    names_boundary: bool
+    """Whether the arguments and results must have shardings that a `jax.Array` can have (named_boundary.py)."""
+    has_last_resorts: bool = True
+    """Whether to go on when the first attempts fail. If not, a refusal is quick, but proves nothing."""
+
+    def root(self, cap_bytes: int | None, may_roll: bool = True) -> Variant:
+        """Returns the function with only those rewrites that a search under a cap may not take back.
+
+        The variant is new each time, since one that has been solved remembers the budgets that it was solved for.
+        """
+        function, options = self.function, replace(self.options, memory=cap_bytes)
+        if self.names_boundary:
+            function = with_named_boundary(function, self.mesh, options)
+        memo = cache.SOLUTIONS if options.cache else None
+        as_written = Variant.as_written(function, self.mesh, options.target, memo=memo)
+        return with_inner_axis(starting_point(as_written, options, cap_bytes, may_roll))
