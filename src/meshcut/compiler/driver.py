@@ -33,6 +33,7 @@ from meshcut.frontend import Job, as_target
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.ir.settings import own_settings
+from meshcut.passes.tiling.sites import sharing_tiles
 from meshcut.sharding import Mesh
 from meshcut.target import Accelerator
 
@@ -149,7 +150,7 @@ def _search(
     builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, has_last_resorts: bool = True
 ) -> Compiled:
     function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
-    with own_settings(function.settings):
+    with own_settings(function.settings), sharing_tiles():
         if options.replay is None:
             built = search(Request(function, mesh, options, names_boundary, has_last_resorts), builder)
         else:

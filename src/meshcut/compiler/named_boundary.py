@@ -18,19 +18,29 @@ from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
+from meshcut.errors import DoesNotFit
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Spec
+from meshcut.passes.tiling.sites import sharing_tiles
 from meshcut.sharding import Mesh, Sharding
 
 
 def with_named_boundary(function: TracedFunction, mesh: Mesh, options: Options) -> TracedFunction:
-    """Returns the function with no dimension of an argument or a result left open."""
+    """Returns the function with no dimension of an argument or a result left open.
+
+    Raises DoesNotFit if no plan is within the first budget, since none would then be with fixed shardings.
+    """
     if not function.has_open_boundary:
         return function
     root = starting_point(Variant.as_written(function, mesh, options.target), options)
     cap_bytes = options.cap_bytes()
-    return with_boundary_of(best_candidate(root, None if cap_bytes is None else FIRST_BUDGET * round_down(cap_bytes)))
+    budget_bytes = cap_bytes and FIRST_BUDGET * round_down(cap_bytes)
+    with sharing_tiles():
+        candidate = best_candidate(root, budget_bytes)
+    if budget_bytes and candidate.estimated_bytes > budget_bytes:
+        raise DoesNotFit("No plan is within the first budget.")
+    return with_boundary_of(candidate)
 
 
 def with_boundary_of(candidate: Candidate) -> TracedFunction:

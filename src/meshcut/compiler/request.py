@@ -28,6 +28,7 @@ class Request:
         """Returns the function with only those rewrites that a search under a cap may not take back.
 
         The variant is new each time, since one that has been solved remembers the budgets that it was solved for.
+        Raises DoesNotFit if naming the boundary has shown that the search would find nothing.
         """
         function, options = self.function, replace(self.options, memory=cap_bytes)
         if self.names_boundary:

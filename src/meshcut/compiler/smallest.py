@@ -28,7 +28,7 @@ from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.request import Request
 from meshcut.compiler.variant import Variant
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DoesNotFit
 from meshcut.passes import Microbatch
 from meshcut.sharding.mesh import divisors
 
@@ -59,8 +59,9 @@ class SmallestPlans:
         yield from self._builds_from(root := self._root(may_roll=True))
         if root.least_bytes <= (DOUBTS[1] if self._has_effort_to_spare else DOUBTS[0]) * self._least_bytes:
             # Saving memory takes message buffers and code, so the plan that ignores it may be the smallest.
-            self._built.append(self.builder.with_room(None).build(Frontier(self.request.root(None)).best(None)))
-            yield self._built[-1]
+            with contextlib.suppress(DoesNotFit):  # An accelerator always has a cap.
+                self._built.append(self.builder.with_room(None).build(Frontier(self.request.root(None)).best(None)))
+                yield self._built[-1]
         # Unrolled layers take minutes to plan, so where they can save little they are tried only for a cap that near.
         if may_fit_unrolled(root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
             self._effort = 0

@@ -21,9 +21,7 @@ from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, run_cases
 from tests.fuzz.models.model import Model
 from tests.support.campaigns import Log, Result, run_in_processes
 
-FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR}
-PLANNER_FAILURES = {Kind.FALSELY_REFUSED, Kind.RUNAWAY}
-"""These give no wrong answer, and are only counted unless `--strict` is given."""
+FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR, Kind.FALSELY_REFUSED, Kind.RUNAWAY}
 SEEDS_PER_PROCESS = 25
 MOST_ILL_CONDITIONED = 0.01
 """A larger share of such models, beyond the first two, would mean that the judge excuses faults."""
@@ -48,7 +46,7 @@ def record_of(result: Result) -> Record:
     return {"devices": devices, "engine": setup.engine, "outcomes": [asdict(each) for each in outcomes]}
 
 
-def totals(records: Mapping[int, Record], failing: set[Kind]) -> dict[str, Any]:
+def totals(records: Mapping[int, Record]) -> dict[str, Any]:
     """Counts what a campaign covered. Only a case that ran and agreed with the reference is clean."""
     outcomes = [(seed, record, each) for seed, record in sorted(records.items()) for each in record["outcomes"]]
     clean = [(seed, record, each) for seed, record, each in outcomes if each["kind"] == Kind.CLEAN]
@@ -75,25 +73,25 @@ def totals(records: Mapping[int, Record], failing: set[Kind]) -> dict[str, Any]:
         "falsely_refused_seeds": seeds_of({Kind.FALSELY_REFUSED}),
         "ill_conditioned_seeds": seeds_of({Kind.ILL_CONDITIONED}),
         "runaway_seeds": seeds_of({Kind.RUNAWAY}),
-        "failed_seeds": seeds_of(failing),
+        "failed_seeds": seeds_of(FAILURES),
     }
 
 
-def replay(seed: int, failing: set[Kind], shrinks: bool) -> int:
+def replay(seed: int, shrinks: bool) -> int:
     """Prints every outcome of a seed, and optionally the simplest model and setup in which a failure remains."""
     model, setup, cases = draw(seed)
     print(model, setup, sep="\n")
     failures = []
     for outcome in run_cases(model, setup, cases, seed):
         print(outcome.kind, outcome.case, *outcome.passes, outcome.detail, flush=True)
-        failures += [outcome] if outcome.kind in failing else []
+        failures += [outcome] if outcome.kind in FAILURES else []
     if shrinks and failures:
         _shrink(model, setup, cases, seed, failures[0])
     return int(bool(failures))
 
 
 def _shrink(model: Model, setup: Setup, cases: list[Case], seed: int, failure: Outcome) -> None:
-    if failure.kind != Kind.FALSELY_REFUSED:  # That needs another case as its witness.
+    if failure.kind != Kind.FALSELY_REFUSED and not failure.case.suggested_share:  # Those depend on other cases.
         uncapped = [each for each in cases[: cases.index(failure.case)] if not each.cap_share]
         cases = [uncapped[-1], failure.case] if failure.case.cap_share else [failure.case]
     simpler = [(each, setup) for each in model.smaller()] + [(model, each) for each in setup.smaller()]
@@ -109,23 +107,21 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--log", type=Path, help="record each seed in this file, and skip those that it has already")
     parser.add_argument("--limit", type=float, default=200, help="the core-seconds after which a compile is a runaway")
-    parser.add_argument("--strict", action="store_true", help="fail for false refusals and runaway compiles too")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--shrink", action="store_true", help="with --replay, simplify the first failure")
     flags = parser.parse_args()
-    failing = FAILURES | PLANNER_FAILURES if flags.strict else FAILURES
     if flags.replay is not None:
-        return replay(flags.replay, failing, flags.shrink)
+        return replay(flags.replay, flags.shrink)
 
     log, seeds, started = Log(flags.log), range(*flags.seeds), time.monotonic()
     left = [seed for seed in seeds if seed not in log.records]
     for done, result in enumerate(run_in_processes(run_seed, left, flags.jobs, flags.limit, SEEDS_PER_PROCESS), 1):
         log.add(result.item, record := record_of(result))
-        for each in (each for each in record["outcomes"] if each["kind"] in FAILURES | PLANNER_FAILURES):
+        for each in (each for each in record["outcomes"] if each["kind"] in FAILURES):
             print(f"Seed {result.item}, {each['kind']}: {each['case']}\n{each['detail']}\n", flush=True)
         if done % 50 == 0:
             print(f"{time.monotonic() - started:5.0f} s: {done} of {len(left)} models", flush=True)
-    summary = totals({seed: log.records[seed] for seed in seeds}, failing)
+    summary = totals({seed: log.records[seed] for seed in seeds})
     spent = {"wall_s": round(time.monotonic() - started), "core_s": round(sum(os.times()[:4]))}
     print(json.dumps(summary | spent))
     excuses_too_many = len(summary["ill_conditioned_seeds"]) > 2 + MOST_ILL_CONDITIONED * len(seeds)

@@ -9,6 +9,7 @@ import enum
 import functools
 import math
 import os
+import re
 import tempfile
 import traceback
 import warnings
@@ -27,6 +28,7 @@ from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.job import leaf_name, named_leaves
 from meshcut.report.plan import Plan
 from meshcut.target import Link, Target
+from meshcut.units import parse_bytes
 from tests.fuzz.cases import precision
 from tests.fuzz.models.model import Model, draw_model
 from tests.fuzz.models.reference import Sample, draw_samples, rounding_spreads
@@ -38,6 +40,8 @@ MESHES = (
     *({"data": data, "model": model} for data, model in ((2, 2), (2, 2), (2, 3), (3, 2), (4, 2), (1, 2))),
 )
 ACCELERATORS = ("h100", "tpu-v4")
+PROBED_SHARE = 1 / 3
+"""The fraction of the seeds with a refusal that go on to try caps near the smallest, which are the slowest to decide."""
 WORKER_BYTES = 6_000_000
 """About what a worker needs for any step. A cap takes its share only from the rest."""
 
@@ -92,6 +96,8 @@ class Case:
     flags: dict[str, Any] = field(default_factory=dict)
     disturbance: int = 0
     """If not 0, the seed with which every copy of a rounded float gets other last bits (backends/disturb.py)."""
+    suggested_share: float | None = None
+    """If given, the cap is this fraction of what the seed's latest refusal suggested."""
 
 
 @dataclass(frozen=True)
@@ -105,6 +111,7 @@ class Outcome:
     plan_hash: str = ""
     cap_bytes: int | None = None
     peak_bytes: int | None = None
+    suggested_bytes: int | None = None
 
 
 def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
@@ -156,21 +163,44 @@ def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Itera
         warnings.filterwarnings("ignore", ".*does not divide|Some donated buffers")
         finished: list[Outcome] = []
         judge = functools.partial(_judge, samples, functools.cache(lambda: rounding_spreads(model, samples)))
+
+        def run(case: Case, cap_bytes: int | None) -> Iterator[Outcome]:
+            for outcome in _run_case(model, setup, case, cap_bytes, samples, judge):
+                if outcome.kind != Kind.REFUSED:
+                    yield outcome
+            finished.append(outcome)
+
         uncapped_bytes, fixed = None, WORKER_BYTES if setup.engine else 0
         for case in cases:
             if case.cap_share and not uncapped_bytes:
                 continue
             cap_bytes = fixed + int(case.cap_share * (uncapped_bytes - fixed)) if case.cap_share else None
-            for outcome in _run_case(model, setup, case, cap_bytes, samples, judge):
-                if outcome.kind != Kind.REFUSED:
-                    yield outcome
-            finished.append(outcome)
-            uncapped_bytes = uncapped_bytes if case.cap_share else outcome.peak_bytes
+            yield from run(case, cap_bytes)
+            uncapped_bytes = uncapped_bytes if case.cap_share else finished[-1].peak_bytes
+        if refusal := next((each for each in reversed(finished) if each.suggested_bytes), None):
+            for case in _probes(refusal.case, model, Random(seed)):
+                yield from run(case, fixed + int(case.suggested_share * (refusal.suggested_bytes - fixed)))
         yield from (judge_refusal(each, finished) for each in finished if each.kind == Kind.REFUSED)
 
 
+def _probes(refused: Case, model: Model, rng: Random) -> list[Case]:
+    """Returns the cases that follow a refusal. One takes its advice, and some try caps and flags just below that."""
+    advised = replace(refused, cap_share=None, suggested_share=1)
+    if rng.random() > PROBED_SHARE:
+        return [advised]
+    near = replace(advised, suggested_share=round(rng.uniform(0.93, 0.99), 3))
+    smaller = replace(near, suggested_share=round(rng.uniform(0.85, near.suggested_share), 3))
+    forced = replace(near, flags={"microbatches": rng.choice([1, 2, 3, model.examples])} | near.flags)
+    return [advised, near, smaller] + [forced] * (forced != near and "stages" not in near.flags)
+
+
 def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
-    """A refusal is false if another case found a plan under its cap that its own flags would have allowed."""
+    """A refusal is false if an earlier one suggested its cap, or if another case found a plan under that cap.
+
+    That case may have any cap, and any flags whose plans the refused one's would have allowed.
+    """
+    if refusal.case.suggested_share == 1:
+        return replace(refusal, kind=Kind.FALSELY_REFUSED, detail=f"This cap was suggested. {refusal.detail}")
     for other in others:
         is_allowed = refusal.case.flags.items() <= other.case.flags.items()
         is_allowed &= bool(refusal.case.disturbance) == bool(other.case.disturbance)  # Disturbing takes memory.
@@ -215,7 +245,11 @@ def _run_case(
         )
     except Exception as error:
         if isinstance(error, DoesNotFit) and cap:
-            yield replace(outcome, kind=Kind.REFUSED, detail=str(error).splitlines()[0])
+            advice = re.search(r"raise the cap to (.*) with", str(error))
+            suggested_bytes = parse_bytes(advice[1]) if advice else None
+            yield replace(
+                outcome, kind=Kind.REFUSED, detail=str(error).splitlines()[0], suggested_bytes=suggested_bytes
+            )
         elif isinstance(error, BadInput) and str(error).startswith("The step cannot run"):
             yield replace(outcome, kind=Kind.FLAG_DECLINED, detail=str(error).splitlines()[0])
         else:

@@ -7,7 +7,7 @@ import pytest
 
 from meshcut.passes import Rewrite
 from meshcut.target import Link, Target
-from tests.fuzz.models.campaign import FAILURES, PLANNER_FAILURES, record_of, run_seed, totals
+from tests.fuzz.models.campaign import FAILURES, record_of, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
 from tests.fuzz.models.reference import draw_samples, rounding_spreads
@@ -87,6 +87,11 @@ def test_a_refusal_is_false_if_another_case_fits_its_cap(refused_flags, other_fl
     assert judge_refusal(refusal, [refusal, other]).kind == kind
 
 
+def test_a_refusal_is_false_if_its_cap_was_suggested():
+    refusal = Outcome(Kind.REFUSED, Case(suggested_share=1), cap_bytes=100)
+    assert judge_refusal(refusal, [refusal]).kind == Kind.FALSELY_REFUSED
+
+
 SHORT = replace(SCANNED, examples=6, length=8)
 GATED = replace(SHORT, blocks=(("gate_in_a_kernel", 2),), stack="unrolled", optimizer="momentum", dtype="float64")
 OVERESTIMATED = {
@@ -108,16 +113,15 @@ OVERESTIMATED = {
 def test_a_cap_is_not_refused_if_another_option_leads_to_a_plan_that_fits_it(option):
     kinds = {each.kind for each in run_cases(*OVERESTIMATED[option], seed=0)}
     assert Kind.CLEAN in kinds
-    assert kinds.isdisjoint(FAILURES | PLANNER_FAILURES)
+    assert kinds.isdisjoint(FAILURES)
 
 
-def test_a_hang_is_a_runaway_while_compiling_and_a_failure_while_running():
+def test_a_hang_is_a_failure_and_while_compiling_it_is_a_runaway():
     stages = enumerate([Kind.COMPILING, Kind.RUNNING])
     records = {
         seed: record_of(Result(seed, [Outcome(kind, Case())], "silent", timed_out=True)) for seed, kind in stages
     }
-    assert totals(records, FAILURES).items() >= {"runaway_seeds": [0], "failed_seeds": [1]}.items()
-    assert totals(records, FAILURES | PLANNER_FAILURES)["failed_seeds"] == [0, 1]
+    assert totals(records).items() >= {"runaway_seeds": [0], "failed_seeds": [0, 1]}.items()
 
 
 def test_a_hang_or_a_crash_costs_only_its_own_item():

@@ -92,9 +92,9 @@ class Specialization:
         state = self._convention.input_order[: self._traced.carried]
         if self._options.replay is not None or all(self._splits[position] is not None for position in state):
             return self._build(self._traced)
-        with _mesh_in_context({}), own_settings(self._traced.settings):
-            likely = with_named_boundary(self._traced, Mesh.of(self.mesh.shape), self._options)
         with suppress(DoesNotFit):
+            with _mesh_in_context({}), own_settings(self._traced.settings):
+                likely = with_named_boundary(self._traced, Mesh.of(self.mesh.shape), self._options)
             return self._build(self._with_state([leaf.spec for leaf in likely.inputs]), has_last_resorts=False)
         fitting = self._build(self._traced)  # The search may find room in other shardings.
         chosen = [(fitting[1].in_shardings[each], self._convention.arguments[each].ndim) for each in state]

@@ -48,7 +48,7 @@ def propose_loops(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     for each in (variant, *in_branches(variant)):
         chooser = _Chooser(each, budget_bytes)
         temporaries = chooser.choose()
-        if (left_bytes := chooser.profile.max()) > budget_bytes:
+        if temporaries and (left_bytes := chooser.profile.max()) > budget_bytes:
             # No tiling reaches the budget. More loops and trips than suit what is left would save next to nothing.
             temporaries = _Chooser(each, left_bytes).choose()
         if temporaries:

@@ -11,7 +11,9 @@ tiled and the rest is not. It then has a *link*, which only hands a value on, fo
 
 import enum
 from collections import defaultdict
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 
 from meshcut.ir import Barrier, Cond, Identity, Loop, Op, Region, Value, While
@@ -61,6 +63,22 @@ class Site:
         return self.within[0] if self.within else self.op
 
 
+_shared = ContextVar[tuple[dict[Hashable, Rule | None], dict[Hashable, Tiled | None]] | None]("tiles", default=None)
+
+
+@contextmanager
+def sharing_tiles() -> Iterator[None]:
+    """Lets all regions share each operation's rule and tiled code, which takes a trace to find.
+
+    A search tiles the same operations in hundreds of variants. Nothing is kept afterwards, since rules may change.
+    """
+    token = _shared.set(_shared.get() or ({}, {}))
+    try:
+        yield
+    finally:
+        _shared.reset(token)
+
+
 class Sites:
     """The sites of one region, in program order.
 
@@ -77,8 +95,7 @@ class Sites:
         for site in self.all:
             for port, value in enumerate(site.values):
                 self.ports[value].append((site, port))
-        self._rules: dict[Hashable, Rule | None] = {}
-        self._tiled: dict[Hashable, Tiled | None] = {}
+        self._rules, self._tiled = _shared.get() or ({}, {})
 
     def rule(self, site: Site) -> Rule | None:
         """Returns a site's rule, if it applies a primitive that has one."""
