@@ -50,7 +50,8 @@ that mattered, as having no reference. So the reference runs with fusion off, wh
 of its own: on 0.10.2, XLA's older emitters without fusion get gradients wrong by 2e-3 to 1e-2. The reference uses the newer ones.
 
 **False refusals cost nothing to find.** If any case of a seed needs no more than the cap under which another was refused, and that one's flags
-allowed it, the refusal was false. These and compiles that outlast a watchdog are counted apart, and `--strict` makes them failures.
+allowed it, the refusal was false. These and compiles that outlast a watchdog are failures. A refusal is followed by a case with the cap that it suggests, and a third
+of the time by two caps just below that, one of them also with a forced number of microbatches ([refusals.md](refusals.md)).
 
 **Large programs in the program fuzzer.** The limit of 200 operations is gone. What XLA could not finish was a random strategy at every
 node. A larger program now has those at 60 nodes and the planner's elsewhere. With 200 random nodes, a program of 6,653 took 40 s

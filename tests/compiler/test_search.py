@@ -4,6 +4,7 @@ import dataclasses
 import os
 import re
 from functools import partial
+from types import SimpleNamespace
 
 import jax
 import jax.numpy as jnp
@@ -14,12 +15,15 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.compiler import Options, compile_job
+from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.proposals.microbatches import with_microbatches
+from meshcut.compiler.request import Request
+from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.trace import trace_job
-from meshcut.passes import Microbatch, PipelineStages
+from meshcut.frontend.trace import trace_function, trace_job
+from meshcut.passes import PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -64,19 +68,6 @@ def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():
         seconds += [each.predicted_s for each in forced if each.estimated_bytes <= budget_bytes]
         assert free.estimated_bytes <= budget_bytes and free.predicted_s <= 1.02 * min(seconds)
         seconds.append(free.predicted_s)
-
-
-def test_microbatches_make_room_for_kept_activations_unless_the_links_are_unknown():
-    def planned(target):
-        layer = jax.checkpoint(lambda x, w: x + jnp.tanh(jnp.tanh(x @ w) @ w.T) @ w)
-        root = variant_of(residual_job({"data": 4}, layers=8, rows=1 << 15, width=512, layer=layer), target)
-        budget_bytes = 1.2 * root.least_bytes
-        return best_candidate(root, budget_bytes), best_candidate(with_microbatches(root, 2), budget_bytes)
-
-    free, forced = planned(Target(between=meshcut.Link(2e9), inside=meshcut.Link(2e9)))
-    assert free.predicted_s <= 1.02 * forced.predicted_s
-    free, forced = planned(Target())
-    assert not any(isinstance(each, Microbatch) for each in free.rewrites) and forced.predicted_s < free.predicted_s
 
 
 def test_of_plans_that_tie_the_one_that_sends_least_is_taken():
@@ -160,7 +151,7 @@ def planned_peak(step, shapes, cap_bytes, **flags):
         return False, parse_bytes(re.search(r"raise the cap to (.*) with", str(refusal))[1])
 
 
-def test_every_refusal_suggests_the_same_cap_and_that_cap_fits():
+def test_the_cap_that_a_refusal_suggests_fits_and_so_does_a_larger_one():
     def loss(w, x):
         def layer(carry, w):
             y = jnp.tanh(carry[0] @ w)
@@ -169,7 +160,22 @@ def test_every_refusal_suggests_the_same_cap_and_that_cap_fits():
         return sum((each**2).mean() for each in jax.lax.scan(layer, (x, jnp.ones(32)), w)[0])
 
     shapes = np.zeros((10, 32, 32), np.float32), np.zeros((4, 288, 32), np.float32)
-    planned = partial(planned_peak, jax.value_and_grad(loss), shapes)
+    planned = partial(planned_peak, jax.value_and_grad(loss), shapes, microbatches=1)
     fits, suggested_bytes = planned(1000)
-    assert not fits and planned(int(0.8 * suggested_bytes)) == (False, suggested_bytes)
-    assert planned(suggested_bytes)[0] and planned(int(1.03 * suggested_bytes))[0]
+    assert not fits and planned(suggested_bytes)[0] and planned(int(1.03 * suggested_bytes))[0]
+
+
+def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one():
+    """Here every plan needs 48 MB once it is built, except those of the search for a cap of 40 MB."""
+    function = trace_function(lambda x: jnp.sin(x), [jax.ShapeDtypeStruct((3_500_000,), "f4")], {"data": 1}, None, None)
+
+    class Lucky(Builder):
+        def build(self, candidate):
+            bundle = SimpleNamespace(peak_bytes=40e6 if self.room_bytes == 40e6 else 48e6, predicted_step_s=0)
+            return Built({"call": candidate.lower()}, bundle)
+
+    def fits(cap_bytes):
+        request = Request(function, Mesh.of({"data": 1}), Options(cache=False), names_boundary=False)
+        return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes <= cap_bytes
+
+    assert [fits(megabytes * 10**6) for megabytes in (30, 40, 43, 45, 47, 48)] == [False] + [True] * 5

@@ -138,4 +138,23 @@ def test_a_large_array_that_is_closed_over_is_named_with_a_remedy():
     message = rf"closes over 8.4 MB of arrays, such as f32\[1024, 2048\] at test_plan_report.py:{line}.* as arguments"
     assert re.search(message, function().plan(x).warnings[0])
     with pytest.raises(meshcut.DoesNotFit, match=message):
-        function(memory="8MB").plan(x)
+        function(memory="10MB").plan(x)
+
+
+def test_a_plan_with_microbatches_names_the_layer_that_would_be_recomputed_instead():
+    def norm(x):
+        centred = x - x.mean(-1, keepdims=True)
+        return centred / jnp.sqrt((centred * centred).mean(-1, keepdims=True) + 1e-6)
+
+    def layer(x, w):
+        return x + jnp.tanh(norm(x) @ w) @ w.T, None
+
+    def report(count):
+        step = jax.grad(lambda w, x: (jax.lax.scan(layer, x, w)[0] ** 2).mean())
+        shapes = jax.ShapeDtypeStruct((8, 16, 64), "f4"), jax.ShapeDtypeStruct((4096, 16), "f4")
+        return str(meshcut.jit(step, {"data": 2}, (None, jax.P("data")), microbatches=count).plan(*shapes))
+
+    assert re.search(
+        r"Instead of microbatches.*\n  recompute in .* of `layer` .*, which adds .* of arithmetic", report(4)
+    )
+    assert "Instead of microbatches" not in report(1)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from meshcut.compiler import Compiled
 from meshcut.compiler.captured import captured_warnings
+from meshcut.compiler.proposals.remat import recomputation_instead
 from meshcut.errors import BadInput
 from meshcut.planner.explain import advice
 from meshcut.planner.explain.parallelism import describe_parallelism
@@ -50,6 +51,14 @@ class Plan:
         functions = self.compiled.functions
         ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
         return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
+
+    @cached_property
+    def instead_of_microbatches(self) -> list[str]:
+        """For a plan whose microbatches spare it any recomputation, that recomputation and the time that it adds."""
+        if not (found := recomputation_instead(self.compiled.main)):
+            return []
+        sentences, added_s = found
+        return [*sentences[:-1], f"{sentences[-1]}, which adds {text.describe_seconds(added_s)} of arithmetic"]
 
     @cached_property
     def transfers(self) -> list[plan_summary.Collective]:

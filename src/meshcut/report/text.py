@@ -47,6 +47,7 @@ def summary(plan: "Plan") -> str:
         ],
         "Where the time goes": _bars(plan.time_spent.rows, describe_seconds),
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
+        "Instead of microbatches (--microbatches 1 tries this)": [f"  {each}" for each in plan.instead_of_microbatches],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
         "Costliest lines": _bars(plan_summary.sent_by(plan.transfers, "source")[:ROWS]),

@@ -41,7 +41,7 @@ MESHES = (
 )
 ACCELERATORS = ("h100", "tpu-v4")
 PROBED_SHARE = 1 / 3
-"""The fraction of the seeds with a refusal that go on to try caps near the smallest, which are the slowest to decide."""
+"""The fraction of the seeds with a refusal that also try caps near the smallest, which are slow to decide."""
 WORKER_BYTES = 6_000_000
 """About what a worker needs for any step. A cap takes its share only from the rest."""
 

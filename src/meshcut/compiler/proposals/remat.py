@@ -1,14 +1,26 @@
 """Decides where rematerialization is worth trying."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
-from meshcut.compiler.variant import LEAST_PROGRESS, Variant
+from meshcut.compiler.planned_function import Candidate
+from meshcut.compiler.variant import Variant
 from meshcut.ir import Cond, Region
-from meshcut.passes import RematerializeBranches, RematerializeGroups, RematerializeScans, RematerializeSegments
+from meshcut.ir.settings import own_settings
+from meshcut.passes import (
+    Microbatch,
+    RematerializeBranches,
+    RematerializeGroups,
+    RematerializeScans,
+    RematerializeSegments,
+)
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.groups import best_group, find_stacks
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.remat.segments import choose_segments
+
+LEAST_SAVING = 0.02
+"""The fraction of a variant's memory that recomputing something must promise to save."""
 
 
 def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
@@ -18,6 +30,23 @@ def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     """
     for propose in (_in_scans, in_branches, _in_segments, _in_groups):
         yield from propose(variant)
+
+
+def recomputation_instead(plan: Candidate) -> tuple[list[str], float] | None:
+    """Describes the recomputation that could replace a plan's microbatches, and returns the arithmetic that it adds.
+
+    It returns None if the plan has no microbatches, or if it recomputes as well.
+    """
+    if not (plan.may_rewrite and plan.rewrites and isinstance(plan.rewrites[-1], Microbatch)):
+        return None
+    with own_settings(plan.function.settings):
+        whole = replace(
+            Variant.as_written(plan.function, plan.problem.mesh, plan.target), graph=plan.earlier_graphs[-1]
+        )
+        if (other := next(propose_remat(whole, 0), None)) is None:
+            return None
+        steps = zip(other.rewrites, other.earlier_graphs, strict=True)
+        return [rewrite.describe(graph) for rewrite, graph in steps], other.work_s - whole.work_s
 
 
 def in_branches(variant: Variant) -> Iterator[Variant]:
@@ -68,4 +97,4 @@ def _in_groups(variant: Variant) -> Iterator[Variant]:
 
 
 def _least_bytes(variant: Variant) -> float:
-    return LEAST_PROGRESS * variant.least_bytes * variant.mesh.size
+    return LEAST_SAVING * variant.least_bytes * variant.mesh.size
