@@ -138,7 +138,7 @@ def test_a_large_array_that_is_closed_over_is_named_with_a_remedy():
     message = rf"closes over 8.4 MB of arrays, such as f32\[1024, 2048\] at test_plan_report.py:{line}.* as arguments"
     assert re.search(message, function().plan(x).warnings[0])
     with pytest.raises(meshcut.DoesNotFit, match=message):
-        function(memory="10MB").plan(x)
+        function(memory="8MB").plan(x)
 
 
 def test_a_plan_with_microbatches_names_the_layer_that_would_be_recomputed_instead():
