@@ -23,7 +23,7 @@ from meshcut.compiler.search import search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function, trace_job
-from meshcut.passes import PipelineStages
+from meshcut.passes import Microbatch, PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -68,6 +68,19 @@ def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():
         seconds += [each.predicted_s for each in forced if each.estimated_bytes <= budget_bytes]
         assert free.estimated_bytes <= budget_bytes and free.predicted_s <= 1.02 * min(seconds)
         seconds.append(free.predicted_s)
+
+
+def test_microbatches_make_room_for_kept_activations_unless_the_links_are_unknown():
+    def planned(target):
+        layer = jax.checkpoint(lambda x, w: x + jnp.tanh(jnp.tanh(x @ w) @ w.T) @ w)
+        root = variant_of(residual_job({"data": 4}, layers=8, rows=1 << 15, width=512, layer=layer), target)
+        budget_bytes = 1.2 * root.least_bytes
+        return best_candidate(root, budget_bytes), best_candidate(with_microbatches(root, 2), budget_bytes)
+
+    free, forced = planned(Target(between=meshcut.Link(2e9), inside=meshcut.Link(2e9)))
+    assert free.predicted_s <= 1.02 * forced.predicted_s
+    free, forced = planned(Target())
+    assert not any(isinstance(each, Microbatch) for each in free.rewrites) and forced.predicted_s < free.predicted_s
 
 
 def test_of_plans_that_tie_the_one_that_sends_least_is_taken():
@@ -179,3 +192,11 @@ def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one(
         return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes <= cap_bytes
 
     assert [fits(megabytes * 10**6) for megabytes in (30, 40, 43, 45, 47, 48)] == [False] + [True] * 5
+
+
+def test_a_step_that_only_the_smallest_plans_fit_gets_no_more_microbatches_than_it_needs(monkeypatch):
+    monkeypatch.setattr("meshcut.compiler.exploration.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
+    step = jax.grad(lambda w, x: jnp.tanh(x @ w).mean())
+    shapes = jax.ShapeDtypeStruct((16, 4096), "f4"), jax.ShapeDtypeStruct((4096, 16), "f4")
+    plan = meshcut.jit(step, {"data": 1}, memory="20MB").plan(*shapes)
+    assert plan.peak_bytes <= 20e6 and all(getattr(each, "count", 1) <= 32 for each in plan.compiled.main.rewrites)

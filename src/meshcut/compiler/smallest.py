@@ -9,14 +9,17 @@ least memory. XLA's own buffers can reverse the order of two estimates, so sever
 """
 
 import contextlib
-import logging
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from functools import cache
 from itertools import chain, islice, zip_longest
+from typing import cast
+
+import msgspec
 
 from meshcut.compiler.building import Builder, Built, build_effort
-from meshcut.compiler.exploration import LEAST_PROGRESS
 from meshcut.compiler.frontier import FIRST_BUDGET, Frontier
 from meshcut.compiler.named_boundary import with_boundary_of
 from meshcut.compiler.options import round_down
@@ -27,12 +30,10 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.request import Request
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.passes import Microbatch
 from meshcut.sharding.mesh import divisors
-
-logger = logging.getLogger(__name__)
 
 DOUBTS = (1.5, 4)
 """The estimate of memory counts arrays that XLA fuses away. It is taken to be at most the first multiple of the truth,
@@ -52,6 +53,7 @@ class SmallestPlans:
     request: Request
     builder: Builder
     _built: list[Built] = field(default_factory=list)
+    _solved: list[Variant] = field(default_factory=list)
     _effort: float = 0
 
     def builds(self, cap_bytes: int) -> Iterator[Built]:
@@ -96,6 +98,30 @@ class SmallestPlans:
         counts = (_microbatches_of(each.main) for each in sorted(close, key=lambda each: each.bundle.peak_bytes))
         return list(dict.fromkeys(counts))[:2]
 
+    def with_fewer_microbatches(self, fitting: Built, cap_bytes: int) -> Candidate | None:
+        """Returns a plan like one of these that fits, but with the fewest microbatches that the cap seems to allow."""
+        own = variant = next((each for each in self._solved if each.problem is fitting.main.problem), None)
+        while variant and variant.parent and not isinstance(variant.rewrites[-1], Microbatch):
+            variant = variant.parent
+        if self.request.options.microbatches or not (own and variant and (whole := variant.parent)):
+            return None
+        # Whatever the estimate missed may grow with the arrays, or be fixed, as a worker's buffers are.
+        peak_bytes, estimated_bytes = fitting.bundle.peak_bytes, fitting.main.estimated_bytes
+        room = max(cap_bytes / peak_bytes, 1 + (cap_bytes - peak_bytes) / 2 / estimated_bytes)
+        cut = cast(Microbatch, variant.rewrites[-1])
+
+        @cache
+        def small_enough(count: int) -> Variant | None:
+            with contextlib.suppress(BadInput):
+                descent = _descent(whole.then(msgspec.structs.replace(cut, count=count)))
+                return next((each for each in descent if each.least_bytes <= room * own.least_bytes), None)
+            return None
+
+        counts = divisors(cut.count)[:-1]
+        position = bisect_left(counts, True, key=lambda count: small_enough(count) is not None)
+        found = small_enough(counts[position]) if position < len(counts) else None
+        return found.candidate(room * estimated_bytes) if found else None
+
     @property
     def _least_bytes(self) -> float:
         return min((each.bundle.peak_bytes for each in self._built), default=math.inf)
@@ -122,10 +148,9 @@ class SmallestPlans:
 
     def _candidates(self, root: Variant) -> Iterator[Candidate]:
         """Yields the smallest solution of each variant that may need less than the plans so far."""
-        solved = list[Variant]()
         for variant in self._hopeful_variants(root):
-            if not any(map(variant.is_alike, solved)):
-                solved.append(variant)
+            if not any(map(variant.is_alike, self._solved)):
+                self._solved.append(variant)
                 self._effort += len(variant.problem.nodes) * len(root.mesh.sub_axes) / 4
                 if (candidate := _smallest_of(variant)).estimated_bytes <= DOUBTS[1] * self._least_bytes:
                     yield candidate

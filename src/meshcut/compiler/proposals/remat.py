@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from meshcut.compiler.planned_function import Candidate
-from meshcut.compiler.variant import Variant
+from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.ir import Cond, Region
 from meshcut.ir.settings import own_settings
 from meshcut.passes import (
@@ -18,9 +18,6 @@ from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.groups import best_group, find_stacks
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.remat.segments import choose_segments
-
-LEAST_SAVING = 0.02
-"""The fraction of a variant's memory that recomputing something must promise to save."""
 
 
 def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
@@ -40,9 +37,8 @@ def recomputation_instead(plan: Candidate) -> tuple[list[str], float] | None:
     if not (plan.may_rewrite and plan.rewrites and isinstance(plan.rewrites[-1], Microbatch)):
         return None
     with own_settings(plan.function.settings):
-        whole = replace(
-            Variant.as_written(plan.function, plan.problem.mesh, plan.target), graph=plan.earlier_graphs[-1]
-        )
+        as_written = Variant.as_written(plan.function, plan.problem.mesh, plan.target)
+        whole = replace(as_written, graph=plan.earlier_graphs[-1])
         if (other := next(propose_remat(whole, 0), None)) is None:
             return None
         steps = zip(other.rewrites, other.earlier_graphs, strict=True)
@@ -97,4 +93,4 @@ def _in_groups(variant: Variant) -> Iterator[Variant]:
 
 
 def _least_bytes(variant: Variant) -> float:
-    return LEAST_SAVING * variant.least_bytes * variant.mesh.size
+    return LEAST_PROGRESS * variant.least_bytes * variant.mesh.size
