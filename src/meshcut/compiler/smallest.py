@@ -114,7 +114,8 @@ class SmallestPlans:
         def small_enough(count: int) -> Variant | None:
             with contextlib.suppress(BadInput):
                 descent = _descent(whole.then(msgspec.structs.replace(cut, count=count)))
-                return next((each for each in descent if each.least_bytes <= room * own.least_bytes), None)
+                alike = islice(descent, 1 + len(own.rewrites) - len(variant.rewrites))  # Further rewrites cost time.
+                return next((each for each in alike if each.least_bytes <= room * own.least_bytes), None)
             return None
 
         counts = divisors(cut.count)[:-1]
