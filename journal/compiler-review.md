@@ -66,20 +66,8 @@ nothing, and its last resort built the most microbatches with no recomputation. 
 Attention whose query is also its value was refused with 1.2 GB, and fits in 126 MB. A tiling spread breadth first, so it reached the second use
 of the query before the scores did, and tiled them along their other dimension. Around a temporary, the largest arrays now go first.
 
-Still open is a mask that all heads share, as in Flax's default attention dropout. It is less than half as large as the scores, so it stays outside
-their loop: 293 MB, against 57 with `broadcast_dropout=False`. Taking in any array with the scores' two long dimensions should cure that, but it
-would also take in the causal masks that are now copied, and we have not measured that at full size.
-
-## Still open: the cap that a refusal suggests can be refused
-
-Under 188 kB, the smallest plan needed 258 kB. Under 266 kB, it needed 280. The two searches reached the same rewrites with other shardings, and
-three builds whose estimates lay within 1.3% of each other needed 257, 279 and 285 kB. At that size, XLA's own buffers decide.
-
-| Option | Why it was not taken |
-|---|---|
-| Keep the refused plan in the cache, and try it under the next cap | Whether a job fits would depend on the cache, and processes could disagree |
-| More last resorts, or a larger margin | They would pass this case and guarantee nothing |
-| End every failing search with one that ignores the cap, and quote only that one | This would be a guarantee, and is the one to build. It lengthens every refusal, and we have not measured by how much |
+A mask that all heads share, as in Flax's default attention dropout, stayed outside their loop: 293 MB, against 57 with
+`broadcast_dropout=False`. And the cap that a refusal suggested could itself be refused. [refusals.md](refusals.md) has both cures.
 
 ## The third review
 

@@ -148,7 +148,7 @@ and for the other 1.2 times as much. It takes 10 to 50 core-seconds, which is wh
 
 We did not excuse a case because plain `jax.jit` with fusion errs as much. That loses the gradients of maxima too, and would excuse the very fault that we look for.
 
-**Still open.** Seed 1804 of the first campaign and 61622 of the third are refused although a slightly larger cap finds a plan that fits ([one-search.md](one-search.md)).
+**Left open by the campaigns**, and taken up in [refusals.md](refusals.md). Seed 1804 of the first campaign and 61622 of the third are refused although a slightly larger cap finds a plan that fits ([one-search.md](one-search.md)).
 So are 103228 and 153202 of the fourth, which we have not examined. In the last, twice the cap finds a plan that is 26% below it.
 Of the first campaign's 14 runaway compiles, five have 48 unrolled layers, and the rest are two to six unrolled layers on a mesh under a cap. Only one was traced, to XLA itself.
 The runaway seeds are:

@@ -18,6 +18,7 @@ from meshcut.backends.cpu import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
+from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
@@ -279,3 +280,32 @@ def test_each_piece_of_a_refusals_advice_works():
     assert compile_job(job(), Options(memory=parse_bytes(re.search(r"raise the cap to (.*) with", replicated)[1])))
     devices = re.search(r"needs about (\d+) devices", advice(job(rules=None), 40 * 10**6))[1]
     assert compile_job(job(int(devices), rules=None), Options(memory=40 * 10**6))
+
+
+def test_dropping_an_annotation_is_advised_only_if_the_function_then_fits():
+    def advice(cap):
+        def step(x):
+            return jnp.sort(meshcut.constrain(jnp.sin(x), P()) @ x[:64])
+
+        with pytest.raises(meshcut.DoesNotFit) as refusal:
+            function = meshcut.jit(step, {"data": 64}, P("data"), memory=cap, as_written=True)
+            function.plan(jax.ShapeDtypeStruct((1 << 16, 64), np.float32))
+        return re.search(r"Without the constraint .* it should fit, in about (.*)\.", str(refusal.value))
+
+    needed_bytes = parse_bytes(advice("15MB")[1])
+    assert needed_bytes < 15e6 and not advice(int(0.9 * needed_bytes))
+
+
+def test_a_job_that_does_not_fit_on_the_fastest_mesh_gets_the_one_that_needs_least_memory(tmp_path, monkeypatch):
+    (tmp_path / "job.py").write_text(
+        "import jax.numpy as jnp, numpy as np, meshcut\n"
+        "from jax.sharding import PartitionSpec as P\n"
+        "def build(mesh):\n"
+        "    def step(w, x): return w + x.T @ jnp.tanh(x @ w), {}\n"
+        "    init, batch = lambda _: jnp.ones((2048, 2048)), lambda _: np.ones((8, 2048), 'f4')\n"
+        "    return meshcut.Job(mesh, init, batch, step, {'': P(None, 'columns')}, {'': P('rows')})\n"
+    )
+    best = MeshSearch.best
+    misjudged = {"rows": 4, "columns": 1}
+    monkeypatch.setattr(MeshSearch, "best", lambda self, cap_bytes: misjudged if cap_bytes > 1 else best(self, 1))
+    assert choose_mesh(JobSpec(str(tmp_path / "job.py")), 4, Options(memory=30 * 10**6)) == {"rows": 1, "columns": 4}

@@ -22,14 +22,15 @@ from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
 from meshcut.compiler.building import Builder, Built, plan_hash
 from meshcut.compiler.compiled import Compiled
+from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
-from meshcut.errors import BadInput
-from meshcut.frontend import Job, as_target
+from meshcut.errors import BadInput, DoesNotFit
+from meshcut.frontend import Job, JobSpec, as_target, load_job
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.ir.settings import own_settings
@@ -59,6 +60,23 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
     with as_target(options.target.accelerator):
         functions = trace_job(job, options.ignore_constraints, options.target.platform)
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
+
+
+def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
+    """Returns the sizes for the job's mesh axes that plan fastest within its cap.
+
+    If the job does not fit on that mesh after all, it returns the one that needs least memory. That does not depend
+    on the cap, so neither does the size that a refusal then quotes.
+    """
+    meshes = MeshSearch(spec, devices, options)
+    fastest = meshes.best(meshes.cap_bytes)
+    if meshes.cap_bytes is None or not meshes.has_choice:
+        return fastest
+    try:
+        compile_job(load_job(spec, fastest), options)  # The caller's own compilation then comes from the cache.
+    except DoesNotFit:
+        return meshes.best(cap_bytes=1)
+    return fastest
 
 
 def compile_function(
@@ -150,13 +168,18 @@ def _search(
     builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, has_last_resorts: bool = True
 ) -> Compiled:
     function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
+    request = Request(function, mesh, options, names_boundary, has_last_resorts)
+
+    def peak_without(annotation: str) -> int:
+        return search(request.without(annotation), builder).bundle.peak_bytes
+
     with own_settings(function.settings), sharing_tiles():
         if options.replay is None:
-            built = search(Request(function, mesh, options, names_boundary, has_last_resorts), builder)
+            built = search(request, builder)
         else:
             built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
-            raise refusal(built, cap_bytes)
+            raise refusal(built, cap_bytes, peak_without)
         return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
 

@@ -1,6 +1,6 @@
 """Writes the message for a program that does not fit: what takes the room, and what would make it fit."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from meshcut.backends.executable import Bundle
 from meshcut.compiler.building import Built
@@ -13,9 +13,14 @@ from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_at_least, describe_bytes
 
 ARRAYS_LISTED = 5
+MOST_ANNOTATIONS_CHECKED = 2
+"""Advice to drop an annotation is checked by planning without it, which takes a whole search."""
+
+PeakWithout = Callable[[str], int]
+"""Plans the function without an annotation, and returns the true peak of a plan that fits, or else of the smallest."""
 
 
-def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
+def refusal(built: Built, cap_bytes: int, peak_without: PeakWithout) -> DoesNotFit:
     """Returns the error for the smallest build that was found."""
     functions, bundle = built
     name = max(functions, key=lambda name: bundle.functions[name].peak_bytes)
@@ -35,16 +40,25 @@ def refusal(built: Built, cap_bytes: int) -> DoesNotFit:
     elif rewrites := functions[name].describe_rewrites():
         lines += ["That is after Meshcut chose to:", *(f"  {each}" for each in rewrites)]
     lines += captured_warnings(functions)
+    lines += _annotations_to_drop(explanation, bundle, cap_bytes, peak_without)
     lines += _suggestions(explanation, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
 
+def _annotations_to_drop(
+    explanation: Explanation, bundle: Bundle, cap_bytes: int, peak_without: PeakWithout
+) -> Iterator[str]:
+    # The planner's estimates are scaled by how far it was out for the plan that was built. That errs towards hope.
+    budget_bytes = cap_bytes * max(explanation.estimated_peak_bytes, 1) / bundle.peak_bytes
+    others = alternatives(explanation, suspect_annotations(explanation), budget_bytes)
+    for other in [each for each in others if each.estimated_peak_bytes <= budget_bytes][:MOST_ANNOTATIONS_CHECKED]:
+        if (peak_bytes := peak_without(other.annotation)) <= cap_bytes:
+            yield f"Without {other.annotation} it should fit, in about {describe_bytes(peak_bytes)}."
+        elif peak_bytes < bundle.peak_bytes:
+            yield f"Without {other.annotation} it would need {describe_at_least(peak_bytes)}."
+
+
 def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> Iterator[str]:
-    # The planner's estimates are scaled by how far it was out for the plan that was built.
-    scale = bundle.peak_bytes / max(explanation.estimated_peak_bytes, 1)
-    for other in alternatives(explanation, suspect_annotations(explanation), cap_bytes / scale):
-        if (needed_bytes := other.estimated_peak_bytes * scale) <= cap_bytes:
-            yield f"Without {other.annotation} it should fit, in about {describe_bytes(needed_bytes)}."
     raise_the_cap = f"raise the cap to {describe_at_least(bundle.peak_bytes)} with --memory."
     if (accelerator := bundle.target.accelerator) and bundle.peak_bytes > accelerator.usable_bytes:
         usable = describe_bytes(accelerator.usable_bytes)

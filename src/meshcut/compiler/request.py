@@ -8,7 +8,9 @@ from meshcut.compiler.named_boundary import with_named_boundary
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
+from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
+from meshcut.ir import Constrain, Spec
 from meshcut.sharding import Mesh
 
 
@@ -23,6 +25,22 @@ class Request:
     """Whether the arguments and results must have shardings that a `jax.Array` can have (named_boundary.py)."""
     has_last_resorts: bool = True
     """Whether to go on when the first attempts fail. If not, a refusal is quick, but proves nothing."""
+
+    def without(self, annotation: str) -> "Request":
+        """Returns the request that the user would make after deleting an annotation, which is named as in reports."""
+
+        def freed(leaves: list[AnnotatedLeaf]) -> list[AnnotatedLeaf]:
+            return [
+                leaf._replace(spec=Spec.open(leaf.type.rank), origin="") if leaf.origin == annotation else leaf
+                for leaf in leaves
+            ]
+
+        graph = self.function.graph.copy()
+        for op in graph.walk():
+            if isinstance(op, Constrain) and op.name_in_reports == annotation:
+                op.spec = Spec.open(op.results[0].rank)
+        inputs, outputs = freed(self.function.inputs), freed(self.function.outputs)
+        return replace(self, function=replace(self.function, graph=graph, inputs=inputs, outputs=outputs))
 
     def root(self, cap_bytes: int | None, may_roll: bool = True) -> Variant:
         """Returns the function with only those rewrites that a search under a cap may not take back.

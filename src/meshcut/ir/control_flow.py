@@ -204,6 +204,10 @@ class Constrain(Identity):
     def attributes(self) -> dict[str, Any]:
         return {"spec": self.spec, "is_staged": self.is_staged or None}
 
+    @property
+    def name_in_reports(self) -> str:
+        return f"the constraint at {self.source}"
+
 
 @dataclass(eq=False, slots=True)
 class ReshardPoint(Identity):

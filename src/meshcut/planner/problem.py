@@ -163,7 +163,7 @@ class Problem:
                     self.nodes.append(Node(rule, values, trips, op.source, op, self._on_stages(rule)))
 
     def _constraint(self, op: Constrain) -> Constraint:
-        origin, stages = f"the constraint at {op.source}", self.stage_sub_axes
+        origin, stages = op.name_in_reports, self.stage_sub_axes
         dims = op.spec.resolve(self.mesh, origin)
         if op.is_staged:
             dims = (stages, *(dim and tuple(each for each in dim if each not in stages) for dim in dims))
