@@ -704,3 +704,10 @@ is repeated after the end should not hang. It then says that it has verified not
 | 79 MB of metrics a step, or 3.6 MB on a link of 50 Mbit/s, made leases run out for ever. | The worker leaves out what the event would. Large metrics are sent once, and again after 1.5, 3 and 6 s if no grant acknowledges them. The simulator now loses some. |
 
 A connection of their own for metrics would spare heartbeats even the one copy. It was not needed at 50 Mbit/s, since the window of steps shrinks with the link.
+
+## The sixth attack on the runtime
+
+| Fault | Cure |
+|---|---|
+| A peer's copy that vanished was not restored if the agent had never listed it. | The copy service notes each shard as it stores it, and every save checks that those files exist. |
+| With the newest log entry damaged, a `--from-step` that failed still gave up that entry's commit. | The log remembers the entry that it looked past. Until the run has gone back nothing later is collected, and restoring the entry still helps. |

@@ -57,6 +57,14 @@ async def test_a_disk_that_is_emptied_under_a_running_agent_is_filled_before_the
 
 
 @on_machines
+async def test_a_peers_copy_that_vanishes_alone_before_any_check_is_restored(machines, monkeypatch):
+    healer, (older, _), _ = await two_commits(machines, monkeypatch)
+    machines.shards[1].path(older, 0).unlink()
+    await healer.restore_vanished(s.Replicate(machines.log.placement, Save(1, 3), {}), SCHEMA)
+    assert machines.holders(older, 0) == [0, 1]
+
+
+@on_machines
 async def test_saves_wait_for_a_working_machine_but_not_for_one_outside_the_mesh(machines, monkeypatch):
     healer, (older, _), _ = await two_commits(machines, monkeypatch)
     machines.shards[1].path(older, 1).unlink()

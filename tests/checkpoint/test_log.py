@@ -174,6 +174,24 @@ def test_a_damaged_last_entry_is_named_and_passed_only_on_request(tmp_path, dama
     assert open_log(tmp_path).latest.step == 2
 
 
+def test_a_rollback_that_is_only_proposed_does_not_give_up_a_commit_whose_entry_is_damaged(tmp_path):
+    run_with_steps(tmp_path, 3, keep=3)
+    intact = (path := entry_path(tmp_path, 4)).read_bytes()
+    flip_byte(path, 60)
+    log = open_log(tmp_path, skip_damaged=True)
+    log.begin_generation("user")
+    log.record_run(log.run, back_to_step=1)
+    (leader := open_log(tmp_path)).begin_generation("leader")
+    Shards(tmp_path).collect(leader.retained)
+    assert leader.as_proposed().latest.step == 1
+    with pytest.raises(Damaged, match=str(path)):
+        open_log(tmp_path).checkpoint()
+    path.write_bytes(intact)
+    with read_saved(tmp_path) as reader:
+        assert_holds_step(reader)
+    assert open_log(tmp_path).latest.step == 3
+
+
 def test_a_missing_commit_behind_an_intact_entry_is_named(tmp_path):
     log, _ = run_with_steps(tmp_path, 3, keep=2)
     log.begin_generation("leader")

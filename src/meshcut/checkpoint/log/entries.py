@@ -78,6 +78,8 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The run's random identifier. Entries from earlier versions have none, and the next generation then draws it."""
     proposed: "Head | None" = None
     """The run and the commits as they will be once a proposed rollback is done. Its other fields are not used."""
+    skipped_at: int | None = None
+    """The damaged entry that a command looked past in order to go back. Until it has, the commits are not known."""
 
 
 Body = NewGeneration | RunPart | Placement | Commit | Nan | Rollback
@@ -134,7 +136,7 @@ def _is_consistent(entry: Entry) -> bool:
 
 
 def _pointers(head: Head) -> tuple[int | None, ...]:
-    return head.run_at, head.placement_at, head.latest_at, *(at for at, _ in head.protected)
+    return head.run_at, head.placement_at, head.latest_at, head.skipped_at, *(at for at, _ in head.protected)
 
 
 def _sealed(text: bytes) -> bytes:

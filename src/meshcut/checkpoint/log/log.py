@@ -72,10 +72,22 @@ class CommitLog:
         length = max(self._entry_store.last() + 1, known_length)
         if length > self._length:
             head = self._head_before(length, self._skip_damaged)
+            if length - 1 not in self._entries:
+                head = replace(head, skipped_at=head.skipped_at or length - 1)
+            elif head.skipped_at is not None:
+                head = self._with_restored_entry(head, head.skipped_at)
             self._head = replace(head, run_id=head.run_id or self.run_id)  # An earlier version may have written it.
             self._length = length
             if last := self._entries.get(max(self._entries, default=0)):
                 self._head_entry = last.index, last.writer
+
+    def _with_restored_entry(self, head: Head, index: int) -> Head:
+        """Returns the head with the commits of an entry that was looked past, if the user has since restored it."""
+        try:
+            restored = self._entry(index).head
+        except Damaged:
+            return head
+        return replace(restored, generation=head.generation, leader=head.leader, proposed=head.proposed)
 
     @property
     def generation(self) -> int:
@@ -138,7 +150,8 @@ class CommitLog:
         """The summary that garbage collectors work from."""
         head = self._head
         protected = tuple(save for _, save in head.protected)
-        return Retained(head.generation, head.oldest, head.latest, self._length, protected, self.identity)
+        generation = head.generation if head.skipped_at is None else 0  # Any later save may have been committed.
+        return Retained(generation, head.oldest, head.latest, self._length, protected, self.identity)
 
     @property
     def has_proposal(self) -> bool:
@@ -296,11 +309,13 @@ class CommitLog:
     def _rolled_back(self, head: Head, step: int) -> Head:
         """Returns the head with `step` as its latest commit. Step 0 has none, so that the state is made afresh."""
         if step == 0:
-            return replace(head, latest_at=None, latest=None, oldest=None, protected=())
+            return replace(head, latest_at=None, latest=None, oldest=None, protected=(), skipped_at=None)
         entry, commit = self._find(step)
         protected = tuple((at, save) for at, save in head.protected if save <= commit.save)
         oldest = min(head.oldest or commit.save, commit.save)
-        return replace(head, latest_at=entry.index, latest=commit.save, oldest=oldest, protected=protected)
+        return replace(
+            head, latest_at=entry.index, latest=commit.save, oldest=oldest, protected=protected, skipped_at=None
+        )
 
     def _find(self, step: int) -> tuple[Entry, Commit]:
         steps = []
@@ -313,6 +328,8 @@ class CommitLog:
 
     def _kept(self, skip_damaged: bool) -> Iterator[tuple[Entry, Commit]]:
         """Yields the commits that can be read, newest first: the recent ones, then older ones that are protected."""
+        if self._head.skipped_at is not None and not skip_damaged:
+            raise self._damaged(self._head.skipped_at, "could not be read, and the run has not gone back past it")
         yield from self._recent(skip_damaged)
         oldest = self._head.oldest
         for at, save in reversed(self._head.protected):

@@ -71,6 +71,8 @@ class CopyService:
 
     def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
         self.name = name
+        self.stored: set[tuple[Save, int]] = set()
+        """The save and rank of each shard that this service has put on the disk, found intact there or had copied."""
         self._shards = shards
         self._secret = secret
         # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
@@ -110,6 +112,7 @@ class CopyService:
         pulls = [
             Pull(save, rank, checksum, here, self._run) for rank, checksum in checksums.items() if checksum != NO_FILE
         ]
+        self.stored.update((save, pull.rank) for pull in pulls)
         problems = await asyncio.gather(*(self._replicate_shard(placement, pull) for pull in pulls))
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
@@ -154,6 +157,7 @@ class CopyService:
         problems, silent, is_unreadable = [], set(), False
         try:
             with_retries(lambda: _check(own, checksum, trusts_headers), _is_unreadable)
+            self.stored.add((save, rank))
             return ""
         except BadCopy as fault:
             problems.append(f"{own.place} on {self.name} {fault}")
@@ -275,6 +279,7 @@ class CopyService:
 
     def _copy(self, save: Save, rank: int, checksum: int, source: Source) -> None:
         self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
+        self.stored.add((save, rank))
 
 
 def _check(copy: Source, checksum: int, trusts_header: bool) -> None:

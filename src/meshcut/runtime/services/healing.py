@@ -2,11 +2,12 @@
 
 After each commit another `--copies` - 1 disks may be lost, so by then every kept commit must have all its copies again.
 A machine therefore finishes no save until it has checked its own. It does so when a generation begins, and whenever a
-save has vanished from its disk. The steps do not wait for this.
+shard has vanished from its disk. The steps do not wait for this.
 """
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Awaitable, Callable
 
@@ -61,8 +62,6 @@ class Healer:
         self._timing = timing
         self._generation = 0
         self._spares: tuple[Machine, ...] = ()
-        self._seen: set[Save] = set()
-        """The saves that have been on this disk, and should be still."""
         self._verified: set[tuple[Save, tuple[int, ...]]] = set()
         """The older commits' shards that this process has read to the end. Of those it checks only the headers."""
         self._out_of_reach: list[Checkpoint] = []
@@ -78,31 +77,27 @@ class Healer:
             await self._restore([each for each in kept if each.commit.save < latest.commit.save], trusts_headers=True)
         except SaveFailed as error:
             return s.Healed(order.generation, str(error), lost)
-        await self._look()
         return s.Healed(order.generation, None, lost)
 
     async def restore_vanished(self, order: s.Replicate, schema: Schema) -> None:
         """Restores the commits that have gone from the disk while the agent ran, or raises SaveFailed.
 
-        Normally there are none, and this costs one listing of a directory.
+        Normally there are none, and this costs one system call for each kept shard.
         """
         self._generation = max(self._generation, order.save.generation)
-        if vanished := await self._look():
+        stored = self._copies.stored
+        stored -= {shard for shard in stored.copy() if self._is_garbage(shard[0])}
+        if missing := await asyncio.to_thread(self._missing, stored.copy()):
             run = self._shards.owner.run if self._shards.owner else ""
             like = Checkpoint(Commit.of(order.save, ()), schema, None, order.placement, self._spares, run)
             kept = await self._kept(order.coordinator, order.save.generation, like)
+            vanished = {save for save, _ in missing}
             await self._restore([each for each in kept if each.commit.save in vanished], trusts_headers=False)
-            self._seen -= {save for save in vanished if kept and save <= kept[0].commit.save}  # Later ones are open.
-            await self._look()
+            settled = {shard for shard in missing if kept and shard[0] <= kept[0].commit.save}  # Later ones are open.
+            stored -= await asyncio.to_thread(self._missing, settled)
 
-    async def _look(self) -> set[Save]:
-        """Notes which saves are on the disk, and returns those that were there before and should still be."""
-        try:
-            present = set(await asyncio.to_thread(self._shards.saves))
-        except OSError:
-            return set()
-        self._seen = {save for save in self._seen | present if not self._is_garbage(save)}
-        return self._seen - present
+    def _missing(self, shards: set[tuple[Save, int]]) -> set[tuple[Save, int]]:
+        return {shard for shard in shards if not os.path.exists(self._shards.path(*shard))}
 
     async def keep_trying(self) -> None:
         """Tries for ever to restore the copies for which saves did not wait, until their commits are retired."""
