@@ -703,7 +703,8 @@ is repeated after the end should not hang. It then says that it has verified not
 | Workers exceeded their bound by holding the last step's metrics, the weights' headers, or the job's source. | None of the three is held any more. |
 | 79 MB of metrics a step, or 3.6 MB on a link of 50 Mbit/s, made leases run out for ever. | The worker leaves out what the event would. Large metrics are sent once, and again after 1.5, 3 and 6 s if no grant acknowledges them. The simulator now loses some. |
 
-A connection of their own for metrics would spare heartbeats even the one copy. It was not needed at 50 Mbit/s, since the window of steps shrinks with the link.
+We thought that one copy in a heartbeat's way was harmless, as it was at 50 Mbit/s. The next attack tried 10, and 1,000 scalars with long names. Large metrics of
+any kind now have a connection of their own, which carries each step's once.
 
 ## The sixth attack on the runtime
 

@@ -50,7 +50,7 @@ class CoordinatorProcess(Process):
                     self.kill()
                     self.world.concluded(self, outcome)
 
-    def hear(self, connection: "Connection", message: m.Status | m.Finish | None) -> None:
+    def hear(self, connection: "Connection", message: m.Status | m.LargeMetrics | m.Finish | None) -> None:
         """Receives a message from an agent. None means that the connection has closed."""
         if connection not in self.accepted:
             return

@@ -100,10 +100,10 @@ class StepMetrics(msgspec.Struct, frozen=True):
     evaluation: Metrics | None = None
 
     @property
-    def array_bytes(self) -> int:
-        """The size of the metrics that are not scalars."""
-        values = (*self.metrics.values(), *(self.evaluation or {}).values())
-        return sum(value.data.nbytes for value in values if isinstance(value, ArrayMetric))
+    def size_bytes(self) -> int:
+        """About how large they are in a message."""
+        items = (*self.metrics.items(), *(self.evaluation or {}).items())
+        return sum(len(name) + (value.data.nbytes if isinstance(value, ArrayMetric) else 8) for name, value in items)
 
 
 class SaveReport(msgspec.Struct, frozen=True):
@@ -247,6 +247,14 @@ class Status(Message, frozen=True):
     is_healed: bool = False
     """With local disks, whether the machine has verified or restored its copies of the kept commits."""
     fault: Fault | None = None
+
+
+class LargeMetrics(Message, frozen=True):
+    """One step's metrics that are too large for a Status. They have their own connection, so heartbeats never wait."""
+
+    agent: str
+    generation: int
+    metrics: StepMetrics
 
 
 class Start(msgspec.Struct, frozen=True):

@@ -48,10 +48,11 @@ from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Assignment, FromChild, FromCoordinator
+from meshcut.runtime.protocol.messages import Assignment, FromChild, FromCoordinator, LargeMetrics
 from meshcut.runtime.services import admission
 from meshcut.runtime.services.event_loop import EventLoop, connections, mirror_events
 from meshcut.runtime.services.healing import Healer, fetch_commits
+from meshcut.runtime.services.large_metrics import MetricsSender
 from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced
 
@@ -97,6 +98,7 @@ class AgentService(EventLoop):
         self._shard_transfer_s = 0.0
         """How long the described links take to carry one shard from each worker."""
         self._heard_at: float | None = None
+        self._metrics_sender = MetricsSender(setup.secret, self.spawn)
         self._sockets: dict[int, asyncio.Task] = {}
         for index, address in enumerate(setup.coordinators):
             self.spawn(self._keep_connected(index, address))
@@ -109,6 +111,8 @@ class AgentService(EventLoop):
         match effect:
             case s.ToChild(child, message) if child in self._children:
                 self._children[child].send(message)
+            case s.ToCoordinator(index, LargeMetrics() as message):
+                self._metrics_sender.send(self._setup.coordinators[index], message)
             case s.ToCoordinator(index, message) if index in self._coordinators:
                 self._coordinators[index].send(message)
             case s.Probe(child) if child in self._forks.pids:

@@ -48,7 +48,7 @@ from meshcut.runtime.os.supervisor import Done, run_supervised
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S, Phase
-from meshcut.runtime.protocol.messages import Finish, Outcome, StandingBy, Status
+from meshcut.runtime.protocol.messages import Finish, LargeMetrics, Outcome, StandingBy, Status
 from meshcut.runtime.services.event_loop import MIRROR_EVERY_S, EventLoop, connections, mirror_events
 from meshcut.runtime.telemetry.events import EventTail, EventWriter
 from meshcut.runtime.telemetry.timeline import Traced, TracedAt, append_record
@@ -134,7 +134,7 @@ class CoordinatorService(EventLoop):
         self._packed: asyncio.Future[bytes] | None = None
         self._kept: dict[Identity | None, asyncio.Future[list[tuple[Commit, Placement | None]]]] = {}
         listener.setblocking(False)
-        incoming = Hello | Status | Finish | FetchProgram | FetchCommits | EventLines | Traced
+        incoming = Hello | Status | LargeMetrics | Finish | FetchProgram | FetchCommits | EventLines | Traced
         self._server = rpc.Server(listener, setup.secret, incoming, self._serve)
         self._events.record("coordinator_started", {"host": setup.machine, "pid": os.getpid()})
         for standby in setup.others if setup.etcd else ():
@@ -188,7 +188,7 @@ class CoordinatorService(EventLoop):
                             self._channels[agent].heard(channel)
                             self._serials[agent] = message.serial
                             self.feed(message)
-                    case Finish():
+                    case Finish() | LargeMetrics():
                         self.feed(message)
                     case Traced() if agent and (path := self._setup.timeline_path):
                         append_record(path, TracedAt(message, machine, agent, offset_s))  # The file is in memory.

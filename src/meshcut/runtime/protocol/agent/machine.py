@@ -443,11 +443,11 @@ class Agent:
         self._status = msgspec.structs.replace(
             status, serial=status.serial + 1, sent_at=self._now, slowdown=self._slowdown()
         )
-        for listener in listeners:
-            status = self._status
-            if listener == self._leader and self._progress and (large := self._progress.take_large_metrics(self._now)):
-                status = msgspec.structs.replace(status, metrics=(*status.metrics, *large))
-            self._effects.append(s.ToCoordinator(listener, status))
+        self._effects += [s.ToCoordinator(listener, self._status) for listener in listeners]
+        if self._leader is not None and (progress := self._running):
+            for metrics in progress.take_large_metrics(self._now):
+                message = m.LargeMetrics(status.agent, progress.generation, metrics)
+                self._effects.append(s.ToCoordinator(self._leader, message))
 
     def _stall(self, assignment: m.Assignment) -> m.Stall | None:
         """Returns this machine's stall in the earliest step that is unfinished anywhere in the mesh.

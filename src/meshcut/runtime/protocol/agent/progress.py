@@ -23,7 +23,7 @@ from meshcut.runtime.protocol.messages import (
 from meshcut.runtime.protocol.nans import add_changes
 
 MOST_REPEATED_BYTES = 4096
-"""A step's metrics are repeated in every Status unless their arrays are larger than this."""
+"""A step's metrics are repeated in every Status unless they are larger than this."""
 SETTLING_S = 0.5
 """The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
 REFILL_S = 0.5
@@ -50,8 +50,8 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
 
 
 @dataclass
-class _LargeMetrics:
-    """One step's metrics that are sent again only after a while, since heartbeats would queue behind the copies."""
+class _Unacknowledged:
+    """One step's large metrics, and when they are to be sent next."""
 
     metrics: StepMetrics
     due_at: float = float("-inf")
@@ -73,7 +73,7 @@ class MachineProgress:
         self.finished = start.step
         self.fault: Fault | None = None
         self.metrics: list[StepMetrics] = []
-        self._large_metrics: list[_LargeMetrics] = []
+        self._large_metrics: list[_Unacknowledged] = []
         self.nan_changes: dict[int, NanChanges] = {}
         self.copying: dict[int, SaveReport] = {}
         """The saves that are on this machine's disk and are still being copied to others, by step."""
@@ -163,8 +163,8 @@ class MachineProgress:
 
     def step_done(self, now: float, done: StepDone) -> bool:
         """Notes that a worker has finished a step, and returns whether it was the last on this machine to do so."""
-        if done.metrics and done.metrics.array_bytes > MOST_REPEATED_BYTES:
-            self._large_metrics.append(_LargeMetrics(done.metrics))
+        if done.metrics and done.metrics.size_bytes > MOST_REPEATED_BYTES:
+            self._large_metrics.append(_Unacknowledged(done.metrics))
         elif done.metrics:
             self.metrics.append(done.metrics)
         if done.nan_changes:

@@ -1,6 +1,7 @@
 """The leader's view of one generation: which steps and saves every machine has finished."""
 
 from collections import deque
+from collections.abc import Iterable
 from itertools import takewhile
 
 from meshcut.checkpoint import Nan
@@ -43,7 +44,7 @@ class GenerationState:
         """
         self._finished[status.agent], self._stalls[status.agent] = status.finished, status.stall
         self._batches_until[status.agent] = status.batches_until
-        self._metrics |= {metrics.step: metrics for metrics in status.metrics if metrics.step > self.window.finished}
+        self.add_metrics(status.metrics)
         for step, changes in status.nan_changes.items():
             if step > self.window.finished:
                 self._nan_changes.setdefault(step, {})[status.agent] = changes
@@ -55,6 +56,10 @@ class GenerationState:
         if steps:
             self.window.finish(now, steps[-1])
         return [self._metrics.pop(step) for step in steps]
+
+    def add_metrics(self, metrics: Iterable[StepMetrics]) -> None:
+        """Keeps metrics until every worker has finished their step."""
+        self._metrics |= {each.step: each for each in metrics if each.step > self.window.finished}
 
     def find_nan(self, step: int) -> Nan | None:
         """Returns the NaN that the state gained in a step, if any. Call it for each finished step, in order."""
@@ -76,7 +81,7 @@ class GenerationState:
         """
         step = self.window.finished + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
-        if len(stalls) < len(self._stalls):
+        if len(stalls) < len(self._stalls) or min(self._finished.values()) >= step:  # Its metrics are on their way.
             return None
         lasted_s, since = min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls)
         silent_link = next((stall.silent_link for stall in stalls if stall.silent_link), None)

@@ -94,7 +94,7 @@ class Coordinator:
         self._serial = 0
         self._now = self._ticked_at = self._not_before = self._had_machines_at = now
 
-    def handle(self, now: float, event: s.Event | m.Status | m.Finish) -> list[s.Effect]:
+    def handle(self, now: float, event: s.Event | m.Status | m.LargeMetrics | m.Finish) -> list[s.Effect]:
         """Applies one event or message, and returns the effects that the caller must carry out in order."""
         self._election.awake(now)
         self._now = now
@@ -117,10 +117,16 @@ class Coordinator:
     def _is_going_back(self) -> bool:
         return self._log is not None and self._log.has_proposal
 
-    def _apply(self, event: s.Event | m.Status | m.Finish) -> None:
+    def _apply(self, event: s.Event | m.Status | m.LargeMetrics | m.Finish) -> None:
         match event:
             case m.Status():
                 self._hear(event)
+            case m.LargeMetrics(agent, generation, metrics) if (state := self._state) and self.phase is Phase.RUNNING:
+                member = self._membership.members.get(agent)
+                if member and generation == state.generation:
+                    state.add_metrics([metrics])
+                    if member.status.joined == generation:
+                        self._follow(state, member)
             case m.Finish(program, outcome) if program == self._config.program:
                 self._conclude(outcome)
             case s.AgentLost(agent) if agent in self._membership.members:
