@@ -31,7 +31,7 @@ When the others have a majority, a member could keep its disk: have them commit 
 leader forgets how far this member had got, and start. We did not build it. The member cannot tell a healthy disk from an
 old one, so an old one would come back under its old identity, with its votes forgotten. The fault test for an old disk
 demands a new identity, and etcd's own advice for a member that lost data is also to remove it and add it again. The data is
-deleted only after the others have committed a write without it, so nothing confirmed depends on it.
+moved aside only after the others have committed a write without it, so nothing confirmed depends on it.
 
 ## What changed
 
@@ -44,6 +44,43 @@ The code stays, and is confined.
   parsed is reported. Before, it silently counted as an empty disk.
 
 The costs remain: once the majority is lost, every member must return, and only etcd 3.4.23 has been tested.
+
+## Faults during recovery, and damaged disks
+
+An independent review then broke `meshcut etcd` with eight scripts. Two lost a commit, and most of the rest left a cluster that
+never came back. We had treated a disk as intact, old or empty, and a rejoin as instantaneous.
+
+**A disk that is lost during another member's rejoin.** While A rejoins, the cluster is B and C, and needs both. If B's disk is
+lost then, Raft never has a majority again, though only one disk of three is gone.
+
+| option | verdict |
+|---|---|
+| Put A's old data back | our first guess, and useless: A's identity has been removed |
+| Add the new A as a learner first | only narrows the gap, since etcd cannot swap two members in one step |
+| Let the empty B vote under its old identity | breaks the rule that a member catches up before it votes |
+| Rebuild the cluster from C, with `--force-new-cluster` | kept |
+
+We had rejected that flag above for two reasons, and both now have an answer. A member that gave up its log says so, which differs from
+having lost it: the others committed without it, and it has taken part in nothing since. So if only a minority have *lost* theirs, the best
+remaining log has every commit. And before the rebuild we append a commit mark to the WAL, so that etcd drops nothing. It is the only
+write that we make in etcd's format. Two lost disks of three still rebuild nothing, since the third may have missed a commit.
+
+**A damaged database.** etcd checksums its WAL but not its database, and answers from the database. One flipped bit in a key made an
+export return an older step. Now a member that starts from its disk builds the database again from the WAL. For that the WAL must be
+whole, so we turn snapshots off, which also keeps a leader from sending a damaged database to a new member. The cost is that etcd holds the whole
+log in memory and replays it at each start. By default it does that for up to 100,000 entries; we have not measured a longer log.
+The client also asks the other members for an entry that one lacks or has damaged, which covers a lab's own etcd.
+
+**A member that cannot start.** The obvious rule is that it counts as having no log. That is unsafe: if B of the first example merely has a full
+disk, A and C would go on without entry 12. So a log stops counting only if etcd fails *and* the WAL is damaged, not just torn. Every
+other failure is tried again for ever. The ports and the directory's lock are checked once beforehand, since no retry cures those.
+
+**Deleting.** Old data is moved aside, and deleted once the member has caught up with a cluster of the same ID whose log is no shorter.
+The ID alone is too weak, because a cluster that is founded again at the same addresses gets the same one.
+
+With five members, etcd refused to add one while another was down, so a plain restart never finished. We turned that check off, and the
+member list for joining now comes from etcd's reply. One gap remains. If two of five have both left and neither has been added again, a
+commit needs only two disks, and is lost if both of those are lost before the others return.
 
 ## The default name of a log
 

@@ -1,4 +1,4 @@
-"""Three real etcd members on loopback."""
+"""Real etcd members on loopback."""
 
 import contextlib
 import random
@@ -24,17 +24,17 @@ def free_ports(count):
 
 
 class TrialCluster(contextlib.AbstractContextManager):
-    def __init__(self, root, tls=False):
-        first = free_ports(6)
+    def __init__(self, root, tls=False, size=3):
+        first = free_ports(2 * size)
         self.root = root
         self.tls_dir = root / "tls" if tls else None
-        self.members = Members(tuple(Address("127.0.0.1", first + 2 * i) for i in range(3)), self.tls_dir)
+        self.members = Members(tuple(Address("127.0.0.1", first + 2 * i) for i in range(size)), self.tls_dir)
         if tls:
             make_certificates(self.tls_dir, ["127.0.0.1"])
         self.processes = {}
-        for index in range(3):
+        for index in range(size):
             self.start(index, new=True)
-        self.wait_for(0, 1, 2)
+        self.wait_for(*range(size))
 
     def settings(self, *indices, name="run"):
         return checkpoint.Etcd.of([self.members.endpoints[index] for index in indices or range(3)], name, self.tls_dir)

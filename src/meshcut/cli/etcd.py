@@ -72,4 +72,4 @@ def etcd(
     if me:
         supervisor.run_member(cluster, Address.parse(me), data_dir, new, typer.echo)
     else:
-        supervisor.run_trial_cluster(cluster, data_dir)
+        supervisor.run_trial_cluster(cluster, data_dir, typer.echo)

@@ -5,6 +5,7 @@ client.py is all that a run uses. The other modules serve `meshcut etcd`, which 
     supervisor.py       keeps a member's process running
     members.py          decides whether a member may start from its disk, or must rejoin and catch up
     log_comparison.py   lets members that have no majority find out whose disk is furthest behind
+    data_dir.py         moves a member's data aside until it has caught up
     wal.py              reads the end of a stopped member's Raft log
     certificates.py     creates the TLS files
 

@@ -18,7 +18,7 @@ REQUEST_TIMEOUT_S = 2.0
 RETRY_FOR_S = 8.0
 """How long a request is retried. It is long enough to give up on a silent member and wait for an election."""
 SECOND_OPINION_S = 0.5
-"""How long a member has to show an entry that another one lacks. If it is silent, it is not asked again."""
+"""How long a member has to show an entry that another one lacks. A silent one is asked again only about damage."""
 
 _FAILURES = (Etcd3Exception, OSError, ValueError, msgspec.ValidationError)
 
@@ -84,8 +84,8 @@ class EtcdLog:
 
     def __init__(self, etcd: Etcd) -> None:
         self._cluster = EtcdCluster(etcd)
-        witnesses = etcd.endpoints if len(etcd.endpoints) > 1 else ()
-        self._witnesses = [_client(endpoint, etcd, SECOND_OPINION_S) for endpoint in witnesses]
+        self._etcd = etcd
+        self._witnesses = self._all_witnesses(SECOND_OPINION_S)
         self._prefix = f"meshcut/{quote(etcd.name, safe='')}/log/"
 
     def create(self, index: int, data: bytes) -> bool:
@@ -99,23 +99,34 @@ class EtcdLog:
         """Returns the entry, or None if it does not exist."""
         found = self._cluster.call("/kv/range", {"key": _text(self._key(index))}).kvs
         data = found[0].value if found else None
-        return data if _is_intact(data, index) else self._second_opinion(index) or data
+        if data is None:
+            return self._second_opinion(index, self._witnesses)
+        if _is_intact(data, index):
+            return data
+        return self._second_opinion(index, self._all_witnesses(RETRY_FOR_S)) or data
 
     def last(self) -> int:
         """Returns the highest index, or -1 if there are no entries."""
         last = self._last_key()
-        while self._second_opinion(last + 1):
+        while self._second_opinion(last + 1, self._witnesses):
             last += 1
         return last
 
-    def _second_opinion(self, index: int) -> bytes | None:
-        """Returns an intact copy of the entry from any member's own database, which holds only what was committed."""
+    def _all_witnesses(self, timeout_s: float) -> list[Etcd3Client]:
+        endpoints = self._etcd.endpoints if len(self._etcd.endpoints) > 1 else ()
+        return [_client(endpoint, self._etcd, timeout_s) for endpoint in endpoints]
+
+    def _second_opinion(self, index: int, witnesses: list[Etcd3Client]) -> bytes | None:
+        """Returns an intact copy of the entry from any member's own database, which holds only what was committed.
+
+        It removes from `witnesses` those that are silent.
+        """
         request = {"key": _text(self._key(index)), "serializable": True}
-        for client in list(self._witnesses):
+        for client in list(witnesses):
             try:
                 reply = msgspec.convert(client.post(client.get_url("/kv/range"), json=request), Reply, strict=False)
             except _FAILURES:
-                self._witnesses.remove(client)
+                witnesses.remove(client)
                 continue
             if reply.kvs and _is_intact(reply.kvs[0].value, index):
                 return reply.kvs[0].value

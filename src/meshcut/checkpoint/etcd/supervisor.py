@@ -1,55 +1,139 @@
 """Runs etcd's processes for `meshcut etcd`, and starts a member again when it ends."""
 
+import contextlib
 import ctypes
+import fcntl
+import os
+import queue
 import signal
+import socket
 import subprocess
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.members import Members
-from meshcut.errors import MeshcutError
+from meshcut.checkpoint.etcd import wal
+from meshcut.checkpoint.etcd.data_dir import DataDir
+from meshcut.checkpoint.etcd.members import Members, has_majority, listen_address
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
 
-MAX_FAILURES_IN_A_ROW = 5
-STEADY_S = 30.0
-"""The count of failures starts again once a member has run for this long."""
+PAUSE_S = 1.0
+"""The time between two looks at a running member, and between two attempts to start one."""
+RELEASE_S = 5.0
+"""How long a predecessor that has just been killed may take to release the directory and the ports."""
 
-_FAILED = "etcd has failed, for the reason above. If its ports are taken, choose other --members."
 _PR_SET_PDEATHSIG = 1
 
 
 def run_member(cluster: Members, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]) -> None:
-    """Keeps one member running, and raises MeshcutError if it keeps failing.
+    """Keeps one member running, however often etcd or the disk fails.
 
-    etcd exits with 0 only on finding that it has been removed from the cluster, so it then rejoins as a new member.
-    It panics if its disk is old and a leader that has just woken from a pause remembers a longer log for it. That
-    leader soon steps down, so a failure is worth another try.
+    A member's log stops counting in two cases. etcd exits with 0 only on finding that it has been removed from the
+    cluster, and it may fail on a damaged log. Any other failure, such as a full disk, only leads to another try: a
+    member that disowned an intact log would let an old disk outvote it.
     """
-    failures = 0
-    while failures < MAX_FAILURES_IN_A_ROW:
-        command, began_at = cluster.prepare(me, data_dir, new, say), time.monotonic()
-        if _run_all([command]):
-            cluster.mark_for_rejoin(data_dir)
-        else:
-            failures = 1 if time.monotonic() - began_at > STEADY_S else failures + 1
-            say("etcd has failed, and is started again.")
-            time.sleep(1)
-        new = new and not (data_dir / "member").exists()
-    raise MeshcutError(_FAILED)
+    with contextlib.ExitStack() as stack:
+        is_claimed, has_log = False, True
+        while True:
+            try:
+                if not is_claimed:
+                    stack.enter_context(_claim(me, data_dir))
+                    is_claimed = True
+                command = cluster.prepare(me, data_dir, new, say, has_log)
+                code = _run(command, cluster, me, DataDir(data_dir), say)
+                new = new and DataDir(data_dir).is_empty()
+                is_damaged = code > 0 and wal.is_damaged(data_dir)
+                if is_damaged and len(cluster.addresses) == 1:
+                    raise MeshcutError(f"etcd's data in {data_dir} is damaged. Restore it from a backup.")
+                has_log = code != 0 and not is_damaged
+                news = "etcd has ended, and is started again."
+                if is_damaged:
+                    news = "etcd's data is damaged, so this member's disk counts as empty."
+            except OSError as error:
+                news = f"Cannot use {data_dir}: {error.strerror or error}. This member tries again until it can."
+            time.sleep(PAUSE_S)
+            say(news)
 
 
-def run_trial_cluster(cluster: Members, data_dir: Path) -> None:
-    """Runs every member on this machine until they end. They share one disk, so none can be older than the others."""
-    if not _run_all([cluster.command(member, data_dir / str(member.port)) for member in cluster.addresses]):
-        raise MeshcutError(_FAILED)
+def run_trial_cluster(cluster: Members, data_dir: Path, say: Callable[[str], None]) -> None:
+    """Keeps every member running on this machine, and founds the cluster unless most of them have run before."""
+    directories = {me: data_dir / str(me.port) for me in cluster.addresses}
+    new = sum(not DataDir(directory).is_empty() for directory in directories.values()) <= len(directories) // 2
+    errors: queue.SimpleQueue[Exception] = queue.SimpleQueue()
+
+    def keep_running(me: Address) -> None:
+        try:
+            run_member(cluster, me, directories[me], new, lambda message: say(f"{me}: {message}"))
+        except Exception as error:
+            errors.put(error)
+
+    for me in cluster.addresses:
+        threading.Thread(target=keep_running, args=(me,), daemon=True).start()
+    raise errors.get()
 
 
-def _run_all(commands: list[list[str]]) -> bool:
-    """Runs the commands side by side, and returns whether all of them exited with 0."""
+def _run(command: list[str], cluster: Members, me: Address, data: DataDir, say: Callable[[str], None]) -> int:
+    """Runs etcd until it ends or the cluster must be rebuilt, and returns its exit code."""
+    prctl = ctypes.CDLL(None).prctl
+    etcd = subprocess.Popen(command, preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL))
+    client, has_caught_up = cluster.client([me]), False
+    try:
+        while True:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                return etcd.wait(PAUSE_S)
+            with contextlib.suppress(OSError):
+                if not has_majority(client):
+                    if cluster.needs_rebuilding(me, data) and not has_majority(client):
+                        etcd.kill()
+                elif not has_caught_up:  # A member answers a linearizable read only once it has caught up.
+                    for kept in data.finish_catching_up():
+                        say(f"{kept} may hold data that the cluster lacks. Delete it if no run misses a commit.")
+                    has_caught_up = True
+    finally:
+        etcd.kill()
+        etcd.wait()
 
-    def end_with_parent() -> None:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
-    running = [subprocess.Popen(command, preexec_fn=end_with_parent) for command in commands]
-    return not any([member.wait() for member in running])
+@contextlib.contextmanager
+def _claim(me: Address, data_dir: Path) -> Iterator[None]:
+    """Locks the directory and checks the ports. These are the operator's mistakes, which no retry would cure."""
+    deadline = time.monotonic() + RELEASE_S
+
+    def insist(attempt: Callable[[], object], problem: str, advice: str) -> None:
+        while True:
+            try:
+                attempt()
+                return
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    raise BadInput(f"{problem}: {error.strerror}. {advice}") from None
+            time.sleep(0.1)
+
+    def try_ports() -> None:
+        host = listen_address(me).host
+        for port in (me.port, me.port + 1):
+            socket.create_server((host, port)).close()
+
+    insist(try_ports, f"Cannot listen on {me} and the next port up", "Choose other --members.")
+    try:
+        data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        directory = os.open(data_dir, os.O_RDONLY)
+    except (PermissionError, FileExistsError, NotADirectoryError) as error:
+        raise BadInput(f"Cannot use {data_dir}: {error.strerror}. Name another directory.") from None
+    try:
+        insist(lambda: _lock(directory), f"Another member is using {data_dir}", "Give each its own directory.")
+        yield
+    finally:
+        os.close(directory)
+
+
+def _lock(directory: int) -> None:
+    """Raises BlockingIOError if the lock is taken, and does nothing on a file system that cannot lock a directory."""
+    try:
+        fcntl.flock(directory, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise
+    except OSError:
+        pass

@@ -1,10 +1,12 @@
-"""Reads where a stopped etcd member's Raft log ends, from its write-ahead log (WAL) files.
+"""Reads an etcd member's write-ahead log (WAL) files: where its Raft log ends, and which cluster it belongs to.
 
 This is the only module that depends on a private format of etcd, which reports the position only once it has a
 majority. A test compares the result with etcd's own figure, and so fails if the format changes. A WAL file is a series
 of frames, each a length and then a protobuf record with a running CRC-32C.
 """
 
+import itertools
+import os
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,11 +17,13 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-# These numbers are from etcd's walpb.Record, etcdserverpb.Metadata and raftpb.Entry.
+# These numbers are from etcd's walpb.Record, raftpb.Entry, raftpb.HardState and etcdserverpb.Metadata.
 _RECORD_KIND, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
-_KIND_METADATA, _KIND_ENTRY, _KIND_CHECKSUM_SO_FAR = 1, 2, 4
-_METADATA_CLUSTER = 2
+_KINDS = _KIND_METADATA, _KIND_ENTRY, _KIND_STATE, _KIND_CHECKSUM_SO_FAR, _KIND_SNAPSHOT = 1, 2, 3, 4, 5
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
+_STATE_TERM, _STATE_COMMIT = 1, 3
+_METADATA_CLUSTER = 2
+_SECTOR_BYTES = 512
 _FRAME = struct.Struct("<Q")
 
 
@@ -33,9 +37,35 @@ class LogEnd(NamedTuple):
     term: int
     position: int
 
+    @property
+    def exists(self) -> bool:
+        """Whether there is a log at all."""
+        return self.term >= 0
+
 
 NO_LOG = LogEnd(-1, -1)
 """The end of a log that is missing or unreadable, which is less than any other."""
+GIVEN_UP = LogEnd(-1, 0)
+"""Stands for the log of a member that gave it up to rejoin, after the others had committed without that member."""
+
+
+class _Record(NamedTuple):
+    kind: int
+    data: bytes
+    checksum: int
+    """The checksum of the whole WAL up to and including this record."""
+    end: int
+    """The offset in the file at which the next record begins."""
+
+
+def files(data_dir: Path) -> list[Path]:
+    """Returns a member's WAL files, oldest first."""
+    return sorted((data_dir / "member" / "wal").glob("*.wal"))
+
+
+def has_snapshot(data_dir: Path) -> bool:
+    """Returns whether the WAL continues from a snapshot, and so is of no use without the database."""
+    return any((data_dir / "member" / "snap").glob("*.snap"))
 
 
 def log_end(data_dir: Path) -> LogEnd:
@@ -43,28 +73,70 @@ def log_end(data_dir: Path) -> LogEnd:
 
     Snapshots are ignored, because they hold only entries that a majority of the other members had.
     """
-    for file in sorted((data_dir / "member" / "wal").glob("*.wal"), reverse=True):
-        if entries := list(_intact_records(file.read_bytes(), _KIND_ENTRY)):
-            last = _fields(entries[-1])  # The last one counts, since a new leader can overwrite a higher one.
+    for file in reversed(files(data_dir)):
+        if entries := [record for record in _intact_records(file.read_bytes()) if record.kind == _KIND_ENTRY]:
+            last = _fields(entries[-1].data)  # The last one counts, since a new leader can overwrite a higher one.
             return LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0))
     return NO_LOG
 
 
-def is_unreadable(data_dir: Path) -> bool:
-    """Returns whether there are WAL files with no entry that we can parse, because of damage or a new format."""
-    return any((data_dir / "member" / "wal").glob("*.wal")) and log_end(data_dir) == NO_LOG
-
-
 def cluster_id(data_dir: Path) -> int | None:
-    """Returns the identifier of the cluster whose data this is, or None if that cannot be read."""
-    for file in sorted((data_dir / "member" / "wal").glob("*.wal")):
-        for metadata in _intact_records(file.read_bytes(), _KIND_METADATA):
-            return _fields(metadata).get(_METADATA_CLUSTER)
+    """Returns the ID of the cluster that wrote the log, or None if it cannot be read."""
+    for file in files(data_dir):
+        for record in _intact_records(file.read_bytes()):
+            if record.kind == _KIND_METADATA:
+                return _fields(record.data).get(_METADATA_CLUSTER)
     return None
 
 
-def _intact_records(file: bytes, wanted_kind: int) -> Iterator[bytes]:
-    """Yields the records of one kind in a WAL file, up to the first record that is torn or damaged."""
+def is_unreadable(data_dir: Path) -> bool:
+    """Returns whether there are WAL files with no entry that we can parse, because of damage or a new format."""
+    return bool(files(data_dir)) and log_end(data_dir) == NO_LOG
+
+
+def is_damaged(data_dir: Path) -> bool:
+    """Returns whether the data can be the reason why etcd has just failed. etcd itself mends a torn last record."""
+    if has_snapshot(data_dir):
+        return True  # The log then rests on the database, which cannot be checked.
+    checksum = position = 0
+    for file in files(data_dir):
+        content = file.read_bytes()
+        records = list(_intact_records(content))
+        if not records or records[0].checksum != checksum or not _was_never_written(content, records[-1].end):
+            return True
+        checksum = records[-1].checksum
+        for record in records:
+            if record.kind == _KIND_ENTRY:
+                previous, position = position, _fields(record.data).get(_ENTRY_INDEX, 0)
+                if position > previous + 1:
+                    return True
+    return False
+
+
+def mark_all_committed(data_dir: Path) -> bool:
+    """Appends a record which says that every entry is committed, and returns False instead if the WAL's end is torn.
+
+    etcd's --force-new-cluster drops the entries beyond the last such mark, which can lag behind a confirmed commit.
+    """
+    file, end = files(data_dir)[-1], log_end(data_dir)
+    content = file.read_bytes()
+    records = list(_intact_records(content))
+    if not records or content[records[-1].end :].strip(b"\0"):
+        return False
+    terms = [_fields(record.data).get(_STATE_TERM, 0) for record in records if record.kind == _KIND_STATE]
+    state = _message({_STATE_TERM: max([end.term, *terms]), _STATE_COMMIT: end.position})
+    checksum = google_crc32c.extend(records[-1].checksum, state)
+    record = _message({_RECORD_KIND: _KIND_STATE, _RECORD_CHECKSUM: checksum, _RECORD_DATA: state})
+    padding = -len(record) % 8
+    with file.open("r+b", buffering=0) as opened:
+        opened.seek(records[-1].end)
+        opened.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56) + record + bytes(padding))
+        os.fsync(opened.fileno())
+    return True
+
+
+def _intact_records(file: bytes) -> Iterator[_Record]:
+    """Yields the records in a WAL file, up to the first that is torn or damaged."""
     offset = checksum = 0
     while offset + _FRAME.size <= len(file):
         (frame,) = _FRAME.unpack_from(file, offset)
@@ -75,14 +147,38 @@ def _intact_records(file: bytes, wanted_kind: int) -> Iterator[bytes]:
         except DecodeError:
             return
         kind, claimed, data = record.get(_RECORD_KIND), record.get(_RECORD_CHECKSUM), record.get(_RECORD_DATA, b"")
-        if not isinstance(claimed, int) or not isinstance(data, bytes):
+        if kind not in _KINDS or not isinstance(claimed, int) or not isinstance(data, bytes):
             return
         checksum = claimed if kind == _KIND_CHECKSUM_SO_FAR else google_crc32c.extend(checksum, data)
         if checksum != claimed:
             return
-        if kind == wanted_kind:
-            yield data
         offset += length + padding
+        yield _Record(int(kind), data, checksum, offset)
+
+
+def _was_never_written(file: bytes, offset: int) -> bool:
+    """Returns whether the record at `offset` is absent or torn. A torn one has a sector that is still zeros."""
+    frame = int.from_bytes(file[offset : offset + _FRAME.size], "little")
+    start = offset + _FRAME.size
+    end = start + (frame & (2**56 - 1)) + (frame >> 56 & 7)
+    if not frame or end > len(file):
+        return not frame
+    cuts = [start, *range(start - start % _SECTOR_BYTES + _SECTOR_BYTES, end, _SECTOR_BYTES), end]
+    return any(not file[low:high].strip(b"\0") for low, high in itertools.pairwise(cuts))
+
+
+def _message(fields: dict[int, int | bytes]) -> bytes:
+    """Returns the protobuf message that has these fields."""
+
+    def varint(number: int) -> bytes:
+        return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + varint(number >> 7)
+
+    return b"".join(
+        varint(number << 3) + varint(value)
+        if isinstance(value, int)
+        else varint(number << 3 | 2) + varint(len(value)) + value
+        for number, value in fields.items()
+    )
 
 
 def _fields(message: bytes) -> dict[int, Any]:

@@ -1,0 +1,231 @@
+"""Members of etcd whose disks are damaged, full or lost at an awkward moment. None may lose a commit or give up."""
+
+import contextlib
+import errno
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from meshcut import checkpoint
+from meshcut.checkpoint.etcd import supervisor, wal
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.data_dir import DataDir
+from meshcut.errors import BadInput
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import small_schema, start_run
+from tests.checkpoint.test_commands import background
+from tests.checkpoint.test_etcd import CHECKSUMS, commit_what_only_member_1_keeps, steps
+from tests.runtime.commands import eventually
+from tests.support.needs import needs_etcd
+
+pytestmark = needs_etcd
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with TrialCluster(tmp_path) as trial:
+        yield trial
+
+
+@contextlib.contextmanager
+def supervised(cluster, *indices):
+    """Runs `meshcut etcd` for these members."""
+    addresses = cluster.members.addresses
+    with contextlib.ExitStack() as stack:
+        for index in indices:
+            flags = "--members", ",".join(map(str, addresses)), "--me", addresses[index]
+            stack.enter_context(background("etcd", cluster.data_dir(index), *flags))
+        yield
+
+
+def commit_one(cluster, tmp_path):
+    start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS, keep=None)
+    cluster.wait_for(*cluster.processes)
+
+
+def flip_in_every_copy(file, pattern):
+    content = file.read_bytes()
+    with file.open("r+b") as opened:
+        for found in re.finditer(pattern, content):
+            opened.seek(found.start())
+            opened.write(bytes([content[found.start()] ^ 1]))
+
+
+def die_after_leaving(cluster, index):
+    """Restarts a member, which dies once it has been removed from the cluster and before it is added again."""
+    call = EtcdCluster.call
+
+    def call_or_die(self, path, request):
+        if path.endswith("/add"):
+            raise InterruptedError
+        return call(self, path, request)
+
+    cluster.kill(index)
+    with mock.patch.object(EtcdCluster, "call", call_or_die), pytest.raises(InterruptedError):
+        cluster.start(index)
+
+
+def interrupt(message):
+    raise InterruptedError(message)
+
+
+def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_commit(cluster, tmp_path):
+    commit_one(cluster, tmp_path)
+    cluster.kill(2)
+    with supervised(cluster, 2):
+        cluster.wait_for(2)
+        eventually(lambda: not DataDir(cluster.data_dir(2)).is_rejoining())
+        die_after_leaving(cluster, 0)
+        assert list(cluster.data_dir(0).glob("replaced-*/member/wal/*.wal"))
+        cluster.wait_for(1, 2)
+        checkpoint.open_log(tmp_path, cluster.settings(1, 2)).begin_generation("without member 0")
+        cluster.kill(1)
+        shutil.rmtree(cluster.data_dir(1))
+        with supervised(cluster, 0, 1):
+            cluster.wait_for(0, 1, 2)
+            assert checkpoint.open_log(tmp_path, cluster.settings()).leader == "without member 0"
+            assert steps(tmp_path, cluster.settings()) == [1]
+            eventually(lambda: os.listdir(cluster.data_dir(0)) == ["member"])
+
+
+def test_a_rebuilt_cluster_keeps_the_entries_beyond_the_last_commit_mark(cluster, tmp_path):
+    """The WAL is cut after its last entry, as when the power fails before that entry's mark is synced."""
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    (file,) = wal.files(cluster.data_dir(0))
+    last = [record for record in wal._intact_records(file.read_bytes()) if b"/log/" in record.data][-1]
+    os.truncate(file, last.end)
+    assert wal.mark_all_committed(cluster.data_dir(0))
+    DataDir(cluster.data_dir(0)).set_database_aside()
+    command = cluster.members.command(cluster.members.addresses[0], cluster.data_dir(0))
+    cluster.processes[0] = subprocess.Popen([*command, "--force-new-cluster"], stderr=subprocess.DEVNULL)
+    cluster.wait_for(0)
+    assert steps(tmp_path, cluster.settings(0)) == [1]
+
+
+def test_two_lost_disks_do_not_rebuild_the_cluster_from_the_third(cluster):
+    """The third may have missed a commit."""
+    cluster.kill(0, 1, 2)
+    me, *others = cluster.members.addresses
+    for ends, rebuilds in [((wal.NO_LOG, wal.NO_LOG), False), ((wal.NO_LOG, wal.GIVEN_UP), True)]:
+        with mock.patch.object(
+            type(cluster.members), "_ends_of_others", return_value=dict(zip(others, ends, strict=True))
+        ):
+            assert ("--force-new-cluster" in cluster.members.prepare(me, cluster.data_dir(0), False, print)) == rebuilds
+
+
+def test_damaged_databases_are_built_again_from_the_logs(cluster, tmp_path):
+    commit_one(cluster, tmp_path)
+    for index in range(3):
+        member = EtcdCluster(cluster.settings(index))._members[0][1]
+        member.post(member.get_url("/maintenance/hash"), json={})  # This writes the database out.
+    cluster.kill(0, 1, 2)
+    for index in (0, 1):
+        flip_in_every_copy(cluster.data_dir(index) / "member/snap/db", b"/log/")
+    os.truncate(cluster.data_dir(2) / "member/snap/db", 9000)
+    with supervised(cluster, 0, 1, 2):
+        cluster.wait_for(0, 1, 2)
+        assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
+
+
+def test_a_member_that_is_ahead_but_cannot_start_counts_as_having_no_log(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings(1, 2))
+    cluster.kill(0)
+    cluster.wait_for(1, 2)
+    log.commit(1, CHECKSUMS, keep=None)
+    EtcdCluster(cluster.settings(1, 2)).call("/kv/put", {"key": "bGFzdC1rZXk="})  # The key is "last-key".
+    cluster.kill(1, 2)
+    assert not wal.is_damaged(cluster.data_dir(2))
+    flip_in_every_copy(wal.files(cluster.data_dir(2))[0], b"last-key")
+    with supervised(cluster, 0, 1, 2):
+        cluster.wait_for(0, 1, 2)
+        assert steps(tmp_path, cluster.settings()) == [1]
+
+
+def test_a_member_outlasts_failures_and_still_counts_its_intact_log(cluster, tmp_path, monkeypatch):
+    """If the only member with a commit disowned its log, the other two would outvote it."""
+    commit_what_only_member_1_keeps(cluster, tmp_path)
+    errors = [OSError(code, os.strerror(code)) for code in (errno.EROFS, errno.ENOSPC, errno.EIO)]
+    prepare = mock.Mock(side_effect=[*errors, *[["false"]] * 8, KeyboardInterrupt])
+    monkeypatch.setattr(type(cluster.members), "prepare", prepare)
+    monkeypatch.setattr(supervisor, "PAUSE_S", 0.01)
+    with pytest.raises(KeyboardInterrupt):
+        supervisor.run_member(cluster.members, cluster.members.addresses[1], cluster.data_dir(1), False, print)
+    assert all(call.args[-1] is True for call in prepare.call_args_list)
+
+
+def test_a_torn_record_is_not_damage(cluster):
+    """Otherwise a member whose disk is full after a power cut would disown its log."""
+    EtcdCluster(cluster.settings(0)).call("/kv/put", {"key": "AA==", "value": "eHh4" * 1000})  # 3,000 times "x".
+    cluster.kill(0, 1, 2)
+    (file,) = wal.files(cluster.data_dir(0))
+    sector = (file.read_bytes().rindex(b"x" * 3000) // 512 + 1) * 512
+    for content, is_damage in [(bytes(512), False), (b"y" * 512, True)]:
+        with file.open("r+b") as opened:
+            opened.seek(sector)
+            opened.write(content)
+        assert wal.is_damaged(cluster.data_dir(0)) == is_damage
+
+
+def test_replaced_data_is_kept_if_the_cluster_may_lack_some_of_it(cluster, tmp_path):
+    """The cluster is founded again at the same addresses, and so has the same ID."""
+    shutil.copytree(cluster.data_dir(0), tmp_path / "short")
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    data, end = DataDir(cluster.data_dir(0)), wal.log_end(cluster.data_dir(0))
+    data.begin_rejoin()
+    shutil.move(tmp_path / "short" / "member", data.path)
+    (kept,) = data.finish_catching_up()
+    assert wal.log_end(kept) == end
+
+
+def test_new_founds_nothing_when_a_waiting_member_has_data(cluster):
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(0))
+    shutil.rmtree(cluster.data_dir(1))
+    me, _, other = cluster.members.addresses
+    ends = {other: wal.log_end(cluster.data_dir(2))}
+    with (
+        mock.patch.object(type(cluster.members), "_ends_of_others", return_value=ends),
+        pytest.raises(InterruptedError, match="waits for the others"),
+    ):
+        cluster.members.prepare(me, cluster.data_dir(0), True, interrupt)
+
+
+def test_two_members_cannot_share_a_directory(cluster, monkeypatch):
+    monkeypatch.setattr(supervisor, "RELEASE_S", 0)
+    cluster.kill(0, 1, 2)
+    first, second, _ = cluster.members.addresses
+    with supervisor._claim(first, cluster.data_dir(0)), pytest.raises(BadInput, match="Another member is using"):
+        supervisor.run_member(cluster.members, second, cluster.data_dir(0), False, interrupt)
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_one_of_five_members_rejoins_while_another_is_down(tmp_path, has_left):
+    with TrialCluster(tmp_path, size=5) as cluster:
+        die_after_leaving(cluster, 0) if has_left else cluster.kill(0)
+        cluster.kill(4)
+        with supervised(cluster, 4):
+            cluster.wait_for(4)
+
+
+def test_the_trial_cluster_starts_a_killed_member_again(cluster, tmp_path):
+    def process_of(index):
+        for command in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError):
+                if f"--data-dir={tmp_path}/trial/{addresses[index].port}\0" in command.read_text(errors="replace"):
+                    return int(command.parent.name)
+
+    cluster.kill(0, 1, 2)
+    addresses = cluster.members.addresses
+    with background("etcd", tmp_path / "trial", "--members", ",".join(map(str, addresses))):
+        cluster.wait_for(0, 1, 2)
+        os.kill(killed := process_of(0), signal.SIGKILL)
+        eventually(lambda: process_of(0) not in (None, killed))
+        cluster.wait_for(0)
