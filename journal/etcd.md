@@ -77,6 +77,7 @@ other failure is tried again for ever. The ports and the directory's lock are ch
 
 **Deleting.** Old data is moved aside, and deleted once the member has caught up with a cluster of the same ID whose log is no shorter.
 The ID alone is too weak, because a cluster that is founded again at the same addresses gets the same one.
+Our first version filled the checker's small disks, because a WAL file reserves 64 MB. The zeros are now cut off before the move.
 
 With five members, etcd refused to add one while another was down, so a plain restart never finished. We turned that check off, and the
 member list for joining now comes from etcd's reply. One gap remains. If two of five have both left and neither has been added again, a

@@ -180,6 +180,7 @@ def test_replaced_data_is_kept_if_the_cluster_may_lack_some_of_it(cluster, tmp_p
     cluster.kill(0, 1, 2)
     data, end = DataDir(cluster.data_dir(0)), wal.log_end(cluster.data_dir(0))
     data.begin_rejoin()
+    assert sum(file.stat().st_size for file in data.path.glob("replaced-*/member/wal/*")) < 1 << 20
     shutil.move(tmp_path / "short" / "member", data.path)
     (kept,) = data.finish_catching_up()
     assert wal.log_end(kept) == end

@@ -50,12 +50,12 @@ class DataDir:
         """Durably moves etcd's files aside, so that this member can only start again as a new one."""
         disk, member = Disk(), self.path / "member"
         disk.make_directory(self.path)
-        if self.is_rejoining() and member.exists() and not wal.files(self.path):
-            shutil.rmtree(member)  # These are the remains of a failed start, which would pile up on a full disk.
+        has_original = any(self.path.glob("replaced-*/member"))
+        if self.is_rejoining() and member.exists() and (has_original or not wal.files(self.path)):
+            shutil.rmtree(member)  # It comes from an attempt that never caught up, and these must not pile up.
+        wal.release_unused_space(self.path)
         publish(disk, self.path / "rejoining", [], replace=True)
         if member.exists():
-            for unused in member.glob("wal/*.tmp"):
-                unused.unlink()  # etcd keeps an empty file of 64 MB ready.
             aside = self.path / f"replaced-{time.time_ns()}"
             aside.mkdir()
             member.rename(aside / "member")

@@ -5,6 +5,7 @@ majority. A test compares the result with etcd's own figure, and so fails if the
 of frames, each a length and then a protobuf record with a running CRC-32C.
 """
 
+import contextlib
 import itertools
 import os
 import struct
@@ -133,6 +134,17 @@ def mark_all_committed(data_dir: Path) -> bool:
         opened.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56) + record + bytes(padding))
         os.fsync(opened.fileno())
     return True
+
+
+def release_unused_space(data_dir: Path) -> None:
+    """Frees the 128 MB of zeros that etcd reserves for its log, which it needs again to start a new one."""
+    for unused in data_dir.glob("member/wal/*.tmp"):
+        unused.unlink()
+    for file in files(data_dir)[-1:]:
+        with contextlib.suppress(OSError):  # A file that cannot be read is left as it is.
+            content = file.read_bytes()
+            last_record_end = max((record.end for record in _intact_records(content)), default=0)
+            os.truncate(file, max(last_record_end, len(content.rstrip(b"\0"))))
 
 
 def _intact_records(file: bytes) -> Iterator[_Record]:
