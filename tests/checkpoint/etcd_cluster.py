@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -61,3 +62,5 @@ class TrialCluster(contextlib.AbstractContextManager):
 
     def __exit__(self, *_):
         self.kill(*self.processes)
+        for index in range(len(self.members.addresses)):
+            shutil.rmtree(self.data_dir(index), ignore_errors=True)  # Each reserves 128 MB.
