@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 BATCHES_AHEAD = 2
 """How many batches a worker may hold besides the one that it is using."""
-TRANSFER_EFFORT = 2
+TRANSFER_EFFORT = 4
 """Packing, masking and unpacking one array of a collective is about as much code as this many other instructions."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""

@@ -27,14 +27,14 @@ from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.refusal import refusal
-from meshcut.compiler.request import Request
+from meshcut.compiler.request import Part, Request
 from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend import Job, JobSpec, as_target, load_job
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.ir.settings import own_settings
-from meshcut.passes.tiling.sites import sharing_tiles
+from meshcut.passes.base import sharing_work
 from meshcut.sharding import Mesh
 from meshcut.target import Accelerator
 
@@ -97,11 +97,11 @@ def compile_function(
 
 @_without_garbage_collection()
 def compile_for_jax_arrays(
-    traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, has_last_resorts: bool = True
+    traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, part: Part = "all"
 ) -> Compiled:
     """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
     builder = Builder({"call": traced}, "jax", backend, {}, options.cap_bytes())
-    return _search(builder, mesh, options, True, has_last_resorts)
+    return _search(builder, mesh, options, True, part)
 
 
 def accelerator_of(options: Options) -> Accelerator | None:
@@ -165,15 +165,15 @@ def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_
 
 
 def _search(
-    builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, has_last_resorts: bool = True
+    builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, part: Part = "all"
 ) -> Compiled:
     function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
-    request = Request(function, mesh, options, names_boundary, has_last_resorts)
+    request = Request(function, mesh, options, names_boundary, part)
 
     def peak_without(annotation: str) -> int:
-        return search(request.without(annotation), builder).bundle.peak_bytes
+        return search(replace(request.without(annotation), part="all"), builder).bundle.peak_bytes
 
-    with own_settings(function.settings), sharing_tiles():
+    with own_settings(function.settings), sharing_work():
         if options.replay is None:
             built = search(request, builder)
         else:

@@ -22,7 +22,6 @@ from meshcut.errors import DoesNotFit
 from meshcut.frontend.annotations import AnnotatedLeaf
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Spec
-from meshcut.passes.tiling.sites import sharing_tiles
 from meshcut.sharding import Mesh, Sharding
 
 
@@ -36,8 +35,7 @@ def with_named_boundary(function: TracedFunction, mesh: Mesh, options: Options) 
     root = starting_point(Variant.as_written(function, mesh, options.target), options)
     cap_bytes = options.cap_bytes()
     budget_bytes = cap_bytes and FIRST_BUDGET * round_down(cap_bytes)
-    with sharing_tiles():
-        candidate = best_candidate(root, budget_bytes)
+    candidate = best_candidate(root, budget_bytes)
     if budget_bytes and candidate.estimated_bytes > budget_bytes:
         raise DoesNotFit("No plan is within the first budget.")
     return with_boundary_of(candidate)

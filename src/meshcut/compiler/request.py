@@ -1,6 +1,7 @@
 """Defines what a search is asked to plan, and the variant from which it starts under each cap."""
 
 from dataclasses import dataclass, replace
+from typing import Literal
 
 from meshcut.compiler import cache
 from meshcut.compiler.mesh_search import with_inner_axis
@@ -13,6 +14,8 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Constrain, Spec
 from meshcut.sharding import Mesh
 
+Part = Literal["first attempts", "last resorts", "all"]
+
 
 @dataclass(frozen=True)
 class Request:
@@ -23,8 +26,8 @@ class Request:
     options: Options
     names_boundary: bool
     """Whether the arguments and results must have shardings that a `jax.Array` can have (named_boundary.py)."""
-    has_last_resorts: bool = True
-    """Whether to go on when the first attempts fail. If not, a refusal is quick, but proves nothing."""
+    part: Part = "all"
+    """Which part of the search to run. The first attempts alone refuse quickly, but that proves nothing."""
 
     def without(self, annotation: str) -> "Request":
         """Returns the request that the user would make after deleting an annotation, which is named as in reports."""

@@ -38,10 +38,15 @@ from meshcut.sharding.mesh import divisors
 DOUBTS = (1.5, 4)
 """The estimate of memory counts arrays that XLA fuses away. It is taken to be at most the first multiple of the truth,
 and if there is effort to spare, the second."""
-MOST_EFFORT = 12_000
+MOST_EFFORT = 10_000
 """The limit on one sequence, in the units of `build_effort`. It is a minute or so."""
 MOST_PLANS = 8
 """The same limit for small functions, in plans."""
+MOST_REPEATS = 3
+"""How often a descent may recompute, and then tile. Each time makes the program larger."""
+SLACK_BYTES = 16
+"""What a smallest solution may leave unsaved for each operation. Saving the last kilobytes takes hundreds of
+collectives, whose code and buffers are larger still."""
 LUCK = 0.5
 """XLA's own buffers are taken to differ between plans by at most this fraction of the smallest plan's estimate."""
 
@@ -140,12 +145,14 @@ class SmallestPlans:
         return root
 
     def _builds_from(self, root: Variant) -> Iterator[Built]:
+        built_before = len(self._built)
         for candidate in islice(self._candidates(root), MOST_PLANS):
+            effort = build_effort(candidate)
+            if len(self._built) > built_before and self._effort + effort > MOST_EFFORT:
+                continue  # A later plan may be less code.
             self._built.append(self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate))
-            self._effort += build_effort(candidate)
+            self._effort += effort
             yield self._built[-1]
-            if self._effort > MOST_EFFORT:
-                return
 
     def _candidates(self, root: Variant) -> Iterator[Candidate]:
         """Yields the smallest solution of each variant that may need less than the plans so far."""
@@ -163,7 +170,7 @@ class SmallestPlans:
         doubtful = []
         for starts in filter(None, _starts(root)):
             variants = sorted(chain(*map(_descent, starts)), key=lambda each: each.least_bytes)
-            self._effort += sum(len(each.problem.nodes) for each in variants) / 4
+            self._effort += sum(len(each.problem.nodes) for each in variants) / 2
             if variants[0].least_bytes > DOUBTS[0] * self._least_bytes:
                 break  # Fewer microbatches would need still more.
             for variant in variants:
@@ -182,7 +189,7 @@ def _microbatches_of(plan: Candidate) -> int:
 
 
 def _smallest_of(variant: Variant) -> Candidate:
-    budget_bytes = (1 + LEAST_PROGRESS) * variant.least_bytes
+    budget_bytes = (1 + LEAST_PROGRESS) * variant.least_bytes + SLACK_BYTES * len(variant.problem.nodes)
     return replace(variant.candidate_of(variant.solutions.roughly_within(budget_bytes), budget_bytes), overlaps=False)
 
 
@@ -203,8 +210,7 @@ def _descent(variant: Variant) -> Iterator[Variant]:
     """Yields a variant, and then each that follows from the rewrite that saves most."""
     yield variant
     for propose in (propose_remat, propose_loops) if variant.may_rewrite else ():
-        has_saved = True
-        while has_saved:
+        for _ in range(MOST_REPEATS):
             found = list[Variant]()
             with contextlib.suppress(BadInput):
                 found.extend(propose(variant, variant.fixed_bytes))
@@ -213,3 +219,5 @@ def _descent(variant: Variant) -> Iterator[Variant]:
             # Recomputing may save nothing until a temporary that stands beside it is tiled.
             if leanest is not variant and leanest.least_bytes <= (1 + LEAST_PROGRESS) * variant.least_bytes:
                 yield (variant := leanest)
+            if not has_saved:
+                break

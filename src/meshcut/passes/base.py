@@ -3,7 +3,9 @@
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from typing import ClassVar, TypeVar
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any, ClassVar, TypeVar
 
 import msgspec
 
@@ -50,6 +52,29 @@ def chosen_from(found: Sequence[T], positions: Sequence[int], what: str) -> list
     if len(set(positions) & set(range(len(found)))) < len(positions):
         raise PassDoesNotApply(f"The program does not have {what}.")
     return [found[position] for position in positions]
+
+
+_tables = ContextVar[dict[str, dict[Any, Any]] | None]("tables", default=None)
+
+
+@contextmanager
+def sharing_work() -> Iterator[None]:
+    """Lets everything inside reuse the results of passes, and each operation's rule and tiled code.
+
+    The searches of one compilation make hundreds of like variants. Nothing is kept afterwards, since rules may change.
+    """
+    tables = _tables.get()
+    token = _tables.set({} if tables is None else tables)
+    try:
+        yield
+    finally:
+        _tables.reset(token)
+
+
+def shared_table(name: str) -> dict[Any, Any]:
+    """Returns a table that lasts as long as `sharing_work`, or outside that a new one."""
+    tables = _tables.get()
+    return {} if tables is None else tables.setdefault(name, {})
 
 
 def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:

@@ -4,6 +4,7 @@ The executable that is measured against the memory cap is the very one that runs
 own compiler, whatever they are.
 """
 
+import hashlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -72,7 +73,7 @@ class InProcessBackend:
     convention: CallingConvention
     compiler_options: Mapping[str, Any]
     loaded: dict[bytes, Loaded] = field(default_factory=dict)
-    """Each build, by its `Executable.code`. That is only a number here, since the code need not travel."""
+    """Each build, by its `Executable.code`. That is only a hash here, since the code need not travel."""
 
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         """Compiles the function at once, with the devices' own client."""
@@ -90,11 +91,13 @@ class InProcessBackend:
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
         lowering.avoid_empty_operands(module)
         keep_apart(module)
-        compiled = self._compile(lowered, platform_name, numerics)
-        code = str(len(self.loaded)).encode()
-        self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
+        # Several searches may share this backend, and arrive at the same program.
+        code = hashlib.sha256(f"{module} {in_shardings} {out_shardings} {numerics}".encode()).digest()
+        if code not in self.loaded:
+            compiled = self._compile(lowered, platform_name, numerics)
+            self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
-        peak_bytes = _peak(compiled, platform_name)
+        peak_bytes = _peak(self.loaded[code].compiled, platform_name)
         built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes))
         return built
 

@@ -11,13 +11,12 @@ tiled and the rest is not. It then has a *link*, which only hands a value on, fo
 
 import enum
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterator
-from contextlib import contextmanager
-from contextvars import ContextVar
+from collections.abc import Collection, Hashable
 from dataclasses import dataclass
 
 from meshcut.ir import Barrier, Cond, Identity, Loop, Op, Region, Value, While
 from meshcut.ir.fingerprint import signature
+from meshcut.passes.base import shared_table
 from meshcut.passes.tiling.tiles import Tiled, Tiling, tile_operation
 from meshcut.rules import Rule, rule_for
 
@@ -63,22 +62,6 @@ class Site:
         return self.within[0] if self.within else self.op
 
 
-_shared = ContextVar[tuple[dict[Hashable, Rule | None], dict[Hashable, Tiled | None]] | None]("tiles", default=None)
-
-
-@contextmanager
-def sharing_tiles() -> Iterator[None]:
-    """Lets all regions share each operation's rule and tiled code, which takes a trace to find.
-
-    A search tiles the same operations in hundreds of variants. Nothing is kept afterwards, since rules may change.
-    """
-    token = _shared.set(_shared.get() or ({}, {}))
-    try:
-        yield
-    finally:
-        _shared.reset(token)
-
-
 class Sites:
     """The sites of one region, in program order.
 
@@ -95,7 +78,8 @@ class Sites:
         for site in self.all:
             for port, value in enumerate(site.values):
                 self.ports[value].append((site, port))
-        self._rules, self._tiled = _shared.get() or ({}, {})
+        self._rules: dict[Hashable, Rule | None] = shared_table("rules")
+        self._tiled: dict[Hashable, Tiled | None] = shared_table("tiles")
 
     def rule(self, site: Site) -> Rule | None:
         """Returns a site's rule, if it applies a primitive that has one."""
