@@ -712,3 +712,6 @@ any kind now have a connection of their own, which carries each step's once.
 |---|---|
 | A peer's copy that vanished was not restored if the agent had never listed it. | The copy service notes each shard as it stores it, and every save checks that those files exist. |
 | With the newest log entry damaged, a `--from-step` that failed still gave up that entry's commit. | The log remembers the entry that it looked past. Until the run has gone back nothing later is collected, and restoring the entry still helps. |
+| A standby from an earlier command carried out the proposal that a stopped `--from-step` had left. | A coordinator knows the entry in which its own command proposed, and withdraws any other proposal as it begins a generation. One whose proposal was withdrawn ends with an error, and does not train on from the latest commit. Withdrawing at the stop would have missed a command that is killed. |
+| A full disk whose copies the next machine had taken failed every save after an abort, since it could not restore them. | It reads the other working machines' copies to their end, and has the next ones in the ring make up the number. A machine that keeps a copy in another's stead restores that too. |
+| Saves that failed while restoring copies never called a spare. | A save now clears a machine's record only once it has passed every stage. Only the machine's own disk counts against it: if a silent peer did too, both would look stuck, and neither would be replaced. |

@@ -2,15 +2,18 @@
 
 import shutil
 
+import pytest
+
 from meshcut import rpc
 from meshcut.checkpoint import CommitLog, Save, retries
-from meshcut.checkpoint.failures import UnreadableCopy
+from meshcut.checkpoint.failures import CopyRefused, DiskFull, UnreadableCopy
+from meshcut.checkpoint.shards.shard_file import NO_FILE
 from meshcut.checkpoint.shards.shards import LocalCopy
 from meshcut.runtime.config import KeptCommit
 from meshcut.runtime.protocol import Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services import healing
-from tests.checkpoint.support import flip_byte
+from tests.checkpoint.support import blocks_of, flip_byte, state_at
 from tests.checkpoint.test_copies import SCHEMA, Machines, on_machines
 
 
@@ -62,6 +65,42 @@ async def test_a_peers_copy_that_vanishes_alone_before_any_check_is_restored(mac
     machines.shards[1].path(older, 0).unlink()
     await healer.restore_vanished(s.Replicate(machines.log.placement, Save(1, 3), {}), SCHEMA)
     assert machines.holders(older, 0) == [0, 1]
+
+
+def fill(machines: Machines, monkeypatch, *indices: int) -> None:
+    def refuse(*_) -> None:
+        raise DiskFull("The disk is full.")
+
+    for index in indices:
+        monkeypatch.setattr(machines.shards[index], "put", refuse)
+
+
+@on_machines
+async def test_a_full_disk_needs_no_copies_that_the_next_machine_has_taken(machines, monkeypatch):
+    fill(machines, monkeypatch, 1)
+    checksum = machines.shards[0].write(SCHEMA, Save(1, 1), 0, blocks_of(SCHEMA, state_at(SCHEMA, 1), 0))
+    await machines.services[0].replicate(machines.log.placement, Save(1, 1), {0: checksum})
+    machines.log.commit(1, [checksum, NO_FILE, NO_FILE, NO_FILE])
+    fill(machines, monkeypatch, 0, 2, 3)
+    assert await machines.services[1].heal(machines.log.checkpoint()) == []
+    flip_byte(machines.shards[2].path(Save(1, 1), 0), 300_000)
+    with pytest.raises(CopyRefused, match="on 1 of 2 machines"):
+        await machines.services[1].heal(machines.log.checkpoint())
+
+
+@on_machines
+async def test_copies_that_a_disk_refuses_are_restored_on_the_next_machines_which_then_keep_them(machines, monkeypatch):
+    healer, saves, _ = await two_commits(machines, monkeypatch)
+    shutil.rmtree(machines.shards[1].run_dir)
+    fill(machines, monkeypatch, 1)
+    assert await healer.heal(order_of(machines)) == s.Healed(1)
+    assert [machines.holders(save, rank) for save in saves for rank in (0, 1)] == [[0, 2], [2, 3]] * 2
+    machines.shards[3].path(saves[1], 1).unlink()
+    assert await machines.services[3].heal(machines.log.checkpoint()) == []
+    assert machines.holders(saves[1], 1) == [2, 3]
+    machines.shards[3].path(saves[1], 1).unlink()
+    fill(machines, monkeypatch, 0, 3)
+    assert (await healer.heal(order_of(machines))).is_own_fault
 
 
 @on_machines

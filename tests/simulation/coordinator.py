@@ -27,6 +27,7 @@ class CoordinatorProcess(Process):
         self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
         self._log: checkpoint.CommitLog | None = None
+        self._proposal_at = self.world.proposal_at
         self.later(0, self.tick)
         if self.world.setup.num_coordinators > 1:
             self.start_thread(self._poll_log_for_the_end)
@@ -73,7 +74,7 @@ class CoordinatorProcess(Process):
     def _ask_log(self, request: s.LogRequest) -> None:
         try:
             self._log = self._log or self.world.open_log()
-            result = answer(self._log, request, self.machine.name, self.world.setup.keep)
+            result = answer(self._log, request, self.machine.name, self.world.setup.keep, None, self._proposal_at)
         except checkpoint.Fenced:
             result = s.Fenced()
         except (checkpoint.LogUnavailable, OSError) as error:

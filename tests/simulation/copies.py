@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy, SaveFailed, Unreachable
+from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable
 from meshcut.checkpoint.replication import peers
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Cause, Fault
@@ -110,7 +110,7 @@ class Copies(CopyService):
                 except Unreachable as error:
                     fault = Fault(Cause.MACHINE, str(error))
                 except SaveFailed as error:
-                    return s.Healed(generation, str(error), lost)
+                    return s.Healed(generation, str(error), lost, isinstance(error, CopyRefused))
                 lost = lost or (fault if checkpoint is latest else None)
         return s.Healed(generation, None, lost)
 

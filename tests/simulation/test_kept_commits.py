@@ -5,7 +5,8 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from meshcut.checkpoint import Save, Shards
+from meshcut.checkpoint import Save, SaveFailed, Shards
+from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
@@ -50,7 +51,7 @@ class Rerun(Scripted):
         log = self.open_log()
         log.begin_generation(ADMISSION)
         log.record_run(log.run, from_step)
-        latest = log.as_proposed().latest
+        latest, self.proposal_at = log.as_proposed().latest, log.proposal_at
         self.setup, self.outcomes = replace(self.setup, last_step=steps), []
         self.verifies = bool(self.setup.copies and latest and latest.step >= steps)
         self.oracle.reported_step = latest.step if latest else -1
@@ -104,6 +105,42 @@ def test_a_rollback_happens_once_wherever_its_writer_is_killed(from_step, steps,
 
     for write in range(1, play(None) + 1):
         play(write)
+
+
+@pytest.mark.parametrize("from_step", [0, 5])
+def test_a_coordinator_withdraws_a_rollback_that_its_own_command_did_not_propose(from_step):
+    with Rerun(keep=5) as world:
+        world.again(20, from_step)
+        old, world.proposal_at = [world.save(5), world.save(10)], None
+        assert world.end().committed_step == 20 and world.events("resume")[-1]["step"] == 10
+        assert [world.save(5), world.save(10)] == old
+
+
+def test_a_command_whose_rollback_was_withdrawn_does_not_go_on_from_the_latest_commit():
+    with Rerun() as world:
+        world.again(20, from_step=5)
+        (standby := world.open_log()).begin_generation("standby")
+        standby.withdraw_proposal()
+        with pytest.raises(MeshcutError, match="before it had gone back"):
+            world.end()
+        assert world.kept == [5, 10]
+
+
+def test_a_spare_takes_over_from_a_machine_that_cannot_restore_an_older_copy(monkeypatch):
+    with Rerun(hosts=3, keep=1000, stall_limit_s=10.0) as world:
+        older, put, faulty = world.save(5), Shards.put, world.machines["host1"].disk
+        faulty.root = Node({})
+
+        def failing_put(shards: Shards, save: Save, *args) -> None:
+            if shards._disk is faulty and save == older:
+                raise SaveFailed("Input/output error")
+            put(shards, save, *args)
+
+        monkeypatch.setattr(Shards, "put", failing_put)
+        world.again(400)
+        world.run(16)
+        assert [(event["cause"], event["suspect"]) for event in world.events("failure")] == [("straggler", 1)]
+        assert world.commits[-1] > 10 and world.copies_of(older) == [2, 2]
 
 
 def test_going_back_to_the_last_step_verifies_it_first():

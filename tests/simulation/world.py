@@ -152,6 +152,8 @@ class World:
         self.may_overrun = True
         """Whether workers say that the step has an operation whose time is hard to predict."""
         self.raises_at: int | None = None
+        self.proposal_at: int | None = None
+        """The entry in which the command of the coordinators that start from now on proposed a rollback."""
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
         """A write's number, and the fault that strikes just before that write."""

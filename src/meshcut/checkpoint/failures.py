@@ -27,6 +27,10 @@ class DiskFull(SaveFailed):
     """A shard could not be written for lack of space or of quota."""
 
 
+class CopyRefused(SaveFailed):
+    """This machine's own disk did not take a copy that belongs on it."""
+
+
 class Fenced(MeshcutError):
     """Another coordinator has begun a later generation, so this one may not write to the log again."""
 

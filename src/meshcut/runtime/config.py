@@ -178,3 +178,5 @@ class CoordinatorSetup(msgspec.Struct, frozen=True):
     timeline_path: str | None = None
     run_key: bytes | None = None
     """The `Run.key` of its program. It may lead only while the log's record has the same."""
+    proposal_at: int | None = None
+    """The log entry in which its command proposed going back to a step. It carries out no other rollback."""

@@ -49,6 +49,8 @@ class CommitLog:
     def __init__(
         self, entry_store: EntryStore, *, skip_damaged: bool = False, etcd_name: str | None = None, run_id: str = ""
     ) -> None:
+        self.proposal_at: int | None = None
+        """The index of the entry in which this object proposed a rollback, if it has."""
         self._entry_store = entry_store
         self._etcd_name = etcd_name
         self._skip_damaged = skip_damaged
@@ -158,6 +160,13 @@ class CommitLog:
         """Whether a rollback has been proposed, and is neither done nor withdrawn."""
         return self._head.proposed is not None
 
+    def stage_of(self, proposal_at: int) -> str:
+        """Returns whether the rollback that an entry proposed is "done", "withdrawn" or still "proposed"."""
+        for index in range(proposal_at + 1, self._length):  # No commit comes before the answer, so these are few.
+            with contextlib.suppress(Damaged):
+                return "done" if self._body(index, Rollback).stage == "done" else "withdrawn"
+        return "proposed"
+
     def as_proposed(self) -> "CommitLog":
         """Returns a view, for reading only, of the log as it will be once any proposed rollback is done."""
         view = copy.copy(self)
@@ -205,19 +214,24 @@ class CommitLog:
 
         With `back_to_step` it proposes a rollback, and the record takes effect only if `roll_back` carries that out.
         """
-        if self.has_proposal:
-            self._append(lambda: (replace(self._head, proposed=None), Rollback("withdrawn")))
+        self.withdraw_proposal()
         earlier = self._head if back_to_step is None else self._rolled_back(self._head, back_to_step)
         goes_back = earlier != self._head
         run_at = self._head.run_at if run == self.run else self._append_run(run, None if goes_back else "run_at")
         if goes_back:
             proposed = replace(earlier, run_at=run_at)
             self._append(lambda: (replace(self._head, proposed=proposed), Rollback("proposed", back_to_step)))
+            self.proposal_at = self._length - 1
 
     def roll_back(self) -> None:
         """Carries out the proposed rollback, if there is one. The later commits become garbage."""
         if self.has_proposal:
             self._append(lambda: (_after_rollback(self._head), Rollback("done")))
+
+    def withdraw_proposal(self) -> None:
+        """Withdraws the proposed rollback, if there is one."""
+        if self.has_proposal:
+            self._append(lambda: (replace(self._head, proposed=None), Rollback("withdrawn")))
 
     def _append_run(self, run: Run, pointer: str | None) -> int | None:
         """Appends a run's record in parts, and returns the index of the last, to which `pointer` is set."""

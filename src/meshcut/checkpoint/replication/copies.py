@@ -13,14 +13,15 @@ an old or corrupt disk serves is ever believed, and a bad copy never replaces a 
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
 from meshcut import rpc
 from meshcut.checkpoint import locks
 from meshcut.checkpoint.disk import Disk, publish
-from meshcut.checkpoint.failures import BadCopy, SaveFailed, Unreachable, Unreadable, UnreadableCopy
+from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, Unreadable, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement, Save
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.peers import (
@@ -46,6 +47,8 @@ PULL_THREADS = 2
 """More threads would only contend for the GIL, since TLS is read 16 kB at a time."""
 PULL_BATCH_BYTES = 1 << 23
 WORKING_EVERY_S = 1.0
+
+T = TypeVar("T")
 
 
 def remember_address(run_dir: str | Path, address: rpc.Address) -> None:
@@ -113,7 +116,7 @@ class CopyService:
             Pull(save, rank, checksum, here, self._run) for rank, checksum in checksums.items() if checksum != NO_FILE
         ]
         self.stored.update((save, pull.rank) for pull in pulls)
-        problems = await asyncio.gather(*(self._replicate_shard(placement, pull) for pull in pulls))
+        problems = await asyncio.gather(*(self._replicate_shard(placement, pull, {self.name}) for pull in pulls))
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
 
@@ -122,34 +125,73 @@ class CopyService:
     ) -> list[str]:
         """Fetches the shards of a commit that belong on this machine and are missing or damaged.
 
+        As in a save, a copy that this disk refuses goes to the next machine in the ring.
+
         It returns a message for each one that has no good copy anywhere. If one may have, it raises as `_repair` does.
         `dead` collects the machines that do not answer, so that several calls wait for each only once. With
         `trusts_headers`, a local copy of the right length and with the right header is not read any further.
         """
 
-        def repair(rank: int) -> str:
-            with contextlib.closing(Peers(self._secret, failures=dead)) as others:
-                return self._repair(checkpoint, rank, others, trusts_headers)
+        async def repair(rank: int) -> str:
+            try:
+                return await self._with_peers(dead, lambda pool: self._repair(checkpoint, rank, pool, trusts_headers))
+            except CopyRefused as refusal:
+                if problem := await self._keep_elsewhere(checkpoint, rank, dead):
+                    raise CopyRefused(f"{refusal} {problem}") from None
+                return ""
 
-        loop = asyncio.get_running_loop()
-        repairs = [loop.run_in_executor(self._pulling, repair, rank) for rank in self.ranks_to_keep(checkpoint)]
-        results = await asyncio.gather(*repairs, return_exceptions=True)
+        results = await asyncio.gather(*map(repair, self.ranks_to_keep(checkpoint)), return_exceptions=True)
         if errors := [result for result in results if isinstance(result, BaseException)]:
             raise min(errors, key=lambda error: (isinstance(error, Unreachable), not isinstance(error, Unreadable)))
         return [str(problem) for problem in results if problem]
 
     def ranks_to_keep(self, checkpoint: Checkpoint) -> list[int]:
-        """Returns the ranks whose shards of a commit belong on this machine under the current placement."""
+        """Returns the ranks whose shards of a commit belong here, by the placement or in another machine's stead."""
         placement = checkpoint.current
         assert placement is not None
-        ranks = checkpoint.commit.shards
-        return [rank for rank in ranks if any(machine.name == self.name for machine in placement.holders(rank))]
+        return [
+            rank
+            for rank in checkpoint.commit.shards
+            if (checkpoint.commit.save, rank) in self.stored
+            or any(machine.name == self.name for machine in placement.holders(rank))
+        ]
+
+    def _with_peers(self, dead: dict[rpc.Address, str] | None, work: Callable[[Peers], T]) -> asyncio.Future[T]:
+        """Starts work that reads from other machines on a thread. It must not wait for their pulls."""
+
+        def run() -> T:
+            with contextlib.closing(Peers(self._secret, failures=dead)) as others:
+                return work(others)
+
+        return asyncio.get_running_loop().run_in_executor(self._pulling, run)
+
+    async def _keep_elsewhere(self, checkpoint: Checkpoint, rank: int, dead: dict[rpc.Address, str] | None) -> str:
+        """Gets a shard all its copies on the other working machines, and returns an error message or "" on success."""
+        placement, commit = checkpoint.current, checkpoint.commit
+        assert placement is not None
+        working = {machine.name for machine in placement.machines} - {self.name}
+        if len(working) < placement.copies:
+            return "No other machine can take the copy."
+
+        def find_intact(others: Peers) -> list[Machine]:
+            found: list[Machine] = []
+            for source in others.copies(checkpoint, rank):
+                with contextlib.suppress(BadCopy, rpc.ChannelClosed):
+                    if source.machine.name != self.name and len(found) < placement.copies:
+                        ShardFile(source, commit.shards[rank]).verify()
+                        found.append(source.machine)
+            return found
+
+        if not (intact := await self._with_peers(dead, find_intact)):
+            return "No intact copy was found for another machine to take."
+        pull = Pull(commit.save, rank, commit.shards[rank], intact[0], self._run)
+        return await self._replicate_shard(placement, pull, working & {machine.name for machine in intact})
 
     def _repair(self, checkpoint: Checkpoint, rank: int, others: Peers, trusts_headers: bool = False) -> str:
         """Fetches a shard unless the local copy is intact. Returns "", or a message if no copy anywhere is.
 
-        It raises SaveFailed if this disk cannot take it or a working machine does not answer, Unreadable after read
-        errors, and Unreachable if only a machine outside the mesh may have it. That one may never come back.
+        It raises CopyRefused if this disk cannot take it, SaveFailed if a working machine does not answer, Unreadable
+        after read errors, and Unreachable if only a machine outside the mesh may have it. That one may never come back.
         """
         save, checksum = checkpoint.commit.save, checkpoint.commit.shards[rank]
         own = self._shards.local_copy(save, rank)
@@ -173,18 +215,20 @@ class CopyService:
             except rpc.ChannelClosed as fault:
                 problems.append(str(fault))
                 silent.add(source.machine.name)
+            except SaveFailed as failure:
+                raise CopyRefused(str(failure)) from None
         message = f"shard {rank} of step {save.step}: {'; '.join(problems[:5])}"
         if silent or is_unreadable:
             error = SaveFailed if silent & working else Unreadable if is_unreadable else Unreachable
             raise error(f"Cannot restore a copy of {message}.")
         return message
 
-    async def _replicate_shard(self, placement: Placement, pull: Pull) -> str:
-        """Gets one shard its copies, and returns an error message or "" on success.
+    async def _replicate_shard(self, placement: Placement, pull: Pull, holders: Collection[str]) -> str:
+        """Gets a shard that `holders` have its other copies, and returns an error message or "" on success.
 
         A machine that cannot take a copy, because its disk is full for instance, is replaced by the next in the ring.
         """
-        others = (machine for machine in placement.ring(pull.rank) if machine.name != self.name)
+        others = (machine for machine in placement.ring(pull.rank) if machine.name not in {self.name, *holders})
         problems = []
 
         async def place_one() -> bool:
@@ -196,7 +240,7 @@ class CopyService:
                     problems.append(f"{machine.name}: {str(problem) or 'no answer'}")
             return False
 
-        made = 1 + sum(await asyncio.gather(*(place_one() for _ in range(placement.copies - 1))))
+        made = len(holders) + sum(await asyncio.gather(*(place_one() for _ in range(placement.copies - len(holders)))))
         if made == placement.copies:
             return ""
         why = "; ".join(problems[:3]) or "there are no more machines"
@@ -249,12 +293,11 @@ class CopyService:
             await channel.drain()
 
     async def _pull(self, channel: rpc.Channel, pull: Pull) -> None:
-        def copy() -> str:
-            with contextlib.closing(Peers(self._secret)) as others:
-                source = RemoteCopy(others, pull.source, pull.save, pull.rank, pull.run)
-                return self._fetch(pull.save, pull.rank, pull.checksum, [source])
+        def copy(others: Peers) -> str:
+            source = RemoteCopy(others, pull.source, pull.save, pull.rank, pull.run)
+            return self._fetch(pull.save, pull.rank, pull.checksum, [source])
 
-        copying = asyncio.get_running_loop().run_in_executor(self._pulling, copy)
+        copying = self._with_peers(None, copy)
         while not (await asyncio.wait([copying], timeout=WORKING_EVERY_S))[0]:
             if channel.closed:
                 copying.cancel()

@@ -153,7 +153,7 @@ def _launch(
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path)
     config = msgspec.structs.replace(setup.config, verifies_last_commit=is_done and bool(cluster.etcd), damage=damage)
-    coordinator.begin(msgspec.structs.replace(setup, config=config))
+    coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
     if outcome.note:

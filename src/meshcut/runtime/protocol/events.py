@@ -271,6 +271,8 @@ class Replicated(Event, frozen=True):
     error: str | None
     cost_s: float = 0.0
     """The time that copying took from training, with which it shares the cores and the link."""
+    is_own_fault: bool = False
+    """Whether the error is that of this machine's disk."""
 
 
 class Healed(Event, frozen=True):
@@ -281,6 +283,8 @@ class Healed(Event, frozen=True):
     """Why a copy could not be made although a good one may be at hand. No save may be committed until it has been."""
     lost: Fault | None = None
     """Why a shard of the latest commit is beyond repair for now, if one is."""
+    is_own_fault: bool = False
+    """Whether the error is that of this machine's disk."""
 
 
 class ToCoordinator(Effect, frozen=True):

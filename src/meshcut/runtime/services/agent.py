@@ -28,6 +28,7 @@ from meshcut.checkpoint import (
     Shards,
     remember_etcd,
 )
+from meshcut.checkpoint.failures import CopyRefused
 from meshcut.checkpoint.replication.copies import remember_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.redundant import CONNECTIONS
@@ -392,15 +393,15 @@ class AgentService(EventLoop):
     async def _replicate(self, healer: Healer, order: s.Replicate) -> None:
         """Has a save copied. Most of the time that this takes is waiting, which costs training nothing."""
         assert self._copies and self._schema
-        error, began_at, cpu_began_s = None, time.monotonic(), time.process_time()
+        error, is_own_fault, began_at, cpu_began_s = None, False, time.monotonic(), time.process_time()
         try:
             await self._copies.replicate(order.placement, order.save, order.checksums)
             await healer.restore_vanished(order, self._schema)
         except SaveFailed as failure:
-            error = str(failure)
+            error, is_own_fault = str(failure), isinstance(failure, CopyRefused)
         cpu_s = (time.process_time() - cpu_began_s) / self._setup.slots
         link_s = self._shard_transfer_s * (order.placement.copies - 1)
-        self.feed(s.Replicated(order.save, error, min(cpu_s + link_s, time.monotonic() - began_at)))
+        self.feed(s.Replicated(order.save, error, min(cpu_s + link_s, time.monotonic() - began_at), is_own_fault))
 
     async def _heal(self, healer: Healer, order: s.Heal) -> None:
         self.feed(await healer.heal(order))

@@ -61,13 +61,19 @@ PROGRAM_PART_BYTES = 1 << 16
 
 
 def answer(
-    log: CommitLog, request: s.LogRequest, leader: str, keep: int | None, run_key: bytes | None = None
+    log: CommitLog,
+    request: s.LogRequest,
+    leader: str,
+    keep: int | None,
+    run_key: bytes | None = None,
+    proposal_at: int | None = None,
 ) -> s.Event:
     """Carries out one request on the commit log, and returns the event that answers it. It raises whatever the log
     raises.
 
     `leader` is this coordinator's name in the log, and `keep` is the number of commits to keep. `run_key` is
-    that of the run which it would lead.
+    that of the run which it would lead. `proposal_at` is the entry in which its own command proposed a rollback. It
+    withdraws any other, since the command that asked for that one has ended or is now fenced.
     """
     match request:
         case s.BeginGeneration(reason, takeover, log_length, known_generation):
@@ -77,11 +83,14 @@ def answer(
             is_rivals = not log.leads and log.leader not in ("", ADMISSION, leader)
             if known_generation is not None and known_generation < log.generation and is_rivals:
                 return s.Fenced(log.generation)
-            is_first = log.leader in ("", ADMISSION) and log.as_proposed().latest is None
+            had_leader = log.leader not in ("", ADMISSION)
             # The first check spares the new run an abort. The second is the one that no other writer can overtake.
-            _check_run(log, run_key)
+            _check_run(log, run_key, proposal_at)
             log.begin_generation(leader, reason[:1000])
-            _check_run(log, run_key)
+            _check_run(log, run_key, proposal_at)
+            if proposal_at is None or log.stage_of(proposal_at) != "proposed":
+                log.withdraw_proposal()
+            is_first = not had_leader and log.as_proposed().latest is None
             last_ranks = {machine.name: machine.ranks for machine in log.placement.machines} if log.placement else {}
             return s.GenerationBegun(log.generation, _state_of(log), last_ranks, is_first)
         case s.RecordPlacement(placement):
@@ -99,8 +108,15 @@ def answer(
             return s.RolledBack(_state_of(log))
 
 
-def _check_run(log: CommitLog, run_key: bytes | None) -> None:
-    if run_key is not None and ((run := log.as_proposed().run) is None or run.key != run_key):
+def _check_run(log: CommitLog, run_key: bytes | None, proposal_at: int | None) -> None:
+    stage = None if proposal_at is None else log.stage_of(proposal_at)
+    if stage == "withdrawn":
+        raise MeshcutError(
+            "Another `meshcut train` took over this run before it had gone back, so it has kept its commits. "
+            "Stop that command, which may be a standby, and run this one again."
+        )
+    view = log.as_proposed() if stage == "proposed" else log
+    if run_key is not None and ((run := view.run) is None or run.key != run_key):
         raise MeshcutError(
             "Another `meshcut train` has changed this run with --allow-change, so this command may not lead it. "
             "Start it again with the same job and flags as that one."
@@ -325,7 +341,8 @@ class CoordinatorService(EventLoop):
                     save = Save(log.generation, request.step)
                     if missing := self._shards.find_missing(save, request.checksums):
                         return s.ShardMissing(*missing)
-            result = answer(log, request, f"{setup.machine}:{os.getpid()}", setup.keep, setup.run_key)
+            name = f"{setup.machine}:{os.getpid()}"
+            result = answer(log, request, name, setup.keep, setup.run_key, setup.proposal_at)
             self._shards.owner = log.identity
             return result
         except Fenced:

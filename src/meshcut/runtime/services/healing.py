@@ -26,7 +26,7 @@ from meshcut.checkpoint import (
     Shards,
     Unreachable,
 )
-from meshcut.checkpoint.failures import Unreadable
+from meshcut.checkpoint.failures import CopyRefused, Unreadable
 from meshcut.checkpoint.shards.reader import explain_damage
 from meshcut.runtime.config import FetchCommits, KeptCommit
 from meshcut.runtime.protocol import events as s
@@ -76,7 +76,7 @@ class Healer:
             kept = await self._kept(order.coordinator, order.generation, latest)
             await self._restore([each for each in kept if each.commit.save < latest.commit.save], trusts_headers=True)
         except SaveFailed as error:
-            return s.Healed(order.generation, str(error), lost)
+            return s.Healed(order.generation, str(error), lost, isinstance(error, CopyRefused))
         return s.Healed(order.generation, None, lost)
 
     async def restore_vanished(self, order: s.Replicate, schema: Schema) -> None:

@@ -118,6 +118,7 @@ class Agent:
                 if self._assignment and self._assignment.retained:
                     self._effects.append(s.Collect(self._assignment.retained))
             case s.Replicated(save, error, copy_s) if self._progress and save.generation == self._progress.generation:
+                self._note_save(event.is_own_fault)
                 report = self._progress.copying.pop(save.step)
                 cost_s = report.cost_s + copy_s
                 self._progress.saves[save.step] = msgspec.structs.replace(report, error=error, cost_s=cost_s)
@@ -259,18 +260,21 @@ class Agent:
         """
         if report is None:
             return False
-        first_failed_at = self._failed_saves[0] if self._failed_saves else self._now
         is_disk_shared = progress.start.placement is None
-        # A shared disk that is full is no fault of this machine's, even if it happens to be the only one that writes.
-        is_own_fault = report.error and not (report.is_disk_full and is_disk_shared)
-        self._failed_saves = (first_failed_at, self._now) if is_own_fault else None
         if report.error or is_disk_shared:
+            # A shared disk that is full is no fault of this machine's, even if it is the only one that writes.
+            self._note_save(is_own_fault=bool(report.error) and not (report.is_disk_full and is_disk_shared))
             progress.saves[report.step] = report
             return True
         progress.copying[report.step] = report
         if len(progress.copying) == 1:
             self._copy_oldest(progress)
         return False
+
+    def _note_save(self, is_own_fault: bool) -> None:
+        """Notes that a save has ended here, and whether this machine's disk made it fail, at whichever stage."""
+        first_failed_at = self._failed_saves[0] if self._failed_saves else self._now
+        self._failed_saves = (first_failed_at, self._now) if is_own_fault else None
 
     def _copy_oldest(self, progress: MachineProgress) -> None:
         """Starts copying the oldest save. Copying several at once would make the first commit as late as the last."""
@@ -300,6 +304,7 @@ class Agent:
             return
         progress.is_healed = not result.error
         if result.error and progress.copying:
+            self._note_save(result.is_own_fault)
             report = progress.copying.pop(next(iter(progress.copying)))
             progress.saves[report.step] = msgspec.structs.replace(report, error=result.error)
         self._copy_oldest(progress)
