@@ -715,3 +715,7 @@ any kind now have a connection of their own, which carries each step's once.
 | A standby from an earlier command carried out the proposal that a stopped `--from-step` had left. | A coordinator knows the entry in which its own command proposed, and withdraws any other proposal as it begins a generation. One whose proposal was withdrawn ends with an error, and does not train on from the latest commit. Withdrawing at the stop would have missed a command that is killed. |
 | A full disk whose copies the next machine had taken failed every save after an abort, since it could not restore them. | It reads the other working machines' copies to their end, and has the next ones in the ring make up the number. A machine that keeps a copy in another's stead restores that too. |
 | Saves that failed while restoring copies never called a spare. | A save now clears a machine's record only once it has passed every stage. Only the machine's own disk counts against it: if a silent peer did too, both would look stuck, and neither would be replaced. |
+| A machine's saves vanished after it had reported one, while another's disk was slow, and that step was committed with one copy. | Just before it writes a commit, the coordinator asks the machines whether they still have the files, as it has always looked on a shared file system. If one has not, the generation ends. |
+
+That last check leaves the time from the question to the log's write. No protocol can close this gap, since a disk may be lost right after its machine's
+last word. A machine that does not answer within a second is believed. Otherwise every commit would depend on a new route, from the coordinator to each machine's copy service.

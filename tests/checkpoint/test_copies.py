@@ -86,6 +86,24 @@ async def test_each_shard_is_on_as_many_machines_as_asked(machines, _):
 
 
 @on_machines
+async def test_a_copy_that_vanishes_before_the_commit_is_found_unless_another_machine_has_one(machines, monkeypatch):
+    monkeypatch.setattr(peers, "RECOUNT_PATIENCE_S", 60.0)
+    save, placement = await machines.commit(1), machines.log.placement
+    checksums = list(machines.log.latest.shards.values())
+
+    async def recount() -> tuple[int, str] | None:
+        return await asyncio.to_thread(peers.find_vanished, SECRET, placement, save, checksums, "")
+
+    assert await recount() is None
+    elsewhere = machines.shards[2].path(save, 1).rename(machines.shards[0].path(save, 1))
+    assert await recount() is None
+    elsewhere.unlink()
+    assert await recount() == (1, "shard 1 of step 1 has vanished from the disk of m2")
+    machines.services[2].close()
+    assert await recount() is None
+
+
+@on_machines
 async def test_a_failing_disk_is_passed_over_and_a_bad_original_is_not_copied(machines, _):
     save = Save(1, 1)
     checksum = machines.shards[0].write(SCHEMA, save, 0, blocks_of(SCHEMA, state_at(SCHEMA, 1), 0))

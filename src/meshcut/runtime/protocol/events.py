@@ -123,7 +123,7 @@ class Fenced(Event, frozen=True):
 
 
 class ShardMissing(Event, frozen=True):
-    """A commit was not written, because a shard that a worker has saved is not in the log's own directory."""
+    """A commit was not written, because a shard that a worker has saved is not where it must be."""
 
     rank: int
     reason: str

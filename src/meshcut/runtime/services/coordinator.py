@@ -32,6 +32,7 @@ from meshcut.checkpoint import (
     open_log,
     ownership,
 )
+from meshcut.checkpoint.replication.peers import find_vanished
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     ADMISSION,
@@ -331,16 +332,25 @@ class CoordinatorService(EventLoop):
             raise WrongDirectory("the commit log is no longer the one in which this command recorded its run")
         return log
 
+    def _find_missing(self, log: CommitLog, request: s.WriteCommit) -> tuple[int, str] | None:
+        """Returns a rank whose shard is not where the commit needs it, with the reason."""
+        save = Save(log.generation, request.step)
+        if self._setup.etcd:
+            assert log.placement
+            return find_vanished(self._setup.secret, log.placement, save, request.checksums, log.run_id)
+        if missing := self._shards.find_missing(save, request.checksums):
+            rank, reason = missing
+            return rank, f"worker {rank} saves to another directory: {reason}"
+        return None
+
     def _use_log(self, request: s.LogRequest) -> s.Event:
         setup = self._setup
         try:
             log = self._log = self._log or self._open_log()
             if not setup.etcd:
                 self._shards.claim()  # The directory may have been swapped or unmounted since the last request.
-                if isinstance(request, s.WriteCommit):
-                    save = Save(log.generation, request.step)
-                    if missing := self._shards.find_missing(save, request.checksums):
-                        return s.ShardMissing(*missing)
+            if isinstance(request, s.WriteCommit) and (missing := self._find_missing(log, request)):
+                return s.ShardMissing(*missing)
             name = f"{setup.machine}:{os.getpid()}"
             result = answer(log, request, name, setup.keep, setup.run_key, setup.proposal_at)
             self._shards.owner = log.identity

@@ -150,7 +150,7 @@ class Coordinator:
                 self._step_down("another coordinator has begun a later generation", generation)
             case s.ShardMissing(rank, reason):
                 self._log_queue.answered()
-                self._fail(Fault(Cause.STORAGE, f"worker {rank} saves to another directory: {reason}", rank))
+                self._fail(Fault(Cause.STORAGE, reason, rank))
             case s.GenerationBegun() | s.Placed() | s.Committed() | s.NanRecorded() | s.RolledBack():
                 self._log_queue.answered()
                 self._log_answered(event)
