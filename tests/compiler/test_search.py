@@ -19,7 +19,7 @@ from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.request import Request
-from meshcut.compiler.search import search
+from meshcut.compiler.search import _Search, search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function, trace_job
@@ -81,6 +81,26 @@ def test_microbatches_make_room_for_kept_activations_unless_the_links_are_unknow
     assert free.predicted_s <= 1.02 * forced.predicted_s
     free, forced = planned(Target())
     assert not any(isinstance(each, Microbatch) for each in free.rewrites) and forced.predicted_s < free.predicted_s
+
+
+def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
+    """The first build fits with room to spare, and the second, which would be faster, is 1% too large."""
+    peaks, budgets = iter([850_000, 1_010_000, 990_000]), []
+
+    def best(budget_bytes):
+        budgets.append(budget_bytes)
+        timeline = SimpleNamespace(seconds=10 if len(budgets) == 1 else 9)
+        return SimpleNamespace(estimated_bytes=budget_bytes, lower=lambda: SimpleNamespace(timeline=timeline))
+
+    def build(candidate):
+        seconds = candidate.lower().timeline.seconds
+        return SimpleNamespace(bundle=SimpleNamespace(peak_bytes=next(peaks), predicted_step_s=seconds))
+
+    builder = SimpleNamespace(build=build, cap_bytes=10**6, with_room=lambda _: builder)
+    search = _Search(variant_of(residual_job({"data": 2}, 2, 8, 8)), builder, 10**6)
+    search.frontier.best, search._doubt_the_estimate = best, lambda: None
+    next(search.attempts())
+    assert search.use_the_room().bundle.peak_bytes == 990_000 and budgets[0] < budgets[2] < budgets[1]
 
 
 def test_of_plans_that_tie_the_one_that_sends_least_is_taken():
