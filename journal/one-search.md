@@ -103,9 +103,38 @@ its annotations (0.208 s against 0.220) and overlaps less, and `vit`'s timeline 
 Planning "full" took 1.05, 1.09 and 1.16 times as long as before, in alternating runs on five busy cores, and "deep" on slow
 links 0.92 times, in one run. Steps that need several rewrites plan more slowly: `gqa_lm` without its checkpoint takes 35 s.
 
+## A second round on regret
+
+Run again, the benchmark had 39 plans above 1.02 and 17 above 1.05. We traced the worst of each case, and found five causes.
+
+| cause | change | effect |
+|---|---|---|
+| The solver charged each gradient its own latency, which a bucket shares | such a reshard pays a tenth | `unet` without annotations: 0.193 to 0.148 s |
+| It did not know that a stack split by layer cannot be streamed | only other stacks get a discount on their bytes | `vit` without annotations: 0.63 to 0.61 s |
+| Overlap looked at the program's next 16 reshards, but gradients are made in the reverse order | it looks at those that are ready | `lstm`: 0.99 to 0.92 s. 48 small layers expose 30% of their traffic, not 89% |
+| Sums with and without a pipeline were compared as they were, and overlap hides far more of the second | each kind is scaled by one timeline | `moe` without checkpoints: 1.55 to 1.23 s |
+| Microbatches were tried only for a step that did not fit | also where they make room for kept activations | `gqa_lm` at a V100's rates: 29.7 to 28.8 s |
+
+- **A wrong guess: that hidden bytes should be nearly free.** At 0.4 of their time, the solver filled the link, and `moe` went from
+  1.02 to 1.63 s. They now pay 0.9. The best plan is solved again at 0.4 and with no discounts, which gains up to 2% more.
+- **Microbatches for room need described links.** At the default rate, four would make the main job 14% faster and send over 200 GB,
+  where we hold it to an expert's 108.7. So eight of its probes have regrets of 1.08 to 1.18, on purpose. That is more than
+  before only because the faster plan is now known.
+- A second build that missed the cap by 0.6% used to end the search, and lose 5%. It now gets one more try.
+
+Now 27 of 224 are above 1.02, and 10 above 1.05: those eight, and two pipelines of "small" (1.07 and 1.11), to which the discounts do
+not apply. **The aim is still missed.** With each search's plans known to the other, the old one has 76 above 1.02 and 37 above 1.05,
+and the new one 31 and 10. 55 plans became over 2% faster, and five became 2 to 4% slower. 83 of the plans were made just before the last
+change and the new handling of caps. None of the new plans has been timed on machines.
+
+We then ran ten small cases that we had not tuned on, once, with five probes each: `state_space`, `neural_operator`, `dropless_moe` and
+`long_context` on two targets each, and `gqa_lm` and `recommender` on slow links. **Six of the 50 plans are above 1.05**, and the rest
+within 1.02. The worst are `long_context` at a V100's rates (1.14), `neural_operator` (1.08) and `recommender` (1.06). In each, the
+order of the mesh's axes changes the time. We have not traced why.
+
 ## What is left
 
-- The solver does not know what can overlap on CPUs. Without annotations, "deep" splits its stacks of weights by layer, which
-  costs the same sum (3.53 s) but cannot be streamed: 3.39 s against 2.76.
+- Pipelines with equal sums differ by up to 10% on the timeline, and the solver cannot tell them apart.
+- About 90 named constants steer plans, in the search, the solver, the passes and overlap. The aim was 30.
 - A build that misses the cap by 2% can fall off a cliff, since the estimate does not see message buffers.
 - The solver's sum, `planner/exposure.py`, and the formulas for stages and rerolling still predict time by themselves. They only propose.

@@ -86,6 +86,31 @@ A fuzzed model of 48 unrolled layers with Pallas kernels, sorts and branches too
 Its 6,367 operations are too few to be rerolled, and plain `jax.jit` takes 109 s to compile them too. Rerolled, it builds in 6 s, and holds
 6% more memory. We left the threshold alone, because [rerolling costs smaller models traffic](rolling-up.md).
 
+## Stopping when nothing is left to gain
+
+We had meant to run the series of solves side by side. A trace showed that most of it was not needed. Each tolerance was a fraction of
+the rent or of the traffic, so a step that memory cost 2% was refined to 0.01%.
+
+| Change | Effect | |
+|---|---|---|
+| Stop once the prices tried suggest that under 0.25% of the step is left, start at a rent of 2% of it, and reuse a budget's prices for the next | 3 priced solves in place of 13 for the decoder without its checkpoint | kept |
+| The relaxation stops within 0.25% of the whole cost | 1.2 CPU seconds a solve for `gqa_lm`, in place of 7.7 | kept |
+| Finalists are lowered once, and not at all where nothing overlaps and the sum agrees with the timeline | 2 lowerings in place of 12 | kept |
+| A tolerance on the step alone | the unrolled decoder sent 108 GB for 89, in a tie | it is also at most 4% of the traffic's time |
+| Four rows at once in the relaxation's inner loop | nothing that we could measure | not kept |
+
+CPU seconds without XLA's, in single runs on six busy cores, so the ratios are rough. The new runs shared them with more work.
+
+| 64x8, 32 GB | before | after | predicted step, after over before |
+|---|--:|--:|--:|
+| decoder without its checkpoint | 24.0 | 16.8, and 13.2 with less load | 1.000 |
+| the same, unrolled | 38.5 | 30.7 | 0.999 |
+| Transformers' Llama 8B | 29.8 | 26.4 | 1.000 |
+| T5 | 204 | 122 | 1.012 |
+
+The regret benchmark takes the same CPU time as before, since described links now get more variants. Every target in the table above that
+was missed is probably still missed. We did not measure again on an idle machine.
+
 ## A mesh of 63x8
 
 On 63x8 the decoder sends 182 GB, against 76.5 GB on 64x8, and its predicted step is 2.8% longer. That is the planner's choice and not
