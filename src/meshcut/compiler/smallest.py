@@ -47,6 +47,8 @@ MOST_REPEATS = 3
 SLACK_BYTES = 16
 """What a smallest solution may leave unsaved for each operation. Saving the last kilobytes takes hundreds of
 collectives, whose code and buffers are larger still."""
+BUFFER_BYTES = 64
+"""The least that XLA allocates for a result."""
 LUCK = 0.5
 """XLA's own buffers are taken to differ between plans by at most this fraction of the smallest plan's estimate."""
 
@@ -214,6 +216,8 @@ def _descent(variant: Variant) -> Iterator[Variant]:
             found = list[Variant]()
             with contextlib.suppress(BadInput):
                 found.extend(propose(variant, variant.fixed_bytes))
+            if propose is propose_loops:
+                found = [each for each in found if _saves_more_than_its_code(each, variant)]
             leanest = min(found, key=lambda each: each.least_bytes, default=variant)
             has_saved = leanest.least_bytes < (1 - LEAST_PROGRESS) * variant.least_bytes
             # Recomputing may save nothing until a temporary that stands beside it is tiled.
@@ -221,3 +225,9 @@ def _descent(variant: Variant) -> Iterator[Variant]:
                 yield (variant := leanest)
             if not has_saved:
                 break
+
+
+def _saves_more_than_its_code(tiled: Variant, variant: Variant) -> bool:
+    """Returns whether loops save more than their operations' own buffers take. Around small arrays they do not."""
+    added_operations = len(tiled.problem.nodes) - len(variant.problem.nodes)
+    return variant.least_bytes - tiled.least_bytes > BUFFER_BYTES * added_operations
