@@ -353,3 +353,28 @@ def test_later_stages_use_the_values_and_settings_of_the_trace():
 def test_two_leaves_may_have_the_same_path():
     tree = {"a/b": floats(8), "a": {"b": floats(8)}}
     jax.tree.map(np.testing.assert_array_equal, meshcut.jit(lambda tree: tree, MESH)(tree), tree)
+
+
+def gradient_of_a_layer(weights, x, *unused):
+    return jax.grad(lambda weights: (jnp.tanh(x @ weights) ** 2).mean())(weights)
+
+
+def test_an_axis_of_size_one_does_not_choose_where_microbatches_cut():
+    mesh = make_mesh(data=1, model=2)
+    weights, x = (np.random.default_rng(0).standard_normal(shape, np.float32) for shape in [(32, 32), (16, 24, 32)])
+    first, second = (
+        meshcut.jit(gradient_of_a_layer, mesh, microbatches=4)(weights, jax.device_put(x, NamedSharding(mesh, spec)))
+        for spec in (P(), P(None, "data"))
+    )
+    np.testing.assert_array_equal(first, second)
+
+
+@pytest.mark.parametrize(
+    "step", [gradient_of_a_layer, lambda weights, _, batch: gradient_of_a_layer(weights, batch["x"])]
+)
+def test_microbatches_ignore_an_array_that_is_never_read(step):
+    weights, x = (np.random.default_rng(0).standard_normal(shape, np.float32) for shape in [(4, 4), (8, 4)])
+    last = np.ones((6, 99), np.float32)
+    arguments = weights, x, last if step is gradient_of_a_layer else {"x": x, "unused": last}
+    got = meshcut.jit(step, make_mesh(data=2), microbatches=4)(*arguments)
+    np.testing.assert_allclose(got, gradient_of_a_layer(weights, x), atol=1e-6)

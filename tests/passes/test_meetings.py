@@ -81,6 +81,30 @@ def test_an_example_meets_itself_across_microbatches(name, size):
     assert_as_unfused(weighted(DIFFERENCES[name], SIZES[size]), [in_microbatches])
 
 
+def test_a_softmax_over_the_batch_may_be_made_steep_before_its_matmul():
+    def loss(weights, x):
+        h = scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights)
+        return (h * lax.stop_gradient(jax.nn.softmax(h * 1e10 @ weights[0], 0))).sum()
+
+    assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
+
+
+def test_a_single_product_is_stored_too_since_a_copy_may_be_fused_into_its_reader():
+    graph = as_written(lambda x: (jnp.sin((r := x[:, 0] * x[:, 1]) - r.sum(0))).sum(), BATCH).graph
+    assert sum(op.name == "mul" for op in run_passes(graph, [Microbatch(2, ((0, 0),))]).walk()) == 1
+
+
+def test_a_gradient_that_meets_its_own_sum_is_computed_once():
+    """In a group of one the two terms cancel, and they may be 1e8 times as large as the other examples' gradients."""
+
+    def loss(w, x):
+        h = x @ w
+        return jnp.sin((h - jax.ops.segment_sum(h, GROUPS, 3)[GROUPS]) / x).sum()
+
+    graph = run_passes(as_written(jax.grad(loss), WEIGHTS[0], BATCH).graph, [Microbatch(2, ((1, 0),))])
+    assert sum(op.name == "cos" for op in graph.walk()) == 1
+
+
 def in_each_layer(difference, stack):
     def layer(x, w):
         e = jnp.exp(x @ w).reshape(EXAMPLES, -1).T
@@ -109,34 +133,27 @@ def saved_by_recomputation(activation):
     return [row.type.size for row, _ in next(op for op in graph.ops if op.name == "scan").outputs]
 
 
-def test_a_sum_is_recomputed_with_its_array_and_a_mean_is_kept():
-    assert saved_by_recomputation(lambda h: h * lax.rsqrt((h**2).sum((1, 2), keepdims=True))) == [BATCH.size]
-    assert EXAMPLES in saved_by_recomputation(lambda h: h * lax.rsqrt((h**2).mean((1, 2), keepdims=True)))
+@pytest.mark.parametrize("pool", [jnp.sum, jnp.mean])
+def test_a_statistic_is_recomputed_with_its_array(pool):
+    assert saved_by_recomputation(lambda h: h * lax.rsqrt(pool(h**2, (1, 2), keepdims=True))) == [BATCH.size]
 
 
 def matmuls_in_tiles(function):
     """Returns how often the matmul is computed when the rows are tiled, which is once if its result is stored."""
     graph = as_written(lambda w, x: function(x @ w).sum(), WEIGHTS[0], draw(64, WIDTH)).graph
     graph = run_passes(graph, [Microbatch(2, ((1, 0),))])
-    return sum(op.name == "dot_general" for op in graph.walk())
+    return sum(op.name == "dot_general" and op.operands[1].shape == (WIDTH, WIDTH) for op in graph.walk())
 
 
 @pytest.mark.parametrize(
     "function",
     [
         lambda h: jax.nn.relu((h - h.mean(0)) / jnp.sqrt(h.var(0) + 1e-5)),
-        lambda h: jax.nn.softmax(h / 0.07, 0) ** 2,
+        lambda h: jax.nn.softmax(h, 0) ** 2,
         lambda h: jax.nn.log_softmax(h, 0) * np.eye(64, WIDTH),
-        lambda h: (jax.nn.logsumexp(h, 0) - h) ** 2,
-    ],
-)
-def test_a_large_array_is_not_stored_for_a_normalization_or_a_softmax(function):
-    assert matmuls_in_tiles(function) > 1
-
-
-@pytest.mark.parametrize(
-    "function",
-    [
+        lambda h: (h.mean(0) - h / 64) ** 2,
+        lambda h: (h + -draw(64, 4) @ (draw(64, 4).T @ h)) ** 2,
+        lambda h: (h * (draw(64, 4) @ (draw(64, 4).T @ (1 / h)))) ** 2,
         lambda h: (1 - jax.nn.softmax(h, 0)) ** 1.5,
         lambda h: jnp.sqrt(jax.nn.logsumexp(h, 0) - h),
         lambda h: jax.nn.softmax(h * 1e8, 0) ** 2,
@@ -146,7 +163,7 @@ def test_a_large_array_is_not_stored_for_a_normalization_or_a_softmax(function):
         lambda h: (h - h.mean(0)) * lax.rsqrt((h**2).mean(0) - h.mean(0) ** 2 + 1e-12),
     ],
 )
-def test_a_large_array_is_stored_for_anything_else(function):
+def test_a_large_array_is_stored_if_it_meets_its_own_statistic_in_a_later_pass(function):
     assert matmuls_in_tiles(function) == 1
 
 

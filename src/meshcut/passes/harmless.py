@@ -1,17 +1,22 @@
-"""Lists the few ways in which two copies of a rounded value may be combined. meetings.py forbids all others.
+"""Lists the few ways in which a rounded value may meet itself with other last bits. meetings.py forbids all others.
+
+Two copies that a pass has made may be combined in two ways:
 
 - **In a derivative.** A gradient from one copy is multiplied by a slope from another, as with `jax.checkpoint`. The
-  error stays relative to the product, and adding up such products rounds anyway.
-- **Through the mean of many elements of a large array**, as in batch normalization, if any division by their spread
-  has a fair epsilon. The mean equals an element only if all are equal, and no sharding keeps the order of that sum.
-- **Through a dense matmul of a large array, whose result is added to it or multiplies it**, as in a residual connection
-  or a gate. Subtracting the two, or dividing them, is not among these.
-- **In a softmax of large logits**, if no temperature may make them huge, and nothing magnifies an error afterwards.
+  error stays relative to the product.
+- **Through a dense matmul of a large activation, whose result is added to its recomputation or multiplies it**, as in a
+  residual connection or a gate. Copies in two passes over microbatches or tiles do not have this exception.
 
-A small array, such as one number for each example, is cheap to store, so only the first of these applies to it.
+A large value that the graph computes once is left for XLA to fuse into each reader, as under `jax.jit`, in those cases
+and in two more:
+
+- **Through the mean of many of its elements**, as in a normalization, if a division by their spread has a fair epsilon.
+- **In a softmax**, if no temperature is seen to make the logits huge, and nothing magnifies an error afterwards.
+
+A small array, such as one number for each example, is cheap to store, so only the first of all these applies to it.
 """
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property
 
 from meshcut.ir import Op, Value
@@ -40,9 +45,14 @@ _BOUNDED = {"abs", "add", "convert_element_type", "exp", "exp2", "is_finite", "n
 """These turn a last bit in a probability or its logarithm into no more than a last bit."""
 
 
+def is_gradient(op: Op) -> bool:
+    """Returns whether an operation belongs to the backward pass, and does not recompute an activation."""
+    return op.source.is_backward and not op.source.is_recomputed
+
+
 def is_derivative(op: Op) -> bool:
     """Returns whether an operation multiplies a gradient by a slope, or adds up such products."""
-    return op.source.is_backward and not op.source.is_recomputed and name_of(op) in _DERIVATIVES
+    return is_gradient(op) and name_of(op) in _DERIVATIVES
 
 
 class Harmless:
@@ -125,13 +135,13 @@ class Harmless:
     def is_softmax(self, meeting: Op, value: Value) -> bool:
         """Returns whether a value that meets itself in an operation does so only as a softmax's logits."""
         op = self.flow.producers.get(value)
-        is_logit = op is not None and value not in self.small and _identity(op) in self._in_softmaxes
+        is_logit = op is not None and value not in self.small and op in self._in_softmaxes
         return is_logit and self._holds_from(meeting.results, self._is_bounded_in, self._bounded)
 
     @cached_property
-    def _in_softmaxes(self) -> set[Hashable]:
+    def _in_softmaxes(self) -> set[Op]:
         """The operations from the logits to `exp(logits - max(logits))`, in each softmax without a steep factor."""
-        flow, found = self.flow, set[Hashable]()
+        flow, found = self.flow, set[Op]()
         for op in (op for op in flow.nests if name_of(op) in ("exp", "exp2")):
             makers = self._makers(flow.made_from(op.operands[0], is_in_place))
             subtracted = (each.operands[1] for each in makers if name_of(each) == "sub")
@@ -141,7 +151,7 @@ class Harmless:
             ]
             is_shifted = any(name_of(each) == "reduce_max" for shift in shifts for each in shift)
             if is_shifted and not any(map(self._may_be_steep, makers)):
-                found.update(map(_identity, (op, *makers)))
+                found.update([op, *makers])
         return found
 
     def _makers(self, values: Iterable[Value]) -> list[Op]:
@@ -188,10 +198,6 @@ class Harmless:
         parts = self.flow.made_from(value, lambda op: self._keeps_sum(op) or name_of(op) in passes)
         names = {name_of(op) for op in self._makers(parts) if not self._keeps_sum(op)}
         return "reduce_sum" in names and names <= {"exp", "exp2", *passes}
-
-
-def _identity(op: Op) -> Hashable:
-    return op if op.origin is None else op.origin
 
 
 def _keeps_number(op: Op) -> bool:

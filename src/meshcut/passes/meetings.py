@@ -17,7 +17,7 @@ from operator import or_
 from typing import TYPE_CHECKING, NamedTuple
 
 from meshcut.ir import Op, Value
-from meshcut.passes.harmless import Harmless, is_derivative
+from meshcut.passes.harmless import Harmless, is_derivative, is_gradient
 from meshcut.rules.rounding import is_float, is_in_place, multiplies_matrices, name_of, only_moves, picks_elements
 
 if TYPE_CHECKING:
@@ -85,7 +85,7 @@ class _Meetings:
             for position, result in enumerate(op.results):
                 # The maximum of a large array is exact, but it is the cheaper of the two to store.
                 shrinks = any(operand.type.size > result.type.size for operand in op.operands)
-                if is_float(result) and result not in flow.whole and (shrinks or flow.may_vary_itself(result)):
+                if is_float(result) and result not in flow.whole and (shrinks or flow.is_rounded(result)):
                     groups[op.origin, position].append(result)
         copied = [group for group in groups.values() if len(group) > 1]
         self._values = sorted((value for group in copied for value in group), key=flow.position)
@@ -93,21 +93,28 @@ class _Meetings:
         self._bits = {value: 1 << (len(self._values) + number) for number, value in enumerate(self._values)}
         self._others = {value: bits for group in copied for value, bits in self._other_copies(group)}
         self._small_bits = self._in_any_trip(self._harmless.small.intersection(self._values))
-        self._varying_bits = self._in_any_trip(filter(flow.may_vary_itself, self._values))
+        # Even a single product may vary here, since XLA may fuse one copy of it into the sum that reads it.
+        self._varying_bits = self._in_any_trip(filter(flow.is_rounded, self._values))
+        looped = [value for group in copied if self._is_made_by_loops(group) for value in group]
+        self._gradient_bits = self._in_any_trip(each for each in looped if is_gradient(flow.producers[each]))
+        self._looped_bits = self._in_any_trip(looped) & ~self._gradient_bits
         self._reaches: dict[Value, _Reach] = {}
 
     def _in_any_trip(self, values: Iterable[Value]) -> int:
         bits = sum(map(self._bits.__getitem__, values))
         return bits | bits >> len(self._values)
 
+    def _is_made_by_loops(self, copies: list[Value]) -> bool:
+        """Tells the copies in several passes over microbatches or tiles from an activation and its recomputation."""
+        is_alike = len({self.flow.producers[value].source.is_recomputed for value in copies}) == 1
+        return is_alike and copies[0] in self._from_arguments
+
     def harmful(self) -> Iterator[Meeting]:
         for op in self.flow.nests if self._values else ():
             operands = [self._reach(value) for value in dict.fromkeys(op.operands)]
             passed = self._passed_on(op, operands)
             if (clash := self._clash(op, operands)) & self._varying_bits:
-                first, second = self._nearest_copies(clash, reduce(or_, operands).members)
-                if not self._harmless.is_softmax(op, second):
-                    yield Meeting(op, first, second)
+                yield Meeting(op, *self._nearest_copies(clash, reduce(or_, operands).members))
                 passed = _NOTHING
             self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
 
@@ -153,19 +160,22 @@ class _Meetings:
     def _passed_on(self, op: Op, operands: list[_Reach]) -> _Reach:
         """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
         reach = reduce(or_, operands, _NOTHING)
-        if reach is _NOTHING or is_derivative(op):
+        if reach is _NOTHING:
             return _NOTHING
-        if not reach.direct.members & ~self._small_bits:
-            return reach
-        if self._harmless.is_mean_of_many(op):
-            return _Reach(*(copies.only(self._small_bits) for copies in reach))
-        return reach._replace(direct=_Copies()) if self._harmless.is_dense_matmul(op) else reach
+        if is_derivative(op):
+            is_followed = reach.members & self._gradient_bits and not self._harmless.is_dense_matmul(op)
+            return _Reach(*(copies.only(self._gradient_bits) for copies in reach)) if is_followed else _NOTHING
+        if reach.direct.members & ~self._small_bits and self._harmless.is_dense_matmul(op):
+            return reach._replace(direct=reach.direct.only(self._looped_bits))
+        return reach
 
     def _clash(self, op: Op, operands: list[_Reach]) -> int:
         """Returns the copies that meet in an operation."""
         operands = [each for each in operands if each is not _NOTHING]
-        if len(operands) < 2 or name_of(op) == "add_any":
+        if len(operands) < 2:
             return 0
+        if name_of(op) == "add_any":
+            return operands[0].direct.clashes(operands[1].direct) & self._gradient_bits
         is_negated = any(name_of(each) == "neg" for each in filter(None, map(self.flow.producers.get, op.operands)))
         is_residual = (name_of(op) in ("add", "mul") and not is_negated) or only_moves(op) or multiplies_matrices(op)
         distant = self._small_bits if is_residual else -1

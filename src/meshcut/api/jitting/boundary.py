@@ -119,15 +119,21 @@ def _is_on_another(mesh: jax.sharding.Mesh, sharding: Any) -> bool:
 
 
 def following(function: TracedFunction, held: Sequence[NamedSharding | None]) -> TracedFunction:
-    """Annotates each argument that has no annotation with the sharding that it is held in, as `jax.jit` does."""
+    """Annotates each argument that has no annotation with the sharding that it is held in, as `jax.jit` does.
 
-    def annotate(leaf: AnnotatedLeaf, sharding: NamedSharding | None) -> AnnotatedLeaf:
-        if leaf.origin or sharding is None:
+    Calls that differ only in axes of size 1 share a plan, so those must not decide where microbatches cut the batch.
+    """
+
+    def annotate(position: int, sharding: NamedSharding | None) -> AnnotatedLeaf:
+        if (leaf := function.inputs[position]).origin or sharding is None:
             return leaf
         origin = f"the sharding of argument {leaf.name}"
-        return leaf._replace(spec=Spec.parse(sharding, leaf.type.rank, origin), origin=origin)
+        spec, sizes = Spec.parse(sharding, leaf.type.rank, origin), sharding.mesh.shape
+        if position in function.batch:
+            spec = Spec(tuple(names and tuple(name for name in names if sizes[name] > 1) for names in spec.dims))
+        return leaf._replace(spec=spec, origin=origin)
 
-    return replace(function, inputs=list(map(annotate, function.inputs, held)))
+    return replace(function, inputs=[annotate(*each) for each in enumerate(held)])
 
 
 def dividing_evenly(function: TracedFunction, mesh: jax.sharding.Mesh) -> TracedFunction:

@@ -92,13 +92,17 @@ def batch_of(function: TracedFunction) -> tuple[tuple[int, int], ...]:
     """Returns the position among the inputs of each array in the batch, and its dimension of examples.
 
     That is the first dimension that its annotation splits, or else the first of all. An array in which it has another
-    size than in the largest one is not about examples, and every microbatch gets all of it.
+    size than in the largest one is not about examples, and every microbatch gets all of it. Arrays that the step never
+    reads do not count, and if that leaves none, the batch is the last input that it does read, unless that is state.
     """
-    sizes = {}
-    for position in function.batch:
+    read, sizes = {value for op in function.graph.ops for value in op.operands}, {}
+    used = [position for position, param in enumerate(function.graph.params) if param in read]
+    for position in sorted(set(used).intersection(function.batch)):
         leaf = function.inputs[position]
         if leaf.type.rank:
             dim = next((dim for dim, axes in enumerate(leaf.spec.dims) if axes), 0)
             sizes[position, dim] = leaf.type.shape[dim]
+    if used and function.carried <= used[-1] < min(function.batch, default=0) and function.inputs[used[-1]].type.rank:
+        return ((used[-1], 0),)
     largest = max(sizes, key=lambda pair: function.inputs[pair[0]].type.size, default=None)
     return tuple(pair for pair, size in sizes.items() if largest and size == sizes[largest])

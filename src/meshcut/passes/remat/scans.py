@@ -149,10 +149,10 @@ def _statistics(forward: Scan, small: set[Value], decisions: Decisions) -> set[V
     """Returns the values in a scan's body that a recomputed large array could meet exactly, such as a row's sum."""
     harmless, found = Harmless(decisions), set[Value]()
     for op in forward.body.ops:
-        is_mixed = op.primitive is not None and (harmless.is_dense_matmul(op) or harmless.is_mean_of_many(op))
+        is_mixed = op.primitive is not None and harmless.is_dense_matmul(op)
         is_derived = not (is_mixed or found.isdisjoint(op.operands))
         for result in filter(is_float, op.results):
-            if is_derived or (result not in small and decisions.may_vary([result])):
+            if is_derived or (result not in small and decisions.is_computed(result)):
                 found.add(result)
     return found
 
