@@ -167,6 +167,12 @@ def test_a_large_array_is_stored_if_it_meets_its_own_statistic_in_a_later_pass(f
     assert matmuls_in_tiles(function) == 1
 
 
+@pytest.mark.parametrize("logits_of", [lambda e: e * jnp.round(e[0, 0]), lambda e: ((e / 1e-4) ** 2).sum(0) + e])
+def test_logits_that_may_be_huge_are_computed_once_for_their_maximum_and_the_difference(logits_of):
+    graph = as_written(lambda e: jax.nn.softmax(logits_of(e)), draw(8, 32)).graph
+    assert any(op.name == "materialize" for op in run_passes(graph, [AddReshardPoints()]).ops)
+
+
 def test_tiles_meet_the_maximum_of_the_same_tiles():
     def function(w, x):
         h = jnp.tanh(x @ x.T @ w) * 1.7

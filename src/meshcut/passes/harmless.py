@@ -150,20 +150,15 @@ class Harmless:
                 for value in subtracted
             ]
             is_shifted = any(name_of(each) == "reduce_max" for shift in shifts for each in shift)
-            if is_shifted and not any(map(self._may_be_steep, makers)):
+            if is_shifted and not any(map(_may_be_steep, self._since_a_matmul(op.operands[0]))):
                 found.update([op, *makers])
         return found
 
     def _makers(self, values: Iterable[Value]) -> list[Op]:
         return list(filter(None, map(self.flow.producers.get, values)))
 
-    def _may_be_steep(self, op: Op) -> bool:
-        """Returns whether an operation applies a temperature that is low, or that the graph does not show."""
-        if name_of(op) not in ("div", "mul"):
-            return False
-        if (gain := constant_gain(op)) is not None:
-            return gain > MOST_GAIN
-        return name_of(op) == "div" or self.flow.whole.isdisjoint(op.operands)
+    def _since_a_matmul(self, value: Value) -> list[Op]:
+        return self._makers(self.flow.made_from(value, lambda op: not multiplies_matrices(op)))
 
     def _holds_from(self, values: list[Value], holds: Callable[[Op, Value], bool], known: set[Value]) -> bool:
         """Tests each use of some values and of what follows from them, as far as a dense matmul or a derivative."""
@@ -198,6 +193,11 @@ class Harmless:
         parts = self.flow.made_from(value, lambda op: self._keeps_sum(op) or name_of(op) in passes)
         names = {name_of(op) for op in self._makers(parts) if not self._keeps_sum(op)}
         return "reduce_sum" in names and names <= {"exp", "exp2", *passes}
+
+
+def _may_be_steep(op: Op) -> bool:
+    """Returns whether an operation applies a temperature that is low, or that the graph does not show."""
+    return name_of(op) in ("div", "mul") and ((gain := constant_gain(op)) is None or gain > MOST_GAIN)
 
 
 def _keeps_number(op: Op) -> bool:
