@@ -133,9 +133,11 @@ def saved_by_recomputation(activation):
     return [row.type.size for row, _ in next(op for op in graph.ops if op.name == "scan").outputs]
 
 
-@pytest.mark.parametrize("pool", [jnp.sum, jnp.mean])
+@pytest.mark.parametrize(
+    "pool", [lambda e: e.sum((1, 2)), lambda e: e.mean((1, 2)), lambda e: jnp.einsum("bsd,sd->b", e, BATCH[0])]
+)
 def test_a_statistic_is_recomputed_with_its_array(pool):
-    assert saved_by_recomputation(lambda h: h * lax.rsqrt(pool(h**2, (1, 2), keepdims=True))) == [BATCH.size]
+    assert saved_by_recomputation(lambda h: h * lax.rsqrt(pool(h**2))[:, None, None]) == [BATCH.size]
 
 
 def matmuls_in_tiles(function):

@@ -1,19 +1,17 @@
 """Lists the few ways in which a rounded value may meet itself with other last bits. meetings.py forbids all others.
 
-Two copies that a pass has made may be combined in two ways:
+Two copies that a pass has made may be combined only **in a derivative**. A gradient from one copy of an activation is
+multiplied by a slope from another, as with `jax.checkpoint`, and the error stays relative to the product. Copies of a
+gradient, and of a table that depends on no argument, are followed only as far as a dense matmul.
 
-- **In a derivative.** A gradient from one copy is multiplied by a slope from another, as with `jax.checkpoint`. The
-  error stays relative to the product.
-- **Through a dense matmul of a large activation, whose result is added to its recomputation or multiplies it**, as in a
-  residual connection or a gate. Copies in two passes over microbatches or tiles do not have this exception.
+A large value that the graph computes once is left for XLA to fuse into each reader, as under `jax.jit`, if its readers
+meet in a derivative, or else:
 
-A large value that the graph computes once is left for XLA to fuse into each reader, as under `jax.jit`, in those cases
-and in two more:
-
+- **Through a dense matmul**, as in a residual connection or a gate.
 - **Through the mean of many of its elements**, as in a normalization, if a division by their spread has a fair epsilon.
 - **In a softmax**, if no temperature is seen to make the logits huge, and nothing magnifies an error afterwards.
 
-A small array, such as one number for each example, is cheap to store, so only the first of all these applies to it.
+A small array, such as one number for each example, is cheap to store, so these three do not apply to it.
 """
 
 from collections.abc import Callable, Iterable

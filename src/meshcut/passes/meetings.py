@@ -12,13 +12,13 @@ connection makes them as large as the graph.
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from functools import cached_property, reduce
-from itertools import permutations
+from itertools import combinations, permutations
 from operator import or_
 from typing import TYPE_CHECKING, NamedTuple
 
 from meshcut.ir import Op, Value
 from meshcut.passes.harmless import Harmless, is_derivative, is_gradient
-from meshcut.rules.rounding import is_float, is_in_place, multiplies_matrices, name_of, only_moves, picks_elements
+from meshcut.rules.rounding import is_float, is_in_place, name_of, only_moves, picks_elements
 
 if TYPE_CHECKING:
     from meshcut.passes.decisions import Decisions
@@ -40,6 +40,8 @@ class _Copies(NamedTuple):
     """The other copies of those same values."""
 
     def __or__(self, other: "_Copies") -> "_Copies":
+        if not (self.members and other.members):
+            return self if self.members else other
         return _Copies(self.members | other.members, self.others | other.others)
 
     def only(self, bits: int) -> "_Copies":
@@ -51,24 +53,7 @@ class _Copies(NamedTuple):
         return unshared & ((self.members & other.others) | (other.members & self.others))
 
 
-class _Reach(NamedTuple):
-    """The copies that a value is made from."""
-
-    direct: _Copies = _Copies()
-    """Those that have not been through a dense matmul."""
-    every: _Copies = _Copies()
-
-    @property
-    def members(self) -> int:
-        return self.direct.members | self.every.members
-
-    def __or__(self, other: "_Reach") -> "_Reach":
-        if self is _NOTHING or other is _NOTHING:
-            return other if self is _NOTHING else self
-        return _Reach(self.direct | other.direct, self.every | other.every)
-
-
-_NOTHING = _Reach()
+_NOTHING = _Copies()
 
 
 def find_meetings(flow: "Decisions") -> Iterator[Meeting]:
@@ -92,22 +77,16 @@ class _Meetings:
         # A carry holds the previous trip's values, which are other values, so those get the lower half of the bits.
         self._bits = {value: 1 << (len(self._values) + number) for number, value in enumerate(self._values)}
         self._others = {value: bits for group in copied for value, bits in self._other_copies(group)}
-        self._small_bits = self._in_any_trip(self._harmless.small.intersection(self._values))
         # Even a single product may vary here, since XLA may fuse one copy of it into the sum that reads it.
         self._varying_bits = self._in_any_trip(filter(flow.is_rounded, self._values))
-        looped = [value for group in copied if self._is_made_by_loops(group) for value in group]
-        self._gradient_bits = self._in_any_trip(each for each in looped if is_gradient(flow.producers[each]))
-        self._looped_bits = self._in_any_trip(looped) & ~self._gradient_bits
-        self._reaches: dict[Value, _Reach] = {}
+        self._gradient_bits = self._in_any_trip(each for each in self._values if is_gradient(flow.producers[each]))
+        self._data_bits = self._in_any_trip(each for each in self._values if each in self._from_arguments)
+        self._reaches: dict[Value, _Copies] = {}
+        """The copies that each value is made from."""
 
     def _in_any_trip(self, values: Iterable[Value]) -> int:
         bits = sum(map(self._bits.__getitem__, values))
         return bits | bits >> len(self._values)
-
-    def _is_made_by_loops(self, copies: list[Value]) -> bool:
-        """Tells the copies in several passes over microbatches or tiles from an activation and its recomputation."""
-        is_alike = len({self.flow.producers[value].source.is_recomputed for value in copies}) == 1
-        return is_alike and copies[0] in self._from_arguments
 
     def harmful(self) -> Iterator[Meeting]:
         for op in self.flow.nests if self._values else ():
@@ -118,11 +97,8 @@ class _Meetings:
                 passed = _NOTHING
             self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
 
-    def _own(self, value: Value, shift: int = 0) -> _Reach:
-        if value not in self._bits:
-            return _NOTHING
-        own = _Copies(self._bits[value] >> shift, self._others[value] >> shift)
-        return _Reach(own, own if value in self._from_arguments else _Copies())
+    def _own(self, value: Value, shift: int = 0) -> _Copies:
+        return _Copies(self._bits[value] >> shift, self._others[value] >> shift) if value in self._bits else _NOTHING
 
     def _other_copies(self, group: list[Value]) -> Iterator[tuple[Value, int]]:
         """Yields each value with its copies. What the user wrote twice, side by side, is no copy of ours."""
@@ -148,7 +124,7 @@ class _Meetings:
                     waiting += [user] if isinstance(user, Value) else user.results
         return found
 
-    def _reach(self, value: Value) -> _Reach:
+    def _reach(self, value: Value) -> _Copies:
         if value not in self._reaches:
             parts = [self._reach(source) for source in self.flow.links.get(value, ())]
             if value in self.flow.updates:
@@ -157,38 +133,20 @@ class _Meetings:
             self._reaches[value] = reduce(or_, parts, _NOTHING)
         return self._reaches[value]
 
-    def _passed_on(self, op: Op, operands: list[_Reach]) -> _Reach:
+    def _passed_on(self, op: Op, operands: list[_Copies]) -> _Copies:
         """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
-        reach = reduce(or_, operands, _NOTHING)
-        if reach is _NOTHING:
+        if not (reach := reduce(or_, operands, _NOTHING)).members:
             return _NOTHING
         if is_derivative(op):
-            is_followed = reach.members & self._gradient_bits and not self._harmless.is_dense_matmul(op)
-            return _Reach(*(copies.only(self._gradient_bits) for copies in reach)) if is_followed else _NOTHING
-        if reach.direct.members & ~self._small_bits and self._harmless.is_dense_matmul(op):
-            return reach._replace(direct=reach.direct.only(self._looped_bits))
+            reach = reach.only(self._gradient_bits)
+        if reach.members and self._harmless.is_dense_matmul(op):
+            return reach.only(self._data_bits & ~self._gradient_bits)
         return reach
 
-    def _clash(self, op: Op, operands: list[_Reach]) -> int:
+    def _clash(self, op: Op, operands: list[_Copies]) -> int:
         """Returns the copies that meet in an operation."""
-        operands = [each for each in operands if each is not _NOTHING]
-        if len(operands) < 2:
-            return 0
-        if name_of(op) == "add_any":
-            return operands[0].direct.clashes(operands[1].direct) & self._gradient_bits
-        is_negated = any(name_of(each) == "neg" for each in filter(None, map(self.flow.producers.get, op.operands)))
-        is_residual = (name_of(op) in ("add", "mul") and not is_negated) or only_moves(op) or multiplies_matrices(op)
-        distant = self._small_bits if is_residual else -1
-        return reduce(
-            or_,
-            (
-                one.direct.clashes(other.direct) | (distant & self._distant_clashes(one, other))
-                for one, other in permutations(operands, 2)
-            ),
-        )
-
-    def _distant_clashes(self, one: _Reach, other: _Reach) -> int:
-        return one.direct.clashes(other.every) & one.every.clashes(other.every)
+        clash = reduce(or_, (one.clashes(other) for one, other in combinations(operands, 2)), 0)
+        return clash & self._gradient_bits if name_of(op) == "add_any" else clash
 
     def _nearest_copies(self, clash: int, present: int) -> tuple[Value, Value]:
         """Returns the copies that are the last to be computed. Merging them may cut off all the others."""

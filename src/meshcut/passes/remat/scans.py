@@ -26,12 +26,11 @@ from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.decide_once import decide_once, is_settled
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
-from meshcut.passes.harmless import Harmless
 from meshcut.passes.simplify import Simplify
 from meshcut.rules.rounding import is_float
 
 SMALL_FRACTION = 1 / 64
-"""An activation stays saved if it is at most this fraction of the carries, as norms and routing decisions are."""
+"""An activation stays saved if it is at most this fraction of the carries, as routing decisions are."""
 
 
 class RematerializeScans(Pass, frozen=True):
@@ -147,10 +146,9 @@ def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: 
 
 def _statistics(forward: Scan, small: set[Value], decisions: Decisions) -> set[Value]:
     """Returns the values in a scan's body that a recomputed large array could meet exactly, such as a row's sum."""
-    harmless, found = Harmless(decisions), set[Value]()
+    found = set[Value]()
     for op in forward.body.ops:
-        is_mixed = op.primitive is not None and harmless.is_dense_matmul(op)
-        is_derived = not (is_mixed or found.isdisjoint(op.operands))
+        is_derived = not found.isdisjoint(op.operands)
         for result in filter(is_float, op.results):
             if is_derived or (result not in small and decisions.is_computed(result)):
                 found.add(result)
