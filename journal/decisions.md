@@ -109,7 +109,7 @@ the sum of a group that has one member, as in GRPO's advantages. The other is a 
 Three reviews in a row had each found a new spelling, because the analysis listed the ways to be exact. So there is a third rule: **no
 operation at all combines two copies of a value** (`passes/meetings.py`), except in four ways that each have a reason
 (`passes/harmless.py`). They are a derivative, a normalization with a fair epsilon, a residual connection or gate around a dense matmul, and
-a softmax with nothing steep before or after it. The last three hold only for large arrays. What we fail to recognise now costs memory, and not the answer.
+a softmax with nothing steep before or after it. The last three held only for large arrays, and [are gone](#the-exceptions-were-not-needed). What we fail to recognise now costs memory, and not the answer.
 
 | Option | Verdict |
 |---|---|
@@ -138,11 +138,39 @@ Wrong guesses on the way:
   if its difference is not magnified, and `(x - mean) / (std + 1e-8)` is stored.
 - A loop's carry had never been followed into the previous trip, so the maximum of a layer's *input* was not seen to come from another copy.
 
+## The exceptions were not needed
+
+Within half an hour a fourth review had wrong gradients through two of the three exceptions for large arrays: a temperature before a sum, a
+temperature that is a count, and a negated matrix taken for a residual connection. We had assumed that the main job needs them, and had never
+measured it. We removed them one at a time:
+
+| Without the exception for | The main job on 64x8 | What else it costs |
+|---|---|---|
+| Copies in a softmax | The same plan | Tiling along a softmax's own dimension saves nothing. A contrastive loss keeps its logits |
+| Copies in a normalization | The same plan | Microbatches store the input of each batch normalization |
+| Copies through a dense matmul | The same plan, also under 80 GB. Under 45 GB, 1.0002 of the time | A kept activation may oblige us to keep another |
+| One value with two readers, in a softmax | 1.0016 of the time, as predicted | Every attention's scores are written once more |
+| One value with two readers, in a normalization | 1,311 collectives for 1,262 | |
+
+The first three are gone. The decoder without checkpoints, "small" on 4x4 and "deep" in 4 stages keep their plans too. The last two stay, because
+there the graph has one copy, and XLA may do the same to it under `jax.jit`. Any unknown factor since the last matmul now counts as steep there.
+
+We designed, and did not build, a softmax that is safe however steep: each tile subtracts its own maximum, and then adds the stored maximum of its first
+copy less the overall one. That keeps the largest element exact. But the gradient's `g - sum(g * p)` needs the same treatment, and `logsumexp(x) - x`
+a third, all to tile a dimension for which the rows nearly always serve.
+
+Two more wrong guesses:
+
+- One IEEE multiplication is not the same in every copy, since XLA fuses it into the subtraction that reads it. The third rule now follows every rounded value.
+- Adding up gradients is not harmless. In a group of one, the gradient of `(r - mean) / (std + 1e-8)` is the sum of two opposite terms of size 1e8, and
+  microbatches computed them in different passes. The gradient was off by 10%, and is now off by 1e-5. Copies of a gradient are followed up to a dense matmul.
+
 ## What the rules do not cover
 
 - A tie that needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`. One device does not round those alike reliably.
-- A large softmax may subtract the maximum of another copy of its input. The error is a last bit of the logits, as in flash attention, unless they are
-  huge for a reason that lies before their matmul.
+- XLA may fuse a large value into two readers that meet in a softmax, a normalization or through a matmul, as it may under `jax.jit`. It matters if the
+  logits are huge for a reason that lies before their matmul, or if a mean has a single term that is not zero.
+- Two copies of a gradient may cancel through a dense matmul, as when a differentiated group mean is written with a matrix that arrives as floats.
 - A large channel that is constant over the batch may come out of a normalization as ±1e-5 and not as 0, and a ReLU may follow. Any sharding of the sum can do the same.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
