@@ -163,14 +163,14 @@ Two more wrong guesses:
 
 - One IEEE multiplication is not the same in every copy, since XLA fuses it into the subtraction that reads it. The third rule now follows every rounded value.
 - Adding up gradients is not harmless. In a group of one, the gradient of `(r - mean) / (std + 1e-8)` is the sum of two opposite terms of size 1e8, and
-  microbatches computed them in different passes. The gradient was off by 10%, and is now off by 1e-5. Copies of a gradient are followed up to a dense matmul.
+  microbatches computed them in different passes. The gradient was off by 10%, and is now off by 1e-5. So copies of a gradient are followed as well. We first stopped at a dense matmul, and the
+  same program with a matrix of groups was still off by 4%.
 
 ## What the rules do not cover
 
 - A tie that needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`. One device does not round those alike reliably.
 - XLA may fuse a large value into two readers that meet in a softmax, a normalization or through a matmul, as it may under `jax.jit`. It matters if the
   logits are huge for a reason that lies before their matmul, or if a mean has a single term that is not zero.
-- Two copies of a gradient may cancel through a dense matmul, as when a differentiated group mean is written with a matrix that arrives as floats.
 - A large channel that is constant over the batch may come out of a normalization as ±1e-5 and not as 0, and a ReLU may follow. Any sharding of the sum can do the same.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.

@@ -94,12 +94,19 @@ def test_a_single_product_is_stored_too_since_a_copy_may_be_fused_into_its_reade
     assert sum(op.name == "mul" for op in run_passes(graph, [Microbatch(2, ((0, 0),))]).walk()) == 1
 
 
-def test_a_gradient_that_meets_its_own_sum_is_computed_once():
+@pytest.mark.parametrize(
+    "totals_of",
+    [
+        lambda h: jax.ops.segment_sum(h, GROUPS, 3)[GROUPS],
+        lambda h: jnp.tensordot(draw(EXAMPLES, 3), jnp.tensordot(draw(EXAMPLES, 3), h, (0, 0)), 1),
+    ],
+)
+def test_a_gradient_that_meets_its_own_sum_is_computed_once(totals_of):
     """In a group of one the two terms cancel, and they may be 1e8 times as large as the other examples' gradients."""
 
     def loss(w, x):
         h = x @ w
-        return jnp.sin((h - jax.ops.segment_sum(h, GROUPS, 3)[GROUPS]) / x).sum()
+        return jnp.sin((h - totals_of(h)) / x).sum()
 
     graph = run_passes(as_written(jax.grad(loss), WEIGHTS[0], BATCH).graph, [Microbatch(2, ((1, 0),))])
     assert sum(op.name == "cos" for op in graph.walk()) == 1

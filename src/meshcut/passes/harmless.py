@@ -2,7 +2,7 @@
 
 Two copies that a pass has made may be combined only **in a derivative**. A gradient from one copy of an activation is
 multiplied by a slope from another, as with `jax.checkpoint`, and the error stays relative to the product. Copies of a
-gradient, and of a table that depends on no argument, are followed only as far as a dense matmul.
+table that depends on no argument, such as the sines that every layer reads, are followed only up to a dense matmul.
 
 A large value that the graph computes once is left for XLA to fuse into each reader, as under `jax.jit`, if its readers
 meet in a derivative, or else:

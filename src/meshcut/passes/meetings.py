@@ -139,9 +139,8 @@ class _Meetings:
             return _NOTHING
         if is_derivative(op):
             reach = reach.only(self._gradient_bits)
-        if reach.members and self._harmless.is_dense_matmul(op):
-            return reach.only(self._data_bits & ~self._gradient_bits)
-        return reach
+        has_tables = reach.members & ~self._data_bits
+        return reach.only(self._data_bits) if has_tables and self._harmless.is_dense_matmul(op) else reach
 
     def _clash(self, op: Op, operands: list[_Copies]) -> int:
         """Returns the copies that meet in an operation."""
