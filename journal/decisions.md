@@ -148,7 +148,7 @@ measured it. We removed them one at a time:
 |---|---|---|
 | Copies in a softmax | The same plan | Tiling along a softmax's own dimension saves nothing. A contrastive loss keeps its logits |
 | Copies in a normalization | The same plan | Microbatches store the input of each batch normalization |
-| Copies through a dense matmul | The same plan, also under 80 GB. Under 45 GB, 1.0002 of the time | A kept activation may oblige us to keep another |
+| Copies through a dense matmul | The same plan, also under 80 GB. Under 45 GB, 1.0002 of the time | A kept activation may oblige us to keep another. Under 8 GB none is then kept, at 1.032 of the time |
 | One value with two readers, in a softmax | 1.0016 of the time, as predicted | Every attention's scores are written once more |
 | One value with two readers, in a normalization | 1,311 collectives for 1,262 | |
 
