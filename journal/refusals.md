@@ -53,9 +53,13 @@ We replayed 17 seeds with a timed log, and expected one pathological pass. There
 | A failing search could build over 20 plans, whatever their size. Small uneven steps on links without latency have hundreds of collectives, of about 30 XLA instructions each, and took 10 to 26 s a build. | The smallest plans have a limit on effort that counts instructions and transfers. The capped search builds at most three before them, and none that misses its budget. |
 | Under a budget that no tiling reaches, the proposer tiled every array, in as many trips as it could. | Loops and trips are then sized to what is left. |
 | Each variant traced the tiled code of the same operations again: 22 of 72 s in one profile. | One table serves a whole compilation. |
-| `meshcut.jit` ran all the last resorts twice for state on the host. | Its first guess at the shardings gets none. |
+| `meshcut.jit` ran the whole search twice for state on the host, and each search ran the same passes again. | Each part runs once, and passes and executables are shared. |
+| Solving for the very least memory added hundreds of collectives to save a few kilobytes. In seed 12837 that plan took 71 s to build, and needed 153 kB. | A solution may leave 16 bytes for each operation unsaved. That plan takes 14 s, and needs 109 kB. |
 
-Seed 11658 is 12,869 operations with `--as-written`, which forbids rerolling, and its time is one call of XLA. We have no cure for that.
+**This has not ended them.** The machine was overloaded throughout, so all these times are perhaps twice too long. Seed 10439 now finishes its capped cases in 34 and 51
+core-seconds, and seed 11382 its worst in 144. Seeds 436, 12837 and 61217 each still had a refusal that outlasted 200 s by the clock. A count of instructions predicts XLA's time
+poorly: with disturbed bits, one plan of seed 436 became 144,000 instructions of XLA's. Seed 11658 is 12,869 operations with `--as-written`, which forbids rerolling, and its
+time is one call of XLA. The fuzzer now fails for all of these, and no campaign has run since. Refusing ResNet-50 under 2 GB took 98 core-seconds, against an aim of 60.
 
 ## A mask that all heads share
 

@@ -49,6 +49,8 @@ class Frontier:
         Of those that tie, it takes the one that sends least.
         """
         self.explore(budget_bytes)
+        if budget_bytes and all(each.solutions.best_found(0).peak_bytes > budget_bytes for each in self._solved):
+            return self.best_found(budget_bytes)  # It will seldom be built, so it is not worth the timelines.
         return self._by_timeline(self._solved, budget_bytes)
 
     def best_like(self, candidate: Candidate, budget_bytes: float) -> Candidate:

@@ -7,6 +7,7 @@ from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
 from meshcut.errors import DoesNotFit
+from meshcut.planner.buffers import liveness_of
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import describe_sub_axes, num_shards
@@ -50,6 +51,8 @@ def _annotations_to_drop(
 ) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built. That errs towards hope.
     budget_bytes = cap_bytes * max(explanation.estimated_peak_bytes, 1) / bundle.peak_bytes
+    if liveness_of(explanation.problem).profile(lambda value: value.type.bytes).max() / bundle.mesh.size > budget_bytes:
+        return  # It would be too large even if every array were split over the whole mesh.
     others = alternatives(explanation, suspect_annotations(explanation), budget_bytes)
     for other in [each for each in others if each.estimated_peak_bytes <= budget_bytes][:MOST_ANNOTATIONS_CHECKED]:
         if (peak_bytes := peak_without(other.annotation)) <= cap_bytes:
