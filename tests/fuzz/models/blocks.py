@@ -268,7 +268,7 @@ def steep_softmax(x, variant, key, w):
     """The logits are so large that a last bit between one of them and their maximum overflows the exponential."""
     h = lax.stop_gradient(_mixed(x, w))
     logits = _pick(variant, lambda: h * 1e10 @ w, lambda: -((h[..., None] * w / 1e-5) ** 2).sum(-1))()
-    return jnp.tanh(x @ w) * lax.stop_gradient(jax.nn.softmax(logits, _pick(variant // 2, 0, 1, 2)))
+    return (x * lax.stop_gradient(jax.nn.softmax(logits, _pick(variant // 2, 0, 1, 2)))) @ w
 
 
 @block(w="dd")

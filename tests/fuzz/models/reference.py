@@ -62,8 +62,9 @@ class Sample(NamedTuple):
     def mismatches(self, leaves: list[Any], is_disturbed: bool, spreads: dict[str, float] | None = None) -> list[str]:
         """Returns a line for each leaf of the results that is wrong, even allowing for any `spreads` that are given."""
         lines, tolerances = [], self.disturbed_tolerances if is_disturbed else self.tolerances
-        if spreads:
-            tolerances = {name: max(tolerances[name], MOVEMENTS_ALLOWED * spreads[name]) for name in tolerances}
+        if spreads:  # An infinite spread would excuse any result, even a NaN.
+            finite = {name: spread if np.isfinite(spread) else 0 for name, spread in spreads.items()}
+            tolerances = {name: max(tolerances[name], MOVEMENTS_ALLOWED * finite[name]) for name in tolerances}
         for (name, wanted), got in zip(self.wanted.items(), map(np.asarray, leaves), strict=True):
             if (got.shape, got.dtype) != (wanted.shape, wanted.dtype):
                 lines.append(f"{name} is {got.dtype}{list(got.shape)}, and not {wanted.dtype}{list(wanted.shape)}")
