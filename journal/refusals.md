@@ -34,6 +34,8 @@ and ResNet-50. So Llama 8B does not need 3.9 GB either: with 1,024 microbatches 
 - **A wrong guess: that the end of a descent is its smallest plan.** In three of six fuzzed models the untiled or unrecomputed variant was smaller once built. In seed 153202
   tiling halved the estimate and raised the true peak from 101 to 141 kB, since XLA had fused the temporary away. All the variants of a start are now
   built before the next start's, and those with up to four times the estimate if effort is left.
+- **A wrong guess: that recomputing first does no harm.** Seed 153202 was still refused after that: recomputed and tiled it needs 643 kB, and only tiled 109. Small functions
+  now get both descents. So the sequence is only as good as its moves, and a search under a much larger cap can still find a plan below it.
 - **A wrong guess: that stages belong in the first round.** Looking for ResNet-50's layers three times took 19 s of a 100 s refusal. They now come second.
 - **The first plan that fits can be absurd**, such as 4,096 microbatches where 32 fit. The capped search's near misses are built afterwards, and if none is faster, a
   bisection finds the fewest microbatches. At first that traded them for tiles, and was slower still.

@@ -11,7 +11,7 @@ least memory. XLA's own buffers can reverse the order of two estimates, so sever
 import contextlib
 import math
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import chain, islice, zip_longest
@@ -24,6 +24,7 @@ from meshcut.compiler.frontier import FIRST_BUDGET, Frontier
 from meshcut.compiler.named_boundary import with_boundary_of
 from meshcut.compiler.options import round_down
 from meshcut.compiler.planned_function import Candidate
+from meshcut.compiler.proposals import Proposer
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import with_any_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
@@ -171,7 +172,13 @@ class SmallestPlans:
         """Yields the variants of the most extreme starts, the smallest first, and then those of the next."""
         doubtful = []
         for starts in filter(None, _starts(root)):
-            variants = sorted(chain(*map(_descent, starts)), key=lambda each: each.least_bytes)
+            # Tiling alone can reach less than tiling after recomputation does. Only small functions can afford both.
+            only_tiled = (
+                _descent(each, [propose_loops]) for each in starts if len(each.problem.nodes) < MOST_EFFORT / MOST_PLANS
+            )
+            variants = sorted(
+                dict.fromkeys(chain(*map(_descent, starts), *only_tiled)), key=lambda each: each.least_bytes
+            )
             self._effort += sum(len(each.problem.nodes) for each in variants) / 2
             if variants[0].least_bytes > DOUBTS[0] * self._least_bytes:
                 break  # Fewer microbatches would need still more.
@@ -208,10 +215,10 @@ def _with_any_stages(root: Variant) -> Iterator[Variant]:
             yield with_stages(root, stages, None)
 
 
-def _descent(variant: Variant) -> Iterator[Variant]:
+def _descent(variant: Variant, moves: Sequence[Proposer] = (propose_remat, propose_loops)) -> Iterator[Variant]:
     """Yields a variant, and then each that follows from the rewrite that saves most."""
     yield variant
-    for propose in (propose_remat, propose_loops) if variant.may_rewrite else ():
+    for propose in moves if variant.may_rewrite else ():
         for _ in range(MOST_REPEATS):
             found = list[Variant]()
             with contextlib.suppress(BadInput):
