@@ -101,3 +101,15 @@ next is a `--trace` of a slow and a fast run there, and the products' block size
 1.01, 0.97 and 0.72 s) the least busy worker computed for 0.55 to 0.68 s and the busiest for 0.67 to 0.86, against 0.42 s for one
 worker alone, and the busiest was a different rank each time. So all workers slow down together, which points at something that
 they share, such as memory bandwidth or the host's cores, and away from the collectives. Only the step row was measured again on the final code.
+
+## What the cures of the later attacks cost
+
+"Deep" on 8 machines with local disks, 3d589e7 against c319113, in four alternating runs of 8 steps with the answers checked. Both made the same plan.
+
+| Link | Before: median (best, worst) | After | Ratio |
+|---|---|---|--:|
+| 100 MB/s | 1.78 s (1.75, 1.80) | 1.77 s (1.72, 1.80) | 0.99 |
+| 45 MB/s | 2.34 s (2.32, 2.38) | 2.31 s (2.24, 2.39) | 0.99 |
+
+These runs hardly commit, so they do not show what it costs that the leader now asks every machine for its files before a commit. Nor do they cover the plans for
+measured links, whose traffic inside machines has changed, or 64 machines.

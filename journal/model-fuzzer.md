@@ -158,3 +158,14 @@ The runaway seeds are:
 - at 3045f7e: 10439, 10885, 11382, 11658, 12591, 12837, 13305, 13786, 61217, 61388, 61666, 61727, 61745, 63600, 64042 and 64100.
 
 The first campaign's false refusals were 360, 734, 1432, 1804, 1999, 2077, 2677, 2940, 3322 and 3654. All but 1804 now fit.
+
+## A campaign after copies were forbidden to meet
+
+At 3d589e7, 8 machines ran 522 new models for nine minutes. The probes after each refusal, and the longer refusals themselves, have halved the rate.
+
+| Clean | On a mesh | Wrong, over the cap or ill-conditioned | Falsely refused | Runaway compiles |
+|--:|--:|--:|--:|--:|
+| 3,048 | 1,451 | 0 | 19 cases of 9 seeds | 6 |
+
+The false refusals are seeds 308021, 309029, 309042, 311014, 312022, 312029, 315004, 315010 and 315042. In two of the three that we read, `microbatches=3` fits a cap that the
+default refuses. The runaways are 308005, 310023, 312021, 313019, 315001 and 315019. Neither kind is cured, and 20,000 cases have not been run on this code.

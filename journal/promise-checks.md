@@ -719,3 +719,18 @@ any kind now have a connection of their own, which carries each step's once.
 
 That last check leaves the time from the question to the log's write. No protocol can close this gap, since a disk may be lost right after its machine's
 last word. A machine that does not answer within a second is believed. Otherwise every commit would depend on a new route, from the coordinator to each machine's copy service.
+
+## The second review of changed tests
+
+An independent review read every test that these attacks' cures had changed. The replaced fault tests, for hangs on GPUs and for a stop after a failed save, are stricter,
+and the simulator's stand-ins are as strict. It found five weakenings that nothing justified, and we made the edits that it proposed.
+
+| Test | What was restored |
+|---|---|
+| A long operation on a GPU | The failure's reason is asserted again |
+| The model fuzzer | In CI an ill-conditioned case fails, and a campaign prints each. The verdict can in principle excuse a wrong answer, though the review could not make it |
+| Memory of `meshcut.jit` on workers | The old test is back beside the new ones |
+| A cap that the uncapped plan meets | It runs with default options again |
+| Tiling along a softmax | It counts the large arrays, since the scores are now stored either way |
+
+No test checks that a hang is still found when `--longest-operation` is given.

@@ -1,6 +1,7 @@
 """Real workers stay within their bounds when a job has large constants, sub-byte state or large metrics."""
 
 import dataclasses
+import re
 from pathlib import Path
 
 import jax
@@ -149,3 +150,13 @@ def test_a_pools_worker_updates_a_donated_argument_in_place(engine):
         for _ in range(2):
             np.testing.assert_array_equal(workers.run(bundle, [large])[0], -large)
         assert workers.process_bytes - idle_bytes <= large[0].nbytes + IDLE_SPREAD_BYTES
+
+
+def test_the_bound_of_jit_on_workers_holds_by_the_kernels_count():
+    x = np.ones((2, 10_000_000), np.float32)
+    with meshcut.jit(lambda x: x * 2, {"data": 2}, (P("data"),)) as double:
+        plan, earlier = double.plan(x), set(psutil.Process().children(recursive=True))
+        assert (double(x) == 2).all() and (double(x) == 2).all()
+        workers = set(psutil.Process().children(recursive=True)) - earlier
+        peaks = [re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{each.pid}/status").read_text())[1] for each in workers]
+    assert 1024 * max(map(int, peaks)) <= plan.process_bytes

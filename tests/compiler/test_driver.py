@@ -206,15 +206,17 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
     assert compile_job(load_job(unannotated, {"devices": 24}), FRESH).sent_bytes < 10**6
 
 
-def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch):
+@pytest.mark.parametrize("options", [FRESH, AS_WRITTEN], ids=["by default", "as written"])
+def test_a_cap_that_the_plan_with_no_cap_meets_is_never_refused(monkeypatch, options):
     """The estimate can mislead: what it rates smallest may be larger, once built, than the fastest plan."""
-    cap_bytes = compile_job(layers_job(), AS_WRITTEN).peak_bytes
+    cap_bytes = compile_job(layers_job(), options).peak_bytes
     as_written = Variant.as_written(trace_job(layers_job())["step"], Mesh.of(MESH), meshcut.Target())
     wasteful, best = best_candidate(as_written, 10**9), Frontier.best
     monkeypatch.setattr(Frontier, "best", lambda self, budget_bytes: wasteful if budget_bytes else best(self, None))
     monkeypatch.setattr(Frontier, "best_of_each", lambda self, budget_bytes: [wasteful])
+    assert compile_job(layers_job(), dataclasses.replace(FRESH, memory=cap_bytes)).peak_bytes <= cap_bytes
     monkeypatch.setattr(SmallestPlans, "_candidates", lambda self, root: iter([wasteful]))
-    assert compile_job(layers_job(), dataclasses.replace(AS_WRITTEN, memory=cap_bytes)).peak_bytes == cap_bytes
+    assert compile_job(layers_job(), dataclasses.replace(options, memory=cap_bytes)).peak_bytes == cap_bytes
 
 
 def test_saving_memory_in_init_or_evaluate_never_causes_a_refusal():

@@ -56,6 +56,7 @@ def test_attention_with_dropout_is_computed_in_pieces_along_any_dimension(dim, t
     looped = around_largest(as_written(function, *arguments), dim, trips)
     is_along_the_softmax = dim == 2  # The scores then meet their maximum in a later loop, so they are stored.
     assert (largest(looped.graph) <= 4 * 24 * 24 // 2) != is_along_the_softmax
+    assert sum(result.type.size > 4 * 24 * 24 // 2 for op in looped.graph.ops for result in op.results) <= 3
     assert_unchanged(looped, function, arguments)
 
 

@@ -101,6 +101,7 @@ def test_an_operation_that_looks_like_a_hang_is_given_more_time_only_on_request(
     short_run = {"prefix": with_sleep, "steps": 8, "mesh": "data=2,model=1"}
     with rehearse(tmp_path / "strict", "--commit-every", 100, **short_run) as run:
         eventually(lambda: len(run.events("failure")) >= 2)  # The replay is given no more time.
+        assert "no worker can go on" in run.events("failure")[0]["reason"]
         assert "--longest-operation" in run.events("failure")[0]["reason"]
         assert max(step["step"] for step in run.events("step")) == 5
     with rehearse(tmp_path / "patient", "--commit-every", 100, "--longest-operation", 26, **short_run) as run:

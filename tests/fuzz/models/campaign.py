@@ -117,7 +117,7 @@ def main() -> int:
     left = [seed for seed in seeds if seed not in log.records]
     for done, result in enumerate(run_in_processes(run_seed, left, flags.jobs, flags.limit, SEEDS_PER_PROCESS), 1):
         log.add(result.item, record := record_of(result))
-        for each in (each for each in record["outcomes"] if each["kind"] in FAILURES):
+        for each in (each for each in record["outcomes"] if each["kind"] in FAILURES | {Kind.ILL_CONDITIONED}):
             print(f"Seed {result.item}, {each['kind']}: {each['case']}\n{each['detail']}\n", flush=True)
         if done % 50 == 0:
             print(f"{time.monotonic() - started:5.0f} s: {done} of {len(left)} models", flush=True)
