@@ -166,6 +166,18 @@ Two more wrong guesses:
   microbatches computed them in different passes. The gradient was off by 10%, and is now off by 1e-5. So copies of a gradient are followed as well. We first stopped at a dense matmul, and the
   same program with a matrix of groups was still off by 4%.
 
+## The exception for normalizations was needed
+
+We had measured only the main job, which has no batch normalization. A fifth review found that four such layers needed 6.4 MB, where they had
+fitted in 657 kB. No review had broken this exception, and its error is bounded by a last bit over the root of epsilon. It is back, and narrower: the
+mean must lead only to a division by a root with a constant epsilon of at least 1e-6. Its transpose is let be if every forward division with the same
+divisor and size is such a mean. The four layers now fit in 1 MB. We expected the old code to be enough, but it gave 4.4 MB: it missed an epsilon
+that is an argument of `jax.jit`, as in `jax.nn.standardize`, and it took a sixteenth of the batch for a small array.
+
+The same review had two wrong gradients. We took every product in a backward pass for a gradient times a slope, but a `custom_vjp` may scale an
+activation again, as in `exp(y * k - lse)`. A backward pass is linear in its gradients, so what it feeds to any other function now counts as an
+activation. Following gradients from their seed would have lost those that arrive as arguments. And a power since the last matmul now makes a softmax steep.
+
 ## What the rules do not cover
 
 - A tie that needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`. One device does not round those alike reliably.

@@ -220,3 +220,8 @@ def test_a_step_that_only_the_smallest_plans_fit_gets_no_more_microbatches_than_
     shapes = jax.ShapeDtypeStruct((16, 4096), "f4"), jax.ShapeDtypeStruct((4096, 16), "f4")
     plan = meshcut.jit(step, {"data": 1}, memory="20MB").plan(*shapes)
     assert plan.peak_bytes <= 20e6 and all(getattr(each, "count", 1) <= 32 for each in plan.compiled.main.rewrites)
+
+
+@pytest.mark.parametrize(("function", "rows"), [(lambda x: None, 8), (lambda x: x + 1, 0)])
+def test_a_function_that_holds_no_bytes_fits_a_cap(function, rows):
+    meshcut.jit(function, {"data": 2}, memory="1GB").plan(np.ones((rows, 8), np.float32))

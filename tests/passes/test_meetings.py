@@ -157,7 +157,8 @@ def matmuls_in_tiles(function):
 @pytest.mark.parametrize(
     "function",
     [
-        lambda h: jax.nn.relu((h - h.mean(0)) / jnp.sqrt(h.var(0) + 1e-5)),
+        lambda h: (h - h.mean(0)) / jnp.sqrt(h.var(0) + 1e-8),
+        lambda h: jax.nn.standardize(h, 0, epsilon=1e-5) * 1e6,
         lambda h: jax.nn.softmax(h, 0) ** 2,
         lambda h: jax.nn.log_softmax(h, 0) * np.eye(64, WIDTH),
         lambda h: (h.mean(0) - h / 64) ** 2,
@@ -176,7 +177,29 @@ def test_a_large_array_is_stored_if_it_meets_its_own_statistic_in_a_later_pass(f
     assert matmuls_in_tiles(function) == 1
 
 
-@pytest.mark.parametrize("logits_of", [lambda e: e * jnp.round(e[0, 0]), lambda e: ((e / 1e-4) ** 2).sum(0) + e])
+@pytest.mark.parametrize(
+    "normalize",
+    [lambda h: (h - h.mean(0)) / jnp.sqrt(h.var(0) + 1e-5), lambda h: jax.nn.standardize(h, 0, epsilon=1e-5)],
+)
+def test_a_large_array_is_not_stored_for_a_normalization_with_a_fair_epsilon(normalize):
+    assert matmuls_in_tiles(lambda h: jax.nn.relu(normalize(h))) > 1
+
+
+@pytest.mark.parametrize("scaled", [lambda y: y / 2, lambda y: y * 2.0**30 * 4])
+def test_an_activation_that_a_custom_backward_pass_scales_again_is_no_gradient(scaled):
+    least = jax.custom_vjp(lambda y: scaled(y).min(0))
+    least.defvjp(
+        lambda y: (found := scaled(y).min(0), (y, found)), lambda kept, g: (g * jnp.sqrt(scaled(kept[0]) - kept[1]),)
+    )
+    function = jax.grad(lambda w, x: (least(jnp.tanh(x @ w)) ** 2).sum())
+    graph = run_passes(as_written(function, WEIGHTS[0], draw(64, WIDTH)).graph, [Microbatch(2, ((1, 0),))])
+    assert sum(op.name == "tanh" for op in graph.walk()) == 1
+
+
+@pytest.mark.parametrize(
+    "logits_of",
+    [lambda e: e * jnp.round(e[0, 0]), lambda e: ((e / 1e-4) ** 2).sum(0) + e, lambda e: -((e * 1.7 - 0.3) ** 2)],
+)
 def test_logits_that_may_be_huge_are_computed_once_for_their_maximum_and_the_difference(logits_of):
     graph = as_written(lambda e: jax.nn.softmax(logits_of(e)), draw(8, 32)).graph
     assert any(op.name == "materialize" for op in run_passes(graph, [AddReshardPoints()]).ops)

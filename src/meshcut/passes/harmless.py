@@ -3,6 +3,8 @@
 Two copies that a pass has made may be combined only **in a derivative**. A gradient from one copy of an activation is
 multiplied by a slope from another, as with `jax.checkpoint`, and the error stays relative to the product. Copies of a
 table that depends on no argument, such as the sines that every layer reads, are followed only up to a dense matmul.
+Copies of a large array are followed only up to **the mean in a normalization** that divides by a square root with a
+fair epsilon. The error is a last bit over the root of epsilon, which another order of the sum causes too.
 
 A large value that the graph computes once is left for XLA to fuse into each reader, as under `jax.jit`, if its readers
 meet in a derivative, or else:
@@ -14,14 +16,17 @@ meet in a derivative, or else:
 A small array, such as one number for each example, is cheap to store, so these three do not apply to it.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from functools import cached_property
 
 from meshcut.ir import Op, Value
 from meshcut.passes.float_flow import FloatFlow
 from meshcut.rules.ops.elementwise import ROUND_TERMS
 from meshcut.rules.rounding import (
+    Arithmetic,
+    arithmetic_of,
     constant_gain,
+    is_elementwise,
     is_float,
     is_in_place,
     multiplies_matrices,
@@ -39,29 +44,45 @@ LEAST_EPSILON = 9e-7
 MOST_GAIN = 256
 """The largest constant by which a softmax or a centred array may be multiplied."""
 _DERIVATIVES = {"add_any", "conv_general_dilated", "div", "dot_general", "mul"}
+_POWERS = {"cosh", "exp", "exp2", "expm1", "integer_pow", "pow", "rsqrt", "sinh", "square"}
 _BOUNDED = {"abs", "add", "convert_element_type", "exp", "exp2", "is_finite", "neg", "reduce_sum", "square", "sub"}
 """These turn a last bit in a probability or its logarithm into no more than a last bit."""
-
-
-def is_gradient(op: Op) -> bool:
-    """Returns whether an operation belongs to the backward pass, and does not recompute an activation."""
-    return op.source.is_backward and not op.source.is_recomputed
-
-
-def is_derivative(op: Op) -> bool:
-    """Returns whether an operation multiplies a gradient by a slope, or adds up such products."""
-    return is_gradient(op) and name_of(op) in _DERIVATIVES
+_STATISTICS = {"add", "div", "integer_pow", "max", "mul", "neg", "reduce_sum", "rsqrt", "sqrt", "square", "sub"}
+"""The operations that may lie between a normalization's means and its result."""
 
 
 class Harmless:
     """Recognises the harmless cases in one graph."""
 
-    def __init__(self, flow: FloatFlow):
+    def __init__(self, flow: FloatFlow, *, sizes_by_tile: bool = False):
         self.flow = flow
+        self._sizes_by_tile = sizes_by_tile
+        """Whether an array in a loop is compared with the loop's tiles, and not with the arrays they are cut from."""
         self._bounded: set[Value] = set()
         """The values that follow a softmax, and that lead to nothing which could magnify an error."""
         self._spared: set[Value] = set()
         """The same for the values that follow the subtraction of a mean."""
+
+    def is_gradient(self, op: Op) -> bool:
+        """Returns whether an operation belongs to the backward pass, and does not recompute an activation."""
+        return _is_only_backward(op) and op not in self._recomputed_by_hand
+
+    def is_derivative(self, op: Op) -> bool:
+        """Returns whether an operation multiplies a gradient by a slope, or adds up such products."""
+        return self.is_gradient(op) and name_of(op) in _DERIVATIVES
+
+    @cached_property
+    def _recomputed_by_hand(self) -> set[Op]:
+        """The operations with which a `custom_vjp` computes a slope, as in `exp(q @ k * scale - lse)`.
+
+        A backward pass is linear in its gradients, so what it feeds to any other function is taken for an activation.
+        """
+
+        def passes(op: Op) -> bool:
+            return _is_only_backward(op) and name_of(op) != "add_any" and not multiplies_matrices(op)
+
+        arguments = (value for op in self.flow.nests if _is_only_backward(op) for value in _nonlinear_operands(op))
+        return {op for value in arguments for op in self._makers(self.flow.made_from(value, passes))}
 
     @cached_property
     def small(self) -> set[Value]:
@@ -75,6 +96,7 @@ class Harmless:
         for op in self.flow.nests:
             arrays = [value for value in op.operands if is_float(value) and value not in self.flow.whole]
             sizes = [op.operands[0].type.size] if multiplies_matrices(op) else list(map(size_behind, arrays))
+            sizes = [] if self._sizes_by_tile and name_of(op) in ("dynamic_slice", "read_row") else sizes
             largest.update((result, max([result.type.size, *sizes])) for result in op.results)
         return {value for value, size in largest.items() if value.rank <= 1 or value.type.size <= SMALL_FRACTION * size}
 
@@ -91,6 +113,64 @@ class Harmless:
         is_mean = any(name_of(each) == "reduce_sum" for each in self._makers(parts))
         return is_mean and self._holds_from(self._centred_by(op), self._spares_a_difference, self._spared)
 
+    def is_normalizing_mean(self, op: Op) -> bool:
+        """Returns whether an operation is the division in a normalization's mean or variance, or its transpose."""
+        if self.is_gradient(op):
+            return self._all_normalize.get(self._kind_of_division(op), False)
+        return op in self._normalizing_means
+
+    def _kind_of_division(self, op: Op) -> Hashable:
+        """Returns the constant divisor and the size of a division, which its transpose shares, or else None."""
+        count = self.flow.scalar(op.operands[1]) if name_of(op) == "div" else None
+        return (count, op.results[0].type.size) if count else None
+
+    @cached_property
+    def _all_normalize(self) -> dict[Hashable, bool]:
+        """Whether all forward divisions of a kind normalize, since a transpose does not say whose it is."""
+        found: dict[Hashable, bool] = {}
+        for op in self.flow.nests:
+            if not self.is_gradient(op) and (kind := self._kind_of_division(op)):
+                found[kind] = found.get(kind, True) and op in self._normalizing_means
+        return found
+
+    @cached_property
+    def _normalizing_means(self) -> set[Op]:
+        means = (op for op in self.flow.nests if not self.is_gradient(op) and self.is_mean_of_many(op))
+        return set(filter(self._only_normalizes, means))
+
+    def _only_normalizes(self, mean: Op) -> bool:
+        """Returns whether a mean leads to a division by a root with a fair epsilon, and to nothing steep."""
+        normalized, seen, waiting = list[Value](), set[Value](), list(mean.results)
+        while waiting:
+            if (value := waiting.pop()) in seen or not is_float(value):
+                continue
+            seen.add(value)
+            for user in self.flow.users[value]:
+                if isinstance(user, Value):
+                    waiting.append(user)
+                elif self.is_gradient(user) or not any(map(is_float, user.results)):
+                    continue
+                elif self._divides_by_a_root(user):
+                    normalized += user.results
+                elif self._is_gentle_statistic(user):
+                    waiting += user.results
+                else:
+                    return False
+        return bool(normalized) and self._holds_from(normalized, self._spares_a_difference, self._spared)
+
+    def _is_gentle_statistic(self, op: Op) -> bool:
+        is_listed = name_of(op) in _STATISTICS or self._keeps_sum(op)
+        return (
+            is_listed and (constant_gain(op) or 1) <= MOST_GAIN and all(map(self._has_epsilon, singular_operands(op)))
+        )
+
+    def _divides_by_a_root(self, op: Op) -> bool:
+        if name_of(op) not in ("div", "mul") or op.results[0] in self.small:
+            return False
+        scales = self._makers(part for each in op.operands for part in self.flow.made_from(each, self._makes_a_scale))
+        poles = [operand for each in (op, *scales) for operand in singular_operands(each)]
+        return any(name_of(each) in ("rsqrt", "sqrt") for each in scales) and all(map(self._has_epsilon, poles))
+
     def _centred_by(self, mean: Op) -> list[Value]:
         """Returns the large results of the operations that read a mean as it is."""
         found, seen, waiting = list[Value](), set[Value](), list(mean.results)
@@ -103,7 +183,7 @@ class Harmless:
                     waiting.append(user)
                 elif _keeps_number(user) or name_of(user) == "neg":
                     waiting += user.results
-                elif not is_derivative(user):
+                elif not self.is_derivative(user):
                     found += [result for result in user.results if result not in self.small]
         return found
 
@@ -123,7 +203,16 @@ class Harmless:
         """Returns whether a value is a count, or a sum with a fair constant, or the square root of one."""
         parts = self.flow.made_from(value, lambda op: _keeps_number(op) or name_of(op) == "sqrt")
         makers = [op for op in self._makers(parts) if not (_keeps_number(op) or name_of(op) == "sqrt")]
-        return not parts or (bool(makers) and all(map(_adds_epsilon, makers)))
+        return not parts or (bool(makers) and all(map(self._adds_epsilon, makers)))
+
+    def _adds_epsilon(self, op: Op) -> bool:
+        scalars = (self._uncast(each).constant for each in op.operands if not each.rank)
+        return name_of(op) == "add" and any(abs(complex(each)) >= LEAST_EPSILON for each in scalars if each is not None)
+
+    def _uncast(self, value: Value) -> Value:
+        """Returns a value as it was before a cast, which a Python number gets as the argument of a `jax.jit`."""
+        op = self.flow.producers.get(value)
+        return op.operands[0] if op and name_of(op) == "convert_element_type" and value.dtype.itemsize > 2 else value
 
     def _keeps_sum(self, op: Op) -> bool:
         """Returns whether an operation moves a sum, changes its precision, or adds a tile's part of it to a carry."""
@@ -168,7 +257,7 @@ class Harmless:
             for user in self.flow.users[value]:
                 if isinstance(user, Value):
                     waiting.append(user)
-                elif not (is_derivative(user) or self.is_dense_matmul(user)):
+                elif not (self.is_derivative(user) or self.is_dense_matmul(user)):
                     if not holds(user, value):
                         return False
                     waiting += user.results
@@ -193,15 +282,21 @@ class Harmless:
         return "reduce_sum" in names and names <= {"exp", "exp2", *passes}
 
 
+def _is_only_backward(op: Op) -> bool:
+    return op.source.is_backward and not op.source.is_recomputed
+
+
+def _nonlinear_operands(op: Op) -> list[Value]:
+    is_curved = name_of(op) == "square" or (is_elementwise(op) and arithmetic_of(op) is Arithmetic.ROUNDED)
+    return op.operands[1:] if name_of(op) == "div" else op.operands if is_curved and name_of(op) != ROUND_TERMS else []
+
+
 def _may_be_steep(op: Op) -> bool:
-    """Returns whether an operation applies a temperature that is low, or that the graph does not show."""
+    """Returns whether an operation is a power, or applies a temperature that is low or that the graph does not show."""
+    if name_of(op) in _POWERS:
+        return True
     return name_of(op) in ("div", "mul") and ((gain := constant_gain(op)) is None or gain > MOST_GAIN)
 
 
 def _keeps_number(op: Op) -> bool:
     return only_moves(op) or name_of(op) == "convert_element_type"
-
-
-def _adds_epsilon(op: Op) -> bool:
-    scalars = (each.constant for each in op.operands if each.constant is not None and not each.rank)
-    return name_of(op) == "add" and any(abs(complex(each)) >= LEAST_EPSILON for each in scalars)

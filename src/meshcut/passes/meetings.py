@@ -17,7 +17,7 @@ from operator import or_
 from typing import TYPE_CHECKING, NamedTuple
 
 from meshcut.ir import Op, Value
-from meshcut.passes.harmless import Harmless, is_derivative, is_gradient
+from meshcut.passes.harmless import Harmless
 from meshcut.rules.rounding import is_float, is_in_place, name_of, only_moves, picks_elements
 
 if TYPE_CHECKING:
@@ -64,7 +64,7 @@ def find_meetings(flow: "Decisions") -> Iterator[Meeting]:
 class _Meetings:
     def __init__(self, flow: "Decisions"):
         self.flow = flow
-        self._harmless = Harmless(flow)
+        self._harmless = Harmless(flow, sizes_by_tile=True)
         groups: dict[Hashable, list[Value]] = defaultdict(list)
         for op in (op for op in flow.nests if op.origin is not None):
             for position, result in enumerate(op.results):
@@ -79,8 +79,10 @@ class _Meetings:
         self._others = {value: bits for group in copied for value, bits in self._other_copies(group)}
         # Even a single product may vary here, since XLA may fuse one copy of it into the sum that reads it.
         self._varying_bits = self._in_any_trip(filter(flow.is_rounded, self._values))
-        self._gradient_bits = self._in_any_trip(each for each in self._values if is_gradient(flow.producers[each]))
+        gradients = (each for each in self._values if self._harmless.is_gradient(flow.producers[each]))
+        self._gradient_bits = self._in_any_trip(gradients)
         self._data_bits = self._in_any_trip(each for each in self._values if each in self._from_arguments)
+        self._small_bits = self._in_any_trip(self._harmless.small.intersection(self._values))
         self._reaches: dict[Value, _Copies] = {}
         """The copies that each value is made from."""
 
@@ -137,7 +139,9 @@ class _Meetings:
         """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
         if not (reach := reduce(or_, operands, _NOTHING)).members:
             return _NOTHING
-        if is_derivative(op):
+        if self._harmless.is_normalizing_mean(op):
+            reach = reach.only(self._small_bits)
+        if self._harmless.is_derivative(op):
             reach = reach.only(self._gradient_bits)
         has_tables = reach.members & ~self._data_bits
         return reach.only(self._data_bits) if has_tables and self._harmless.is_dense_matmul(op) else reach
@@ -187,7 +191,7 @@ class _Forks:
 
     def harmful(self) -> Iterator[tuple[Value, Op]]:
         for op in self.flow.nests:
-            floats = [] if is_derivative(op) else list(filter(is_float, dict.fromkeys(op.operands)))
+            floats = [] if self._harmless.is_derivative(op) else list(filter(is_float, dict.fromkeys(op.operands)))
             operands = list(map(self._paths_to, floats))
             pairs = () if only_moves(op) else permutations(operands, 2)
             met = reduce(or_, (one.pooled & other.every for one, other in pairs), 0)
