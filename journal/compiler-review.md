@@ -80,3 +80,14 @@ A mask that all heads share, as in Flax's default attention dropout, stayed outs
 | Workers of `meshcut.jit` held 511 MB where the plan said 303. | `process_bytes` counts the messages. `peak_bytes` and the cap still do not: blocks should travel through shared memory. |
 
 These last fixes have not been attacked.
+
+## The fourth review
+
+It ran about 140 cases against the new rule for copies, and found no broken bound and no crash.
+
+| Fault | Cure |
+|---|---|
+| Four wrong gradients under microbatches: a single product that XLA fused in one copy, two steep softmaxes, and a residual that cancelled. | The exceptions behind them are gone ([decisions.md](decisions.md)). |
+| With a mesh axis of size 1, an earlier call changed a later call's bits. | Such an axis no longer chooses the dimension of the microbatches. |
+| A larger cap was refused than one that fitted, and two kinds of advice failed when followed. | [refusals.md](refusals.md) |
+| A small CLIP took 655 s of processor time to refuse, and a larger one had no answer after 390 s. | Not cured. The first now takes 209 s. |
