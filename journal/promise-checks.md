@@ -720,6 +720,17 @@ any kind now have a connection of their own, which carries each step's once.
 That last check leaves the time from the question to the log's write. No protocol can close this gap, since a disk may be lost right after its machine's
 last word. A machine that does not answer within a second is believed. Otherwise every commit would depend on a new route, from the coordinator to each machine's copy service.
 
+## The seventh attack on the runtime
+
+All its eight faults were in the cures for the fifth and sixth. Three were in `meshcut etcd`, and are in [etcd.md](etcd.md).
+
+| Fault | Cure |
+|---|---|
+| Shards that were cut short under a running agent were not restored. | The agent compares each file's size and time, and not only that it exists. |
+| A flipped bit or a black hole on the metrics' connection stalled the run in silence. | A connection that carries nothing for 2.5 s while metrics are unacknowledged is replaced. At `--stall-limit` the step aborts. |
+| While metrics were on their way, a divergence in a later step was not timed. | The grant says how far the workers have come. |
+| A disk that is wiped after its copies were synced, and is then slow to say so, is not noticed before the commit. | Not cured: any check leaves a last moment. [storage.md](../docs/storage.md) now says so. |
+
 ## The second review of changed tests
 
 An independent review read every test that these attacks' cures had changed. The replaced fault tests, for hangs on GPUs and for a stop after a failed save, are stricter,

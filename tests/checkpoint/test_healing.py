@@ -104,6 +104,14 @@ async def test_copies_that_a_disk_refuses_are_restored_on_the_next_machines_whic
 
 
 @on_machines
+async def test_a_copy_that_is_cut_short_under_a_running_agent_is_restored(machines, monkeypatch):
+    healer, (older, _), _ = await two_commits(machines, monkeypatch)
+    machines.shards[1].path(older, 0).write_bytes(b"")
+    await healer.restore_vanished(s.Replicate(machines.log.placement, Save(1, 3), {}), SCHEMA)
+    assert machines.shards[1].path(older, 0).read_bytes() == machines.shards[0].path(older, 0).read_bytes()
+
+
+@on_machines
 async def test_saves_wait_for_a_working_machine_but_not_for_one_outside_the_mesh(machines, monkeypatch):
     healer, (older, _), _ = await two_commits(machines, monkeypatch)
     machines.shards[1].path(older, 1).unlink()

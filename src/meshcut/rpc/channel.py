@@ -45,6 +45,11 @@ class Channel:
         """Whether a new message would wait behind one that was lost. Only a channel over TCP can say."""
         return self.closed or tcp_info(self._writer.get_extra_info("socket")).timeouts > 0
 
+    @property
+    def acked_bytes(self) -> int:
+        """How much the peer's kernel has acknowledged, or 0 once the channel is closed. It must be over TCP."""
+        return 0 if self.closed else tcp_info(self._writer.get_extra_info("socket")).acked_bytes
+
     def send(self, message: Any) -> None:
         """Queues a message. It never waits, so one stuck peer cannot hold up others. Failures show in `receive`."""
         if self.closed:

@@ -13,6 +13,7 @@ an old or corrupt disk serves is ever believed, and a bad copy never replaces a 
 import asyncio
 import contextlib
 import functools
+import os
 from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -48,6 +49,9 @@ PULL_THREADS = 2
 PULL_BATCH_BYTES = 1 << 23
 WORKING_EVERY_S = 1.0
 
+Stamp = tuple[int, int]
+"""A file's size, and when it was last written."""
+
 T = TypeVar("T")
 
 
@@ -74,7 +78,7 @@ class CopyService:
 
     def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
         self.name = name
-        self.stored: set[tuple[Save, int]] = set()
+        self.stored: dict[tuple[Save, int], Stamp | None] = {}
         """The save and rank of each shard that this service has put on the disk, found intact there or had copied."""
         self._shards = shards
         self._secret = secret
@@ -115,7 +119,7 @@ class CopyService:
         pulls = [
             Pull(save, rank, checksum, here, self._run) for rank, checksum in checksums.items() if checksum != NO_FILE
         ]
-        self.stored.update((save, pull.rank) for pull in pulls)
+        self.stored |= {(save, pull.rank): None for pull in pulls}  # A stamp would be a disk call on the event loop.
         problems = await asyncio.gather(*(self._replicate_shard(placement, pull, {self.name}) for pull in pulls))
         if any(problems):
             raise SaveFailed(next(filter(None, problems)))
@@ -144,6 +148,24 @@ class CopyService:
         if errors := [result for result in results if isinstance(result, BaseException)]:
             raise min(errors, key=lambda error: (isinstance(error, Unreachable), not isinstance(error, Unreadable)))
         return [str(problem) for problem in results if problem]
+
+    def changed(self, shards: Iterable[tuple[Save, int]]) -> set[tuple[Save, int]]:
+        """Returns those of the stored shards whose files have gone, or have been written to. It calls the disk."""
+        found = set()
+        for shard in shards:
+            stamp, earlier = self._stamp(*shard), self.stored.get(shard)
+            if stamp is None or earlier not in (None, stamp):
+                found.add(shard)
+            elif shard in self.stored:
+                self.stored[shard] = stamp
+        return found
+
+    def _stamp(self, save: Save, rank: int) -> Stamp | None:
+        try:
+            status = os.stat(self._shards.path(save, rank))
+        except OSError:
+            return None
+        return status.st_size, status.st_mtime_ns
 
     def ranks_to_keep(self, checkpoint: Checkpoint) -> list[int]:
         """Returns the ranks whose shards of a commit belong here, by the placement or in another machine's stead."""
@@ -199,7 +221,7 @@ class CopyService:
         problems, silent, is_unreadable = [], set(), False
         try:
             with_retries(lambda: _check(own, checksum, trusts_headers), _is_unreadable)
-            self.stored.add((save, rank))
+            self.stored[save, rank] = self._stamp(save, rank)
             return ""
         except BadCopy as fault:
             problems.append(f"{own.place} on {self.name} {fault}")
@@ -322,7 +344,7 @@ class CopyService:
 
     def _copy(self, save: Save, rank: int, checksum: int, source: Source) -> None:
         self._shards.put(save, rank, ShardFile(source, checksum).content(PULL_BATCH_BYTES))
-        self.stored.add((save, rank))
+        self.stored[save, rank] = self._stamp(save, rank)
 
 
 def _check(copy: Source, checksum: int, trusts_header: bool) -> None:

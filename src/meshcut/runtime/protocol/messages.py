@@ -284,6 +284,8 @@ class Grant(msgspec.Struct, frozen=True):
     """All saves up to this step have been committed or abandoned."""
     save_retries: int = 0
     """How often a failed save has been asked for again. It only grows while `run_until` is the one step to save."""
+    computed: int = 0
+    """The last step that every worker has run. It is beyond `finished` while large metrics are on their way."""
 
 
 class Assignment(Message, frozen=True):

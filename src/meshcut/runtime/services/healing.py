@@ -2,12 +2,11 @@
 
 After each commit another `--copies` - 1 disks may be lost, so by then every kept commit must have all its copies again.
 A machine therefore finishes no save until it has checked its own. It does so when a generation begins, and whenever a
-shard has vanished from its disk. The steps do not wait for this.
+shard has changed on its disk or vanished. The steps do not wait for this.
 """
 
 import asyncio
 import contextlib
-import os
 import time
 from collections.abc import Awaitable, Callable
 
@@ -86,18 +85,17 @@ class Healer:
         """
         self._generation = max(self._generation, order.save.generation)
         stored = self._copies.stored
-        stored -= {shard for shard in stored.copy() if self._is_garbage(shard[0])}
-        if missing := await asyncio.to_thread(self._missing, stored.copy()):
+        for shard in [shard for shard in stored.copy() if self._is_garbage(shard[0])]:
+            del stored[shard]
+        if missing := await asyncio.to_thread(self._copies.changed, stored.copy()):
             run = self._shards.owner.run if self._shards.owner else ""
             like = Checkpoint(Commit.of(order.save, ()), schema, None, order.placement, self._spares, run)
             kept = await self._kept(order.coordinator, order.save.generation, like)
             vanished = {save for save, _ in missing}
             await self._restore([each for each in kept if each.commit.save in vanished], trusts_headers=False)
             settled = {shard for shard in missing if kept and shard[0] <= kept[0].commit.save}  # Later ones are open.
-            stored -= await asyncio.to_thread(self._missing, settled)
-
-    def _missing(self, shards: set[tuple[Save, int]]) -> set[tuple[Save, int]]:
-        return {shard for shard in shards if not os.path.exists(self._shards.path(*shard))}
+            for shard in await asyncio.to_thread(self._copies.changed, settled):
+                stored.pop(shard, None)
 
     async def keep_trying(self) -> None:
         """Tries for ever to restore the copies for which saves did not wait, until their commits are retired."""

@@ -461,7 +461,7 @@ class Agent:
         """
         if (progress := self._running) is None:
             return None
-        step = progress.grant.finished + 1
+        step = max(progress.grant.finished, progress.grant.computed) + 1
         lasted_s, since = self._processes.stall(self._now, step)
         since += assignment.sent_at - self._assigned_at
         may_overrun = any(child.may_overrun and child.finished < step for child in self._processes.by_rank.values())

@@ -24,6 +24,8 @@ from meshcut.runtime.protocol.nans import add_changes
 
 MOST_REPEATED_BYTES = 4096
 """A step's metrics are repeated in every Status unless they are larger than this."""
+REPEAT_LARGE_METRICS_S = 1.0
+"""Larger ones are offered this often, and cross the network again only if their connection has failed."""
 SETTLING_S = 0.5
 """The standby worker is started only this long after a generation begins, so that it does not slow a recovery down."""
 REFILL_S = 0.5
@@ -55,7 +57,6 @@ class _Unacknowledged:
 
     metrics: StepMetrics
     due_at: float = float("-inf")
-    patience_s: float = 1.5
 
 
 class MachineProgress:
@@ -155,10 +156,10 @@ class MachineProgress:
             self.saves = {step: report for step, report in self.saves.items() if step > grant.settled}
 
     def take_large_metrics(self, now: float) -> list[StepMetrics]:
-        """Returns the large metrics of finished steps that have never been sent, or seem to have been lost."""
+        """Returns the large metrics of finished steps that are due to be sent."""
         due = [each for each in self._large_metrics if each.metrics.step <= self.finished and each.due_at <= now]
         for each in due:
-            each.due_at, each.patience_s = now + each.patience_s, 2 * each.patience_s
+            each.due_at = now + REPEAT_LARGE_METRICS_S
         return [each.metrics for each in due]
 
     def step_done(self, now: float, done: StepDone) -> bool:

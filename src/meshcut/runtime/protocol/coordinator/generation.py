@@ -4,12 +4,14 @@ from collections import deque
 from collections.abc import Iterable
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from meshcut.checkpoint import Nan
 from meshcut.checkpoint.records import NanCounts
 from meshcut.runtime.protocol.agent.progress import merge_reports
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
 from meshcut.runtime.protocol.coordinator.slow_machines import Move
-from meshcut.runtime.protocol.messages import Fault, NanChanges, SaveReport, Stall, Start, Status, StepMetrics
+from meshcut.runtime.protocol.messages import Fault, Grant, NanChanges, SaveReport, Stall, Start, Status, StepMetrics
 from meshcut.runtime.protocol.nans import NanTracker, add_changes
 
 
@@ -21,6 +23,8 @@ class GenerationState:
         self.start = start
         self.window = window
         self.fault: Fault | None = None
+        self.awaits_metrics_since: float | None = None
+        """Since when the next step has lacked nothing but its metrics."""
         self.move: Move | None = None
         """The move with which this generation is to end, once it has been decided."""
         self.unlogged_nans: deque[Nan] = deque()
@@ -37,6 +41,12 @@ class GenerationState:
     def batches_until(self) -> int:
         """The last step whose batch every machine has."""
         return min(self._batches_until.values())
+
+    @property
+    def grant(self) -> Grant:
+        """The window's grant, and how far the workers have come if that is further than their metrics."""
+        computed = min(self._finished.values())
+        return replace(self.window.grant, computed=computed if computed > self.window.finished else 0)
 
     def hear(self, now: float, status: Status) -> list[StepMetrics]:
         """Takes a status, and returns the metrics of the steps that every worker has now finished and had
@@ -55,6 +65,10 @@ class GenerationState:
         steps = list(takewhile(self._metrics.__contains__, finished))  # Large metrics may come after the news.
         if steps:
             self.window.finish(now, steps[-1])
+        if len(steps) == len(finished):
+            self.awaits_metrics_since = None
+        elif steps or self.awaits_metrics_since is None:
+            self.awaits_metrics_since = now
         return [self._metrics.pop(step) for step in steps]
 
     def add_metrics(self, metrics: Iterable[StepMetrics]) -> None:
@@ -79,9 +93,9 @@ class GenerationState:
         """Returns the whole mesh's stall in the earliest unfinished step, once every machine has reported on
         that step. If some worker may be in a long operation, its first `excused_s` are left out.
         """
-        step = self.window.finished + 1
+        step = max(self.window.finished, min(self._finished.values())) + 1
         stalls = [stall for stall in self._stalls.values() if stall and stall.step == step]
-        if len(stalls) < len(self._stalls) or min(self._finished.values()) >= step:  # Its metrics are on their way.
+        if len(stalls) < len(self._stalls):
             return None
         lasted_s, since = min(stall.lasted_s for stall in stalls), max(stall.since for stall in stalls)
         silent_link = next((stall.silent_link for stall in stalls if stall.silent_link), None)

@@ -236,7 +236,7 @@ class Coordinator:
             sent_at=self._now,
             program=self._config.program,
             ranks=member.ranks,
-            grant=running.window.grant if running else None,
+            grant=running.grant if running else None,
             start=running.start if running and member.status.joined < self.generation else None,
             fault=state.fault if state else None,
             retained=self._log.retained if self._log else None,
@@ -563,6 +563,11 @@ class Coordinator:
         stall = self._state.stall(self._excused_s) if self._state and self.phase is Phase.RUNNING else None
         if stall and stall.lasted_s >= self._timing.deadlock_s:
             self._fail(stall.silent_link or self._deadlock(stall))
+        since = self._state.awaits_metrics_since if self._state and self.phase is Phase.RUNNING else None
+        if since is not None and self._now - since > self._config.stall_limit_s:
+            self._fail(
+                Fault(Cause.LINK, f"a step's metrics have not reached the leader in {self._now - since:.0f} s", 0)
+            )
         if self.generation:
             self._watch_stragglers()
         is_short = self._membership.missing_slots or self._membership.missing_machines
