@@ -745,3 +745,9 @@ and the simulator's stand-ins are as strict. It found five weakenings that nothi
 | Tiling along a softmax | It counts the large arrays, since the scores are now stored either way |
 
 No test checks that a hang is still found when `--longest-operation` is given.
+
+## A fault test that was wrong on a slow disk
+
+`test_the_decoder_ends_the_same_after_faults_at_random_moments` failed once under load, with 7 failures where it requires 8. It began each of its eight bursts of faults at the next
+commit, which it took for a sign of recovery. But a save that was complete before a kill is still committed after it, as it should be. With other processes syncing the disk, two runs of five
+began a burst on such a commit, 40 ms after the last, and the two bursts counted as one failure. The test now also waits for a `resume` after each burst. Its seed, faults and limits are the same.

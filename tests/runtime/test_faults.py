@@ -165,11 +165,13 @@ def test_the_decoder_ends_the_same_after_faults_at_random_moments(tmp_path):
     with train(tmp_path / "hit", "--set", "size=tiny", "--commit-every", 1, steps=10**6, **decoder) as run:
         for burst in range(8):
             run.await_event("commit", time.time())
+            began_at = time.time()
             for _ in range(3):
                 time.sleep(chance.uniform(0, 0.15))
                 number = signal.SIGSTOP if burst == 4 else signal.SIGKILL
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(run.pid("worker_started", rank=chance.randrange(8)), number)
+            run.await_event("resume", began_at)  # A commit is no sign of recovery: a finished save survives the fault.
         run.await_event("commit", time.time() + 1)
         run.process.terminate()
         result = run.result(exit_code=143)
