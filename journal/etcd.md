@@ -83,6 +83,21 @@ With five members, etcd refused to add one while another was down, so a plain re
 member list for joining now comes from etcd's reply. One gap remains. If two of five have both left and neither has been added again, a
 commit needs only two disks, and is lost if both of those are lost before the others return.
 
+**A backup from just after a rebuild.** The next review lost ten steps with one old disk. We had assumed that every log needs a
+second member for its majority, but a rebuilt log names one voter. Restored later, it saw a rejoining member behind it, started, and was a majority by itself.
+
+| option | verdict |
+|---|---|
+| A member that gave up its log counts as behind nobody | not enough: one that is halfway through catching up has a real log, and is behind too |
+| Rebuild whenever any member has given up its log | a power cut during a plain restart would leave one copy, with no disk lost |
+| Count the voters in each log, from the WAL's membership changes | kept |
+
+A log with too few voters now never starts in the ordinary way: every member waits, and the best log rebuilds. Terms keep rising
+across a rebuild, so an older disk never looks better. The same count cured a stall. A member could not rebuild while its `rejoining` file
+existed, which outlasts catching up by a second; now it can once its log has the entry that added it.
+A rebuilder still confirms writes alone until the first member has joined it. With three members one disk is already lost then, so losing
+the rebuilder's is a second. With five, a power cut while two are halfway through rejoining also leads to a rebuild, which widens the gap above.
+
 ## The default name of a log
 
 Runs in `a/run` and `b/run` shared a log, because the name held only the last part of the path. The first fix used the whole

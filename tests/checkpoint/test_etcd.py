@@ -217,7 +217,7 @@ def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
     member = EtcdCluster(cluster.settings(0))._members[0][1]
     status = member.post(member.get_url("/maintenance/status"), json={})
     cluster.kill(0, 1, 2)
-    term, position = log_end(cluster.data_dir(0))
+    term, position = log_end(cluster.data_dir(0))[:2]
     assert (term, position) == (int(status["raftTerm"]), int(status["raftIndex"]))
 
     (file,) = cluster.data_dir(0).glob("member/wal/*.wal")
@@ -225,7 +225,7 @@ def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
     with file.open("r+b") as damaged:
         damaged.seek(data.rindex(b"meshcut/run/log"))
         damaged.write(bytes(8))
-    assert log_end(cluster.data_dir(0)) == (term, position - 1)
+    assert log_end(cluster.data_dir(0))[:2] == (term, position - 1)
 
 
 def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_gets(cluster, tmp_path):

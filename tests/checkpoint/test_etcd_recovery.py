@@ -120,6 +120,52 @@ def test_two_lost_disks_do_not_rebuild_the_cluster_from_the_third(cluster):
             assert ("--force-new-cluster" in cluster.members.prepare(me, cluster.data_dir(0), False, print)) == rebuilds
 
 
+def decide(cluster, *ends_of_others):
+    """Returns the command with which member 0 starts when the others wait with these logs, or None if it waits too."""
+    me, *others = cluster.members.addresses
+    ends = {address: end for address, end in zip(others, ends_of_others, strict=True) if end is not None}
+    with mock.patch.object(type(cluster.members), "_ends_of_others", return_value=ends):
+        data = DataDir(cluster.data_dir(0))
+        return cluster.members._start_without_a_majority(me, data, data.log_end(), print)
+
+
+def test_a_backup_from_just_after_a_rebuild_starts_only_if_no_log_is_better(cluster, tmp_path):
+    """Its log names one voter, so it would be a majority by itself."""
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    cluster.processes[0] = subprocess.Popen(decide(cluster, wal.NO_LOG, wal.GIVEN_UP), stderr=subprocess.DEVNULL)
+    cluster.wait_for(0)
+    checkpoint.open_log(tmp_path, cluster.settings(0)).begin_generation("alone")
+    cluster.kill(0)
+    backup = DataDir(cluster.data_dir(0)).log_end()
+    better, partial = wal.LogEnd(backup.term, backup.position + 9), wal.LogEnd(1, 3)
+    for behind in (wal.GIVEN_UP, partial):
+        assert decide(cluster, behind, better) is None
+        assert decide(cluster, behind, None) is None
+    assert decide(cluster, wal.NO_LOG, wal.NO_LOG) is None
+    assert "--force-new-cluster" in decide(cluster, wal.GIVEN_UP, partial)
+
+    _, me, other = cluster.members.addresses
+    with mock.patch.object(type(cluster.members), "_ends_of_others", return_value={other: backup}):
+        assert cluster.members.needs_rebuilding(me, DataDir(cluster.data_dir(1)))
+
+
+def test_a_member_that_has_caught_up_rebuilds_before_its_supervisor_has_noticed(cluster, tmp_path):
+    cluster.kill(0)
+    cluster.wait_for(1, 2)
+    cluster.start(0)
+    cluster.wait_for(0)
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    assert DataDir(cluster.data_dir(0)).is_rejoining()
+    assert "--force-new-cluster" in decide(cluster, wal.GIVEN_UP, wal.NO_LOG)
+
+    (file,) = wal.files(cluster.data_dir(0))
+    entries = [record for record in wal._intact_records(file.read_bytes()) if record.kind == wal._KIND_ENTRY]
+    os.truncate(file, entries[3].end)  # Now it had only begun to catch up.
+    assert decide(cluster, wal.GIVEN_UP, wal.NO_LOG) is None
+
+
 def test_damaged_databases_are_built_again_from_the_logs(cluster, tmp_path):
     commit_one(cluster, tmp_path)
     for index in range(3):

@@ -34,7 +34,9 @@ class DataDir:
     def log_end(self) -> wal.LogEnd:
         """Returns what this member tells the others about its log."""
         end = wal.log_end(self.path)
-        return wal.GIVEN_UP if end == wal.NO_LOG and self.is_rejoining() else end
+        if end.exists:
+            return end._replace(voters=wal.count_voters(self.path))
+        return wal.GIVEN_UP if self.is_rejoining() else wal.NO_LOG
 
     def set_database_aside(self) -> None:
         """Makes etcd build its database again from the WAL, since only the WAL has checksums."""

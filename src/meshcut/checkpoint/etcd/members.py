@@ -5,7 +5,14 @@ and cannot tell. So no member trusts its own disk when it starts:
 
     the others have a majority   it moves its data aside, leaves the cluster, and joins as a new member
     there is no majority         it starts only if enough others are further behind (log_comparison.py)
-    most members have no log     the one with the best log rebuilds the cluster, if only a minority have lost theirs
+    most members have no log,    every member waits, and the one with the best log rebuilds the cluster, if only a
+    or a log has too few voters  minority have lost theirs
+
+While only a minority of disks are old or empty, the best log has every commit, because a member gives its log up only
+after the others have committed without it. A member starts from its disk only if a minority stay out behind it and a
+majority of its log's voters needs all the rest, which include the best log. A log with fewer voters, as in a backup
+from just after a rebuild, could form a majority without the best, so it runs only once every member has shown that it
+is the best.
 
 The third case arises when a disk is lost while another member is rejoining, and Raft alone never recovers from it.
 journal/etcd.md explains why etcd's own tools do not suffice for the second.
@@ -101,6 +108,8 @@ class Members:
     def needs_rebuilding(self, me: Address, data: DataDir) -> bool:
         """Returns whether a running member that has no majority must stop and compare its log with the others'."""
         ends = self._ends_of_others(me)
+        if any(map(self._has_too_few_voters, ends.values())):
+            return True
         return any(not end.exists for end in ends.values()) and self._too_few_logs({**ends, me: data.log_end()})
 
     def command(self, me: Address, data_dir: Path, joins: Iterable[Address] = ()) -> list[str]:
@@ -151,10 +160,12 @@ class Members:
             return None
         ends = {**self._ends_of_others(me), me: end}
         behind = sum((theirs, address) < (end, me) for address, theirs in ends.items())
-        if not self._too_few_logs(ends):
+        if not self._too_few_logs(ends) and not any(map(self._has_too_few_voters, ends.values())):
             return self._start_from_disk(me, data) if behind >= self._minority else None
-        if behind < len(self.addresses) - 1 or data.is_rejoining():
+        if behind < len(self.addresses) - 1 or self._too_many_lost(ends):
             return None
+        if data.is_rejoining() and not end.voters:
+            return None  # Its log does not yet reach the entry that added it.
         if not wal.mark_all_committed(data.path):
             return self._start_from_disk(me, data)  # etcd mends the torn record, and is then stopped again.
         say(_REBUILDS)
@@ -175,8 +186,15 @@ class Members:
         The rest gave theirs up after a commit without them, and have taken part in none since. So the best log that
         is left still has every commit.
         """
-        missing = [end for end in ends.values() if not end.exists]
-        return len(missing) > len(self.addresses) // 2 and missing.count(NO_LOG) <= self._minority
+        missing = sum(not end.exists for end in ends.values())
+        return missing > len(self.addresses) // 2 and not self._too_many_lost(ends)
+
+    def _too_many_lost(self, ends: dict[Address, LogEnd]) -> bool:
+        return list(ends.values()).count(NO_LOG) > self._minority
+
+    def _has_too_few_voters(self, end: LogEnd) -> bool:
+        """Returns whether this log's voters could form a majority without all the members that start from disk."""
+        return end.voters > 0 and end.voters // 2 + 1 < len(self.addresses) - self._minority
 
     @property
     def _minority(self) -> int:

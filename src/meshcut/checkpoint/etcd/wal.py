@@ -7,6 +7,7 @@ of frames, each a length and then a protobuf record with a running CRC-32C.
 
 import contextlib
 import itertools
+import json
 import os
 import struct
 from collections.abc import Iterator
@@ -18,12 +19,15 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-# These numbers are from etcd's walpb.Record, raftpb.Entry, raftpb.HardState and etcdserverpb.Metadata.
+# These numbers are from etcd's walpb.Record, raftpb.Entry, HardState and ConfChange, and etcdserverpb.Metadata.
 _RECORD_KIND, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
 _KINDS = _KIND_METADATA, _KIND_ENTRY, _KIND_STATE, _KIND_CHECKSUM_SO_FAR, _KIND_SNAPSHOT = 1, 2, 3, 4, 5
-_ENTRY_TERM, _ENTRY_INDEX = 2, 3
+_ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
+_TYPE_MEMBERSHIP_CHANGE = 1
+_CHANGE_ACTION, _CHANGE_MEMBER, _CHANGE_DETAILS = 2, 3, 4
+_ACTION_ADD, _ACTION_REMOVE = 0, 1
 _STATE_TERM, _STATE_COMMIT = 1, 3
-_METADATA_CLUSTER = 2
+_METADATA_MEMBER, _METADATA_CLUSTER = 1, 2
 _SECTOR_BYTES = 512
 _FRAME = struct.Struct("<Q")
 
@@ -37,6 +41,8 @@ class LogEnd(NamedTuple):
 
     term: int
     position: int
+    voters: int = 0
+    """What `count_voters` says of the log. Only a waiting member fills it in."""
 
     @property
     def exists(self) -> bool:
@@ -79,6 +85,36 @@ def log_end(data_dir: Path) -> LogEnd:
             last = _fields(entries[-1].data)  # The last one counts, since a new leader can overwrite a higher one.
             return LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0))
     return NO_LOG
+
+
+def count_voters(data_dir: Path) -> int:
+    """Returns how many voters etcd would believe the cluster to have, if it started from this log.
+
+    It returns 0 if the member is not yet among them, or if a snapshot has replaced the start of the log.
+    """
+    if has_snapshot(data_dir):
+        return 0
+    me, committed, entries = None, 0, {}
+    for file in files(data_dir):
+        for record in _intact_records(file.read_bytes()):
+            if record.kind == _KIND_METADATA:
+                me = _fields(record.data).get(_METADATA_MEMBER)
+            elif record.kind == _KIND_STATE:
+                committed = _fields(record.data).get(_STATE_COMMIT, 0)
+            elif record.kind == _KIND_ENTRY:
+                entry = _fields(record.data)
+                is_change = entry.get(_ENTRY_TYPE) == _TYPE_MEMBERSHIP_CHANGE
+                entries[entry.get(_ENTRY_INDEX, 0)] = entry[_ENTRY_DATA] if is_change else None
+    voters: dict[int, list[str]] = {}
+    for change in (_fields(data) for position, data in entries.items() if data and position <= committed):
+        action = change.get(_CHANGE_ACTION, _ACTION_ADD)
+        if action == _ACTION_REMOVE:
+            voters.pop(change[_CHANGE_MEMBER], None)
+        elif action == _ACTION_ADD:
+            urls = json.loads(change[_CHANGE_DETAILS])["peerURLs"]
+            if urls not in voters.values():  # etcd logs a second addition at one address, and then refuses it.
+                voters[change[_CHANGE_MEMBER]] = urls
+    return len(voters) if me in voters else 0
 
 
 def cluster_id(data_dir: Path) -> int | None:
