@@ -98,6 +98,9 @@ existed, which outlasts catching up by a second; now it can once its log has the
 A rebuilder still confirms writes alone until the first member has joined it. With three members one disk is already lost then, so losing
 the rebuilder's is a second. With five, a power cut while two are halfway through rejoining also leads to a rebuild, which widens the gap above.
 
+The same review ended a run with no disk lost. A member of five retried its addition 20 times, for 90 s, while the others had no majority and
+were waiting to hear where its log ended. It now tries once, and goes back to waiting.
+
 ## The default name of a log
 
 Runs in `a/run` and `b/run` shared a log, because the name held only the last part of the path. The first fix used the whole

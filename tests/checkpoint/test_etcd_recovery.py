@@ -16,6 +16,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint.etcd import supervisor, wal
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.data_dir import DataDir
+from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import small_schema, start_run
@@ -164,6 +165,27 @@ def test_a_member_that_has_caught_up_rebuilds_before_its_supervisor_has_noticed(
     entries = [record for record in wal._intact_records(file.read_bytes()) if record.kind == wal._KIND_ENTRY]
     os.truncate(file, entries[3].end)  # Now it had only begun to catch up.
     assert decide(cluster, wal.GIVEN_UP, wal.NO_LOG) is None
+
+
+def test_a_member_that_could_not_be_added_waits_with_the_others_at_once(cluster):
+    """They may have lost their majority, and then cannot start until it tells them where its log ends."""
+    call, additions = EtcdCluster.call, []
+
+    def lose_the_majority(self, path, request):
+        if path.endswith("/add"):
+            assert not additions
+            additions.append(request)
+            cluster.kill(1, 2)
+            raise LogUnavailable("no majority")
+        return call(self, path, request)
+
+    def stop_when_waiting(message):
+        if additions:
+            interrupt(message)
+
+    cluster.kill(0)
+    with mock.patch.object(EtcdCluster, "call", lose_the_majority), pytest.raises(InterruptedError, match="waits for"):
+        cluster.start(0, say=stop_when_waiting)
 
 
 def test_damaged_databases_are_built_again_from_the_logs(cluster, tmp_path):

@@ -104,6 +104,7 @@ class Members:
                     time.sleep(0.3)
             with contextlib.suppress(LogUnavailable):
                 return self._rejoin(cluster, me, data, new, say)
+            time.sleep(0.3)
 
     def needs_rebuilding(self, me: Address, data: DataDir) -> bool:
         """Returns whether a running member that has no majority must stop and compare its log with the others'."""
@@ -204,7 +205,10 @@ class Members:
     def _rejoin(
         self, cluster: EtcdCluster, me: Address, data: DataDir, new: bool, say: Callable[[str], None]
     ) -> list[str]:
-        """Replaces this member by a new one with no data, and returns the command that runs it."""
+        """Replaces this member by a new one with no data, and returns the command that runs it.
+
+        It tries each step once. If the others have lost their majority, they need this member to wait with them.
+        """
         listed = cluster.call("/cluster/member/list", {})
         if wal.cluster_id(data.path) not in (None, int(listed.header["cluster_id"])):
             raise BadInput(
@@ -221,13 +225,9 @@ class Members:
         data.begin_rejoin()
         if former:
             cluster.call("/cluster/member/remove", {"ID": former.id})
-        for _ in range(20):  # The removal may have caused an election.
-            with contextlib.suppress(LogUnavailable):
-                added = cluster.call("/cluster/member/add", {"peerURLs": [self._peer_url(me)]})
-                urls = {url for member in added.members for url in member.peer_urls}
-                return self.command(me, data.path, [peer for peer in self.addresses if self._peer_url(peer) in urls])
-            time.sleep(0.5)
-        raise LogUnavailable("etcd would not add this member.")
+        added = cluster.call("/cluster/member/add", {"peerURLs": [self._peer_url(me)]})
+        urls = {url for member in added.members for url in member.peer_urls}
+        return self.command(me, data.path, [peer for peer in self.addresses if self._peer_url(peer) in urls])
 
     def _url(self, address: Address) -> str:
         return f"{'https' if self.tls_dir else 'http'}://{address}"
