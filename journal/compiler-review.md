@@ -91,3 +91,17 @@ It ran about 140 cases against the new rule for copies, and found no broken boun
 | With a mesh axis of size 1, an earlier call changed a later call's bits. | Such an axis no longer chooses the dimension of the microbatches. |
 | A larger cap was refused than one that fitted, and two kinds of advice failed when followed. | [refusals.md](refusals.md) |
 | A small CLIP took 655 s of processor time to refuse, and a larger one had no answer after 390 s. | Not cured. The first now takes 209 s. |
+
+## The fifth review
+
+It ran about 100 cases, and found two NaN gradients that needed no flag, a crash, and batch norms that had come to need ten times the memory.
+
+| Fault | Cure |
+|---|---|
+| A custom backward pass scaled its saved input again, as flash attention's does. | What a backward pass feeds to a nonlinear function counts as an activation. |
+| A softmax was made steep by its weights and a square. | A power after the matmul counts as steep. Huge weights alone are still not seen. |
+| A function with no results divided by zero under a cap. | Guarded. |
+| Batch norms no longer fitted. | Their exception is back, narrower ([decisions.md](decisions.md)). |
+
+Both wrong answers came from the exceptions that remain, so the rule for copies is still not closed by construction. The next step is to time the main job without the one for a softmax,
+whose predicted cost is 0.16%, and to remove it. These last fixes have not been attacked.
