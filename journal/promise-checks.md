@@ -751,3 +751,32 @@ No test checks that a hang is still found when `--longest-operation` is given.
 `test_the_decoder_ends_the_same_after_faults_at_random_moments` failed once under load, with 7 failures where it requires 8. It began each of its eight bursts of faults at the next
 commit, which it took for a sign of recovery. But a save that was complete before a kill is still committed after it, as it should be. With other processes syncing the disk, two runs of five
 began a burst on such a commit, 40 ms after the last, and the two bursts counted as one failure. The test now also waits for a `resume` after each burst. Its seed, faults and limits are the same.
+
+An independent review agreed. On a throttled disk the old test failed 1 run of 4, and the new one passed 9 of 9, four of them throttled.
+
+## The check after the seventh attack
+
+An independent check ran at 777fafb, after the last change to the code, on loaded machines. Nothing was run again.
+
+| Run | Faults | Records | Flags | Worst abort |
+|---|--:|--:|--:|--:|
+| The campaign, native engine | 138 | 24,339 | 0 | 8.7 s |
+| The campaign, jax engine | 135 | 21,450 | 0 | 8.8 s |
+| Seven machines, four jobs on local disks | 26 | 51,055 | **44** | 6.0 s |
+
+It found no wrong bit, late abort or lost latest commit. **The run on seven machines stands as failed.** All its flags are in the two jobs with `--keep 0`, and come from
+our cure for older commits. With 100 to 200 of them, each recovery held the next commit for 20 to 35 s, even after a plain pause. With `--keep 2` it usually took 1 to 2 s.
+
+| Flags | What happened |
+|--:|---|
+| 1 | 100 s without a commit, under overlapping faults, against a limit of 90. |
+| 12 | Commits 348 to 392 were lost. One disk was cut short and another emptied 40 s later, with no commit between. That is beyond the promise, but only because healing was so slow. The export named the damage. |
+| 31 | A stop took 21 s, and the recorder goes on after 15, so it inspected runs that were still live. Every reported step was committed. |
+
+This is not cured. We suspect, but have not measured, that the coordinator's reading of the log dominates: it reads every kept entry from etcd, one at a time, in each generation.
+A range read, a cache of entries, and skipping shards whose size and time are unchanged are the things to try.
+
+It also saw a coordinator that regained the lead report a stale `failure`, and a false `links` event during healing. And its job under a cap of 11 MB now gets 1,500 microbatches,
+predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB the plan is ordinary. We have not traced which change to the compiler did that.
+
+**Not checked:** exports after the run for those two jobs; 13 digests and 2 aborts in the campaigns; five members of etcd; any accelerator.
