@@ -284,7 +284,7 @@ def test_one_of_five_members_rejoins_while_another_is_down(tmp_path, has_left):
             cluster.wait_for(4)
 
 
-def test_the_trial_cluster_starts_a_killed_member_again(cluster, tmp_path):
+def test_a_killed_member_of_the_trial_cluster_is_started_again(cluster, tmp_path):
     def process_of(index):
         for command in Path("/proc").glob("[0-9]*/cmdline"):
             with contextlib.suppress(OSError):

@@ -47,7 +47,7 @@ def _needed_by_meetings(decisions: Decisions) -> Iterator[Value]:
 
 
 def _fusible_terms(meetings: Iterable[Op], decisions: Decisions) -> list[Value]:
-    """In `e * e - min(e) ** 2`, a fused multiply-add would round one square and not the other."""
+    """Returns the terms that a fused multiply-add could leave unrounded, such as a square in `e * e - min(e) ** 2`."""
     terms = decisions.sources_of(value for op in meetings for value in op.operands)
     return [value for value in terms if decisions.is_rounded(value) and is_elementwise(decisions.producers[value])]
 

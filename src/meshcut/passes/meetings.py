@@ -172,7 +172,7 @@ class _Paths(NamedTuple):
 
     every: int = 0
     pooled: int = 0
-    """Those whose elements were summed or selected on the way."""
+    """The copies whose elements were summed or selected on the way."""
 
     def __or__(self, other: "_Paths") -> "_Paths":
         return _Paths(self.every | other.every, self.pooled | other.pooled)

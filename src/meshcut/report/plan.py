@@ -54,7 +54,7 @@ class Plan:
 
     @cached_property
     def instead_of_microbatches(self) -> list[str]:
-        """For a plan whose microbatches spare it any recomputation, that recomputation and the time that it adds."""
+        """The recomputation that a plan's microbatches spare it, if any, and the time that it would add."""
         if not (found := recomputation_instead(self.compiled.main)):
             return []
         sentences, added_s = found

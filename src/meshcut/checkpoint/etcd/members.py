@@ -41,7 +41,7 @@ from meshcut.rpc import Address
 QUOTA_BYTES = 8 << 30
 """The limit on etcd's database, which is enough for over a million commits of 512 ranks."""
 ENTRIES_PER_SNAPSHOT = 1 << 40
-"""So etcd never takes a snapshot, and each database is built from log entries, which have checksums."""
+"""This is never reached, so each database is built from log entries, which have checksums, and not from a snapshot."""
 
 _PROBE_KEY = base64.b64encode(b"meshcut-probe").decode()
 _NO_DATA = "This member has no data, and waits for the others. If none has ever had data, give all of them --new."

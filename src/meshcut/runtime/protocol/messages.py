@@ -245,7 +245,7 @@ class Status(Message, frozen=True):
     save_retries: int = 0
     """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
     is_healed: bool = False
-    """With local disks, whether the machine has verified or restored its copies of the kept commits."""
+    """Whether the machine has verified or restored its copies of the kept commits on its local disk."""
     fault: Fault | None = None
 
 
