@@ -1,0 +1,20 @@
+"""Says whether the user accepts ports that obey anyone who can reach them, such as etcd's without TLS.
+
+The choice is kept in the environment, so that every process that a command starts sees it too.
+"""
+
+import os
+
+TRUST_VARIABLE = "MESHCUT_TRUST_NETWORK"
+HOW_TO_TRUST = f"give --trust-network, or set {TRUST_VARIABLE}=1"
+"""The advice with which a refusal of such a port ends."""
+
+
+def trusts_network() -> bool:
+    """Returns whether ports that take no secret are accepted."""
+    return os.environ.get(TRUST_VARIABLE) == "1"
+
+
+def trust_network() -> None:
+    """Accepts ports that take no secret, in this process and in those that it starts from now on."""
+    os.environ[TRUST_VARIABLE] = "1"
