@@ -14,6 +14,7 @@ from meshcut.passes import (
     AddReshardPoints,
     KeepActivations,
     Microbatch,
+    PassDoesNotApply,
     PipelineStages,
     RematerializeBranches,
     RematerializeGroups,
@@ -22,7 +23,7 @@ from meshcut.passes import (
     TileTemporaries,
     run_passes,
 )
-from meshcut.passes.decisions import Decisions
+from meshcut.passes.decisions import Conflict, Decisions
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
@@ -417,3 +418,46 @@ def test_a_loop_may_make_the_same_comparison_in_its_test_and_its_body():
 def test_a_comparison_inside_a_kernel_counts():
     function = tied_gradient(lambda h: BLOCKS["maximum_in_a_kernel"].apply(h, 0, None, w=WEIGHTS[0]), scanned)
     assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))
+
+
+def recomputed_by_hand(layer):
+    wrapped = jax.custom_vjp(layer)
+    wrapped.defvjp(lambda *inputs: (layer(*inputs), inputs), lambda inputs, g: jax.vjp(layer, *inputs)[1](g))
+    return wrapped
+
+
+def test_a_recomputed_gradient_penalty_keeps_its_own_values():
+    def score(weights, x):
+        return (scanned(lambda x, w: x + jax.nn.relu(x @ w) @ w.T, x, weights) ** 2).mean()
+
+    def loss(weights, x):
+        slopes = jnp.sqrt((jax.grad(score, 1)(weights, x) ** 2).sum((1, 2)) + 1e-12)
+        return score(weights, x) + ((slopes - 1) ** 2).mean()
+
+    assert_as_unfused(jax.grad(loss), [recomputing_scans])
+
+
+def test_two_gradients_through_a_custom_vjp_that_recomputes_keep_their_own_values():
+    layer = recomputed_by_hand(lambda x, w: (h := jnp.tanh(x @ w)) + jax.nn.relu(h @ w.T) @ w)
+    gradient = jax.grad(lambda weights, x: -jax.nn.log_softmax(scanned(layer, x, weights))[..., 0].mean())
+    assert_as_unfused(lambda weights, x: gradient(weights + gradient(weights, x) / 20, x), [])
+
+
+@pytest.mark.timeout(120)
+def test_two_scans_over_a_custom_vjp_that_recomputes_are_compiled():
+    layer = recomputed_by_hand(lambda x, w: x + jax.nn.relu(x * lax.rsqrt((x * x).mean(-1)[..., None] + 1e-3) @ w))
+    assert_as_unfused(jax.grad(lambda w, x: (scanned(layer, scanned(layer, x, w), -w) ** 2).mean()), [])
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("second", ["tanh", "sin"])
+def test_a_value_is_replaced_only_by_another_copy_of_itself_whatever_the_analysis_says(second, monkeypatch):
+    def conflicts(decisions):
+        last = {op.name: op for op in decisions.nests}
+        return iter([Conflict(last[second], *last["tanh"].results, *last[second].results)])
+
+    function = jax.grad(lambda weights, x: scanned(lambda x, w: jnp.sin(jnp.tanh(x @ w)) ** 3, x, weights).sum())
+    variant = as_written(function, WEIGHTS, BATCH)
+    monkeypatch.setattr(Decisions, "conflicts", conflicts)
+    with pytest.raises(PassDoesNotApply, match="not known to be equal"):
+        recomputing_scans(variant).graph  # noqa: B018
