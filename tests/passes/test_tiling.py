@@ -14,6 +14,7 @@ from meshcut.errors import BadInput
 from meshcut.ir import Constrain, Scan, constrain
 from meshcut.passes import Microbatch, PassDoesNotApply, RematerializeScans, TileTemporaries
 from meshcut.passes.tiling.temporaries import Temporary
+from meshcut.sharding.mesh import MOST_DEVICES
 from tests.passes.support import as_written, assert_unchanged, draw
 
 
@@ -254,3 +255,25 @@ def test_arrays_that_all_heads_share_are_tiled_with_the_scores(dim):
     tiled = around_largest(as_written(function, *arguments), dim, trips=16)
     assert (largest(tiled.graph) < 96 * 96) == (dim == 2)  # Along the keys, the softmax's scores are stored.
     assert_unchanged(tiled, function, arguments)
+
+
+def test_there_may_be_more_trips_than_a_mesh_may_have_devices():
+    rows = jax.ShapeDtypeStruct((2 * MOST_DEVICES, 2), np.float32)
+    variant = as_written(lambda x: jnp.sin(x + jnp.arange(len(x), dtype=x.dtype)[:, None]).sum(), rows)
+    looped = around_largest(variant, 0, rows.shape[0])
+    assert [op.length for op in looped.graph.ops if isinstance(op, Scan)] == [rows.shape[0]]
+
+
+def test_a_loop_takes_in_a_softmax_that_is_wider_than_the_largest_temporary():
+    """Attention with a sink has one more column than keys, so a loop along the keys would leave its softmax whole."""
+
+    def attention_with_a_sink(q, k, v, sink):
+        scores = jnp.einsum("htd,hsd->hts", q, k)
+        scores = jnp.concatenate([scores, jnp.broadcast_to(sink, (*scores.shape[:2], 1))], -1)
+        exps = jnp.exp(scores - scores.max(-1, keepdims=True))
+        return exps[..., :-1].astype(v.dtype) @ v / exps.sum(-1, keepdims=True)
+
+    q, k = (jax.ShapeDtypeStruct((2, length, 8), jnp.bfloat16) for length in (512, 1024))
+    v, sink = jax.ShapeDtypeStruct(k.shape, np.float32), jax.ShapeDtypeStruct((), jnp.bfloat16)
+    looped = next(propose_loops(as_written(attention_with_a_sink, q, k, v, sink), 1e6))
+    assert largest(looped.graph) <= 2 * 512 * 1024 // 2
