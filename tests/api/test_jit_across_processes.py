@@ -77,9 +77,16 @@ own = int(sys.argv[-1])
 jax.distributed.initialize(sys.argv[2], 2, own)
 mesh = jax.sharding.Mesh(np.array(jax.devices()), ("data",))
 
+def ones(*shape):
+    sharding = jax.NamedSharding(mesh, jax.P("data"))
+    return jax.make_array_from_callback(shape, sharding, lambda index: np.ones(shape, np.float32)[index])
+
 def attempt(name, function, rows=8, **options):
+    report(name, lambda: meshcut.jit(function, mesh, jax.P("data"), **options)(ones(rows, 8)))
+
+def report(name, call):
     try:
-        result = meshcut.jit(function, mesh, jax.P("data"), **options)(np.ones((rows, 8), np.float32))
+        result = call()
         print("\\n=", name, "gave", float(result))
     except meshcut.MeshcutError as error:
         print("\\n=", name, type(error).__name__, repr(str(error)))
@@ -95,7 +102,18 @@ if own == 0:
     meshcut.jit(jnp.sum, mesh).plan(np.ones(8))  # Planning alone waits for nobody.
 attempt("same", jnp.sum)
 step = meshcut.jit(lambda count, x: (count + 1, x.sum(0)), mesh, (None, jax.P("data")))
-print("\\n= metric", np.asarray(step(0, np.ones((8, 16000), np.float32))[1]).sum())
+print("\\n= metric", np.asarray(step(0, ones(8, 16000))[1]).sum())
+evaluate = meshcut.jit(lambda x: (x @ jnp.ones((512, 512))).sum(0), mesh)
+report("evaluation", lambda: np.asarray(evaluate(ones(4096, 512)))[0])
+total = meshcut.jit(jnp.sum, mesh, jax.P("data"))
+report("known", lambda: total(ones(8)) + total(ones(8)))
+report("rows", lambda: total(np.ones(8, np.float32)))
+report("new", lambda: total(ones(8 << own)))
+report("both", lambda: total(ones(16)))
+report("crossed", lambda: total(ones(8 << own)))
+if own:
+    jax.clear_caches()
+report("cleared", lambda: total(ones(8)))
 if own == 0:
     os.environ["MESHCUT_AGREEMENT_TIMEOUT_S"] = "1"
     attempt("alone", jnp.max)
@@ -117,4 +135,9 @@ def test_processes_that_would_run_different_programs_all_say_so_before_any_colle
     assert re.match("ProcessesDisagree.*process 1: failed: DoesNotFit: no room", first["refusal"])
     assert first["same"] == second["same"] == "gave 64.0"
     assert first["metric"] == second["metric"] == "128000.0"
+    assert first["evaluation"] == second["evaluation"] == f"gave {4096.0 * 512}"
+    for each in (first, second):
+        assert re.match("BadInput.*splits a NumPy argument", each["rows"])
+        assert all(re.match("ProcessesDisagree.*process 0: .*process 1: ", each[name]) for name in ("new", "crossed"))
+        assert [each[name] for name in ("known", "both", "cleared")] == ["gave 16.0", "gave 16.0", "gave 8.0"]
     assert re.match("ProcessesDisagree.*Process 1 did not report", first["alone"])

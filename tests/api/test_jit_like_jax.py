@@ -180,3 +180,12 @@ def test_results_on_the_devices_in_another_order_are_refused():
     backwards = NamedSharding(Mesh(jax.devices()[1::-1], ("data",)), P("data"))
     with pytest.raises(meshcut.BadInput, match=r"out_shardings is on the devices \[1, 0\]"):
         meshcut.jit(jnp.negative, MESH, out_shardings=backwards)(X)
+
+
+@pytest.mark.parametrize("dtype", [jnp.int4, jnp.uint2, jnp.float4_e2m1fn])
+def test_arguments_on_the_mesh_may_be_narrower_than_a_byte(dtype):
+    weights = jax.device_put((np.arange(64).reshape(8, 8) % 3).astype(dtype), NamedSharding(MESH, P("data")))
+    ours, theirs = (jit(lambda w, x: x @ w.astype(jnp.float32)) for jit in (meshcut.jit, jax.jit))
+    for x in (X, X + 1):
+        np.testing.assert_array_equal(ours(weights, x), theirs(weights, x))
+        np.testing.assert_array_equal(ours.lower(weights, x).compile()(weights, x), theirs(weights, x))

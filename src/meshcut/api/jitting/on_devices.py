@@ -2,6 +2,7 @@
 
 Calls go through `jax.jit`'s own C++ dispatcher, which recognises arguments that it has seen and launches the executable
 directly. Only a new kind of call reaches Python, where it is planned, compiled and compared between processes.
+A call that communicates with other processes always reaches Python, because it is always compared.
 """
 
 import functools
@@ -104,8 +105,10 @@ class JitFunction:
         with self._lock:
             mesh = self._mesh_for(call)
             specialization = self._find(call, mesh)
-            if specialization is None or not specialization.is_agreed:
-                specialization = _agree(mesh, lambda: self._specialized(call))
+            if specialization is None or specialization.needs_agreement:
+                specialization = _agree(mesh, lambda: self._specialized(call), call.leaves)
+            elif mesh.is_multi_process:
+                specialization.refuse_split_host_arrays(call.leaves)
         with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
             return specialization.run(call.leaves)
 
@@ -218,7 +221,7 @@ class Compiled(_Stage):
         leaves, structure = jax.tree.flatten((args, kwargs))
         if self.in_tree != structure:
             raise TypeError(f"{self.plan.title} was compiled for {self.in_tree}, and was called with {structure}.")
-        if not self._specialization.is_agreed:
+        if self._specialization.needs_agreement:
             _agree(self._specialization.mesh, lambda: self._specialization)
         with jax_compat.locating_nans(None):
             return self._specialization.run(leaves)
@@ -227,12 +230,21 @@ class Compiled(_Stage):
         return self._on_miss(*args, **kwargs)[0]
 
 
-def _agree(mesh: jax.sharding.Mesh, trace: Callable[[], Specialization]) -> Specialization:
+def _agree(
+    mesh: jax.sharding.Mesh, trace: Callable[[], Specialization], leaves: Sequence[Any] | None = None
+) -> Specialization:
     """Compares the program between processes before it is planned, and the plan before it runs.
 
     The first comparison gives the better message, and comes before XLA's GPU autotuner, which waits for every process.
+    A plan with collectives is compared at every call, since a process that ran it alone would wait in them for ever.
     """
-    specialization = agreed(mesh, "the function that meshcut.jit is to run", trace, Specialization.describe)
-    agreed(mesh, "the plan", lambda: specialization.plan, lambda plan: f"{plan.title} with plan {plan.plan_hash}")
-    specialization.is_agreed = True
+    specialization = agreed(mesh, "the function that meshcut.jit is to run", trace, lambda each: each.description)
+
+    def checked_plan() -> Plan:
+        if leaves is not None and mesh.is_multi_process:
+            specialization.refuse_split_host_arrays(leaves)
+        return specialization.plan
+
+    plan = agreed(mesh, "the plan", checked_plan, lambda plan: f"{plan.title} with plan {plan.plan_hash}")
+    specialization.needs_agreement = mesh.is_multi_process and plan.collectives > 0
     return specialization

@@ -26,7 +26,7 @@ from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType, Spec
 from meshcut.ir.keys import from_stored, to_stored
-from meshcut.jax_compat import KEEPS_NANS
+from meshcut.jax_compat import KEEPS_NANS, accept_packed_arguments
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -95,6 +95,7 @@ class InProcessBackend:
         code = hashlib.sha256(f"{module} {in_shardings} {out_shardings} {numerics}".encode()).digest()
         if code not in self.loaded:
             compiled = self._compile(lowered, platform_name, numerics)
+            accept_packed_arguments(compiled)
             self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
         peak_bytes = _peak(self.loaded[code].compiled, platform_name)
