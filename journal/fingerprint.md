@@ -29,9 +29,9 @@ Tracing that step takes 4.9 s, so nothing is cached per operation. Operations ar
 kind of fault again.
 
 **Opaque objects.** A user's primitive or callback equals only itself within a process, and is never cached. A resume must
-still recognise it, so the digest takes its name, its bytecode and the numbers and arrays that it closes over. Lists and dicts
-in a closure are left out, because they hold logs and counters. So a resume cannot see an edit to a helper that a
-`custom_partitioning` callback calls, or to the lowering of a user's primitive.
+still recognise it, so the digest takes its name, its bytecode and the numbers and arrays that it closes over. Lists
+in a closure are left out, because they hold logs. At first that missed edits to helpers and to a primitive's lowering, which
+[is now mended](bugs/resume_misses_an_edited_primitive.md).
 
 **A cached plan that fails is a miss.** The plan used to be replayed only when somebody looked at it, by which time the bundle
 had been handed out. Now every hit is replayed, and must give the plan hash of its bundle. That is a second check, independent

@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 from functools import cache, partial
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -22,6 +23,7 @@ import meshcut
 from meshcut.frontend.trace import trace_function
 from meshcut.ir import ArrayType, Op, Phase, Value
 from meshcut.ir.fingerprint import describe, fingerprint, operation_key, signature
+from meshcut.rules import registry
 
 X = np.ones((8, 8), np.float32)
 
@@ -285,3 +287,47 @@ def test_two_primitives_with_one_name_are_different_operations():
     ops = [Op("sin", [value], [value], primitive=each) for each in (lax.sin_p, Primitive("sin"), Primitive("sin"))]
     assert len(set(map(operation_key, ops))) == 3
     assert [fingerprint(op).is_exact for op in ops] == [True, False, False]
+
+
+WITH_OWN_PRIMITIVE = """
+import jax, meshcut
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
+
+SETTINGS = {"defined": 1, "lowered": 1}
+
+class Helper:
+    def offset(self):
+        return 1 + 0
+
+def lower(context, x):
+    return x * SETTINGS["lowered"] + Helper().offset()
+
+scale_p = Primitive("scale")
+scale_p.def_abstract_eval(lambda x: x)
+mlir.register_lowering(scale_p, mlir.lower_fun(lambda x: x * FACTORS[0], multiple_results=False))
+FACTORS = [1]
+meshcut.rule(scale_p)(lambda op: meshcut.Rule.einsum(op, "...->...", lower=lower))
+meshcut.rule("cos")(lambda op: meshcut.Rule.einsum(op, "...->...", lower=lambda context, x: x * 1.0))
+"""
+
+
+@pytest.mark.parametrize(
+    "edit", [("= [1]", "= [2]"), ('"lowered": 1', '"lowered": 2'), ("1 + 0", "1 + 1"), ("x * 1.0", "x * 2.0")]
+)
+def test_an_edit_to_what_a_users_primitive_or_rule_computes_is_seen(edit):
+    def fingerprint_with(source):
+        with mock.patch.dict(registry.RULES):
+            exec(source, names := {})
+            return traced(lambda x: jnp.cos(names["scale_p"].bind(x))).fingerprint
+
+    before = fingerprint_with(WITH_OWN_PRIMITIVE)
+    assert before == fingerprint_with("\n" + WITH_OWN_PRIMITIVE) != fingerprint_with(WITH_OWN_PRIMITIVE.replace(*edit))
+
+
+def test_an_edit_to_the_helper_of_a_callback_is_seen():
+    def callback_with(factor):
+        exec(f"def helper(x): return {factor} * x\ndef callback(x): return helper(x) or callback(x)", names := {})
+        return fingerprint(names["callback"])
+
+    assert callback_with(2) == callback_with(2) != callback_with(3)

@@ -22,6 +22,7 @@ from meshcut.rules.registry import (
     replicated,
     rule,
     rule_for,
+    users_code_for,
 )
 
 __all__ = [
@@ -41,4 +42,5 @@ __all__ = [
     "replicated",
     "rule",
     "rule_for",
+    "users_code_for",
 ]

@@ -8,11 +8,14 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, TypeVar
 
+import jax
 import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op, Value
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.settings import applied
+from meshcut.jax_compat import lowering_of
 from meshcut.rules.factors import Rule, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
 from meshcut.sharding import ReduceOp
@@ -57,6 +60,20 @@ def decomposition_for(op: Op) -> Callable[..., Any] | None:
     if op.name in DECOMPOSITIONS:
         return DECOMPOSITIONS[op.name](op) or on_bits(op) or widened(op)
     return on_bits(op) or widened(op) if op.name in RULES else implementation(op)
+
+
+def users_code_for(op: Op) -> list[Any]:
+    """Returns what decides an operation's results and is in neither the operation, JAX nor Meshcut.
+
+    That is a rule which the user registered, and the definition of their own primitive. A fingerprint must cover both.
+    """
+    maker = RULES.get(op.name)
+    code: list[Any] = [] if maker is None or str(getattr(maker, "__module__", "")).startswith("meshcut.") else [maker]
+    if op.primitive is not None and not fingerprint(op.primitive).is_exact:
+        code += [op.primitive.impl, lowering_of(op.primitive)]
+        if definition := implementation(op):
+            code.append(jax.make_jaxpr(definition)(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands)))
+    return code
 
 
 def rule_for(op: Op) -> Rule | None:
