@@ -1,5 +1,9 @@
 """`meshcut.train` with a job that exists only in this process."""
 
+import os
+import subprocess
+import sys
+
 import jax.numpy as jnp
 import numpy as np
 import pytest
@@ -22,3 +26,28 @@ def test_a_job_object_trains_and_resumes(tmp_path):
     assert meshcut.train(job, steps=5, run_dir=tmp_path, observers=[events.append]).committed_step == 5
     sums = {event["step"]: event["metrics"]["sum"] for event in events if event["event"] == "step"}
     assert sums == {3: 7 * 3, 4: 7 * 6, 5: 7 * 10}
+
+
+ON_A_PRETENDED_GPU = """
+import jax, jax.numpy as jnp, meshcut
+from jax._src import compiler, xla_bridge
+from jax._src.lib import xla_client
+
+gpus, used, compile_program = [], [], compiler.compile_or_get_cached
+open_gpu = lambda: gpus.append(xla_client.make_cpu_client()) or gpus[0]
+xla_bridge.register_backend_factory("pretended", open_gpu, priority=500)
+compiler.compile_or_get_cached = lambda on, *a, **k: used.append(on is gpus[0]) or compile_program(on, *a, **k)
+step = lambda x, batch: (x + batch + jnp.arange(4.0).sum(), {})
+job = meshcut.Job({"data": 2}, lambda key: jnp.zeros(4), lambda number: jnp.ones(4) * number, step)
+meshcut.plan(job)
+meshcut.train(job, steps=2, run_dir="run", observers=[])
+assert used and not any(used)
+jnp.ones(7) * 3
+assert used[-1]
+"""
+
+
+@pytest.mark.processes
+def test_the_caller_computes_nothing_on_a_gpu_that_a_worker_needs(tmp_path):
+    environment = {name: value for name, value in os.environ.items() if name != "JAX_PLATFORMS"}
+    subprocess.run([sys.executable, "-c", ON_A_PRETENDED_GPU], cwd=tmp_path, env=environment, check=True)

@@ -45,6 +45,13 @@ def test_it_trains_as_cpus_do_and_the_run_belongs_to_its_target(tmp_path, rehear
         assert run.result()["state_digest"] == rehearsed["state_digest"]
 
 
+def test_a_resume_takes_the_target_and_its_engine_from_the_run(tmp_path, rehearsed):
+    with rehearse(tmp_path, steps=3) as run:
+        run.result()
+    with train(tmp_path, "--stand-in", prefix=PREFIX, steps=STEPS) as run:
+        assert run.result()["state_digest"] == rehearsed["state_digest"]
+
+
 @pytest.mark.parametrize(("target", "message"), [("h100", "NVIDIA"), ("tpu-v4", "meshcut.jit")])
 def test_without_the_devices_it_is_refused_and_nothing_is_written(tmp_path, target, message):
     with train(tmp_path, "--target", target, prefix=("env", "CUDA_VISIBLE_DEVICES=", *PREFIX)) as run:

@@ -69,6 +69,29 @@ def test_one_refusal_names_every_change_and_repeats_those_that_were_allowed(trai
     assert "--allow-change program,seed,engine" in refusal_of(changed)
 
 
+def test_another_mesh_excuses_no_other_change(training):
+    moved = replace(training, mesh={"d": 4}, allow_changes=frozenset({"mesh"}))
+    prepare(moved)
+    assert "--allow-change program,mesh." in refusal_of(replace(moved, settings={"rate": "0.2"}))
+    assert "--allow-change program,mesh." in refusal_of(replace(training, mesh={"d": 4}, settings={"rate": "0.2"}))
+
+
+def test_what_follows_from_the_mesh_is_told_from_a_change_that_no_source_or_setting_shows(tmp_path, monkeypatch):
+    by_mesh = JOB.replace("float(rate)", 'mesh["d"] * float(os.environ["RATE"])').replace("8192", '8 * mesh["d"]')
+    (job := tmp_path / "scaled_job.py").write_text("import os" + by_mesh)
+    monkeypatch.setenv("RATE", "0.1")
+    training = Training(job, {"d": 2}, steps=1, run_dir=tmp_path / "run")
+    record_run(training, Cluster(), prepare(training))
+    assert "--allow-change mesh." in refusal_of(moved := replace(training, mesh={"d": 4}))
+    monkeypatch.setenv("RATE", "0.2")
+    assert "--allow-change program,mesh." in refusal_of(moved)
+
+
+def test_allowing_another_program_does_not_excuse_other_data(training):
+    Path(training.job).write_text(JOB.replace("np.ones(", "np.zeros(").replace("** 2", "** 4"))
+    assert "--allow-change program,data." in refusal_of(replace(training, allow_changes=frozenset({"program"})))
+
+
 def test_flags_that_ask_for_another_plan_are_not_ignored(training):
     assert "--microbatches 4" in refusal_of(replace(training, compiler_options={"microbatches": 4}))
     cap = prepare(training).program.bundle.peak_bytes // 2

@@ -5,14 +5,25 @@ a mesh or a number of devices, and may have settings for its `build` function.
 """
 
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
 from meshcut.compiler import Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.frontend.target_devices import on_host
+from meshcut.runtime.input.job_code import expire_job_imports, job_imports
 from meshcut.sharding import Mesh
+
+
+@contextmanager
+def running_job_code(job: Any) -> Iterator[None]:
+    """Begins a call of `plan`, `check` or `train`. A job file runs as it is now, and nothing computes on a GPU."""
+    expire_job_imports()
+    with job_imports(job if is_file(job) else None), on_host():
+        yield
 
 
 def resolve_job(job: Any, mesh: Any, devices: int | None, settings: Mapping[str, str] | None, options: Options) -> Job:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Mapping
 from typing import Any, Unpack
 
-from meshcut.api.arguments import is_file, resolve_job
+from meshcut.api.arguments import is_file, resolve_job, running_job_code
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.compiler import compile_job
 from meshcut.report.plan import Plan
@@ -32,5 +32,6 @@ def plan(
         DoesNotFit: No plan stays under the memory cap. The message lists the largest arrays, and what would fit.
     """
     chosen = compiler_options(options)
-    compiled = compile_job(resolve_job(job, mesh, devices, settings, chosen), chosen)
+    with running_job_code(job):
+        compiled = compile_job(resolve_job(job, mesh, devices, settings, chosen), chosen)
     return Plan(compiled, os.path.basename(job) if is_file(job) else "job")

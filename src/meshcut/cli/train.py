@@ -22,7 +22,7 @@ from meshcut.report.planning_progress import planning_progress
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
-from meshcut.runtime.input.job_code import recording_imports
+from meshcut.runtime.input.job_code import job_imports
 from meshcut.runtime.launch.request import CHANGES
 from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
@@ -105,7 +105,7 @@ def train(
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
-    with recording_imports():  # With --devices, this builds the job.
+    with job_imports(given.job):  # With --devices, this builds the job.
         mesh = given.mesh_sizes()
     training = runtime.Training(
         job=given.job,

@@ -1,7 +1,14 @@
 """The compiler turns a job into a bundle of executables that workers can run, or refuses it. Start with driver.py."""
 
 from meshcut.compiler.compiled import Compiled
-from meshcut.compiler.driver import accelerator_of, choose_mesh, compile_for_jax_arrays, compile_function, compile_job
+from meshcut.compiler.driver import (
+    accelerator_of,
+    choose_mesh,
+    compile_for_jax_arrays,
+    compile_function,
+    compile_job,
+    is_plan_for,
+)
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply
 
@@ -14,4 +21,5 @@ __all__ = [
     "compile_for_jax_arrays",
     "compile_function",
     "compile_job",
+    "is_plan_for",
 ]

@@ -62,6 +62,14 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
+@_without_garbage_collection()
+def is_plan_for(plan_file: bytes, job: Job, ignore_constraints: bool) -> bool:
+    """Returns whether a job traces to the very program that a stored plan was made for."""
+    plan = PlanFile.decode(plan_file)
+    with as_target(plan.target.accelerator):
+        return not plan.changed_among(trace_job(job, ignore_constraints, plan.target.platform))
+
+
 def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
     """Returns the sizes for the job's mesh axes that plan fastest within its cap.
 

@@ -137,17 +137,21 @@ class PlanFile(_Versioned, frozen=True):
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
-    def replay(self, functions: Mapping[str, TracedFunction], mesh: Mesh) -> dict[str, PlannedFunction]:
-        """Lowers the functions as the plan says.
+    def changed_among(self, functions: Mapping[str, TracedFunction]) -> list[str]:
+        """Returns the names of the functions that are not those which the plan was made for.
 
         `evaluate` is left out. It does not change the state, so a user may add or edit it in the middle of a run.
         """
+        stored = {name: each.fingerprint for name, each in self.functions.items()}
+        deciding = (name for name in functions if name != "evaluate")
+        return [name for name in deciding if stored.get(name) != functions[name].fingerprint.digest]
+
+    def replay(self, functions: Mapping[str, TracedFunction], mesh: Mesh) -> dict[str, PlannedFunction]:
+        """Lowers the functions other than `evaluate` as the plan says."""
         if self.mesh != mesh:
             raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {mesh}.")
-        for name, function in functions.items():
-            stored = self.functions.get(name)
-            if name != "evaluate" and (stored is None or stored.fingerprint != function.fingerprint.digest):
-                raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{name}`.")
+        if changed := self.changed_among(functions):
+            raise PlanDoesNotApply(f"The program changed: the stored plan is for a different `{changed[0]}`.")
         name = main_name(functions)
         with own_settings(functions[name].settings):
             as_written = Variant.as_written(functions[name], mesh, self.target)

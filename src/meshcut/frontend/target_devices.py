@@ -38,6 +38,15 @@ def as_target(accelerator: Accelerator | None) -> Iterator[None]:
         yield
 
 
+def on_host() -> contextlib.AbstractContextManager[Any]:
+    """Returns a context in which this thread computes on the CPU, unless the user has hidden that from JAX.
+
+    JAX takes most of a GPU's memory at its first operation there and keeps it, so no worker could have that GPU.
+    """
+    platforms = jax.config.values["jax_platforms"]
+    return jax.default_device("cpu") if not platforms or "cpu" in platforms.split(",") else contextlib.nullcontext()
+
+
 def _description(accelerator: Accelerator) -> dict[str, Any]:
     """Returns the attributes of such a `jax.Device` and of its client."""
     if gpu := accelerator.gpu:

@@ -10,7 +10,7 @@ from typing import Any, Unpack
 
 import numpy as np
 
-from meshcut.api.arguments import resolve_job
+from meshcut.api.arguments import resolve_job, running_job_code
 from meshcut.api.checking.lockstep import Lockstep, MeshCall
 from meshcut.api.checking.result import CheckResult, ForcedRun
 from meshcut.api.plan_options import PlanOptions, compiler_options
@@ -54,7 +54,9 @@ def check(
         force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
     """
     chosen = compiler_options(options)
-    return check_job(resolve_job(job, mesh, devices, settings, chosen), steps, seed, chosen, virtual, force_rewrites)
+    with running_job_code(job):
+        built = resolve_job(job, mesh, devices, settings, chosen)
+        return check_job(built, steps, seed, chosen, virtual, force_rewrites)
 
 
 def check_job(

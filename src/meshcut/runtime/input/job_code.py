@@ -3,22 +3,32 @@
 Batch loaders build the job again whenever they start, which may be days later and on another machine. They import
 the frozen text in place of what is on disk by then. Installed packages are not frozen. What is frozen is the
 very text that was run, because a file may be edited between two readings.
+
+A process that makes several calls, such as a notebook, must not give one job the modules of another, or an old text of
+its own. `job_imports` sees to that.
 """
 
+import ast
 import contextlib
 import hashlib
 import importlib.abc
 import importlib.machinery
 import importlib.util
+import os
 import site
 import sys
 import sysconfig
+import threading
+import time
 import zlib
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from types import CodeType, ModuleType
 
 import msgspec
+
+from meshcut.runtime.os.processes import process_age_s
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -51,23 +61,34 @@ class JobCode(msgspec.Struct, frozen=True):
     modules: dict[str, SourceFile]
     imported_earlier: tuple[str, ...] = ()
     """The modules that the process had before it built the job. The job may or may not use them."""
+    frozen_at: float = 0.0
+    """The Unix time of the capture."""
 
     @staticmethod
     def capture(job_file: str, text: bytes) -> "JobCode":
-        """Collects the source of a job that was built from `text` under `recording_imports`.
+        """Collects the source of a job that was built from `text` under `job_imports`.
 
-        A module that was imported before that, as in a notebook, can only be read from the disk now.
+        A module that was imported before that, as in a notebook, can only be read from the disk now. So can one that a
+        function in the job's folder will import when it is called.
         """
         path, modules, earlier = Path(job_file).resolve(), {}, []
-        for name, module in list(sys.modules.items()):
-            spec = vars(module).get("__spec__") if isinstance(module, ModuleType) else None
-            if spec and isinstance(spec.loader, _FrozenLoader):
+        for name, spec in _loaded_specs().items():
+            if isinstance(spec.loader, _FrozenLoader):
                 modules[name] = spec.loader.file
             elif file := _users_file(name, spec):
                 modules[name] = SourceFile.read(file)
                 earlier.append(name)
+        own = SourceFile.of(path, text)
+        unread = [(name, file) for name, file in {**modules, "": own}.items() if name not in earlier]
+        while unread:
+            importer, source = unread.pop()
+            names = _names_imported_by(importer, source) if Path(source.path).is_relative_to(path.parent) else set()
+            for name in sorted(names - modules.keys() - sys.modules.keys()):
+                if file := _users_file(name, _find_without_importing(name)):
+                    modules[name] = SourceFile.read(file)
+                    unread.append((name, modules[name]))
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        return JobCode(SourceFile.of(path, text), others, tuple(earlier))
+        return JobCode(own, others, tuple(earlier), time.time())
 
     @property
     def hash(self) -> str:
@@ -88,41 +109,179 @@ class JobCode(msgspec.Struct, frozen=True):
 
     def install(self) -> None:
         """Makes this process's later imports use the frozen modules."""
-        sys.meta_path.insert(0, _FrozenFinder(self.modules))
+        sys.meta_path.insert(0, _FrozenFinder(self))
+
+
+@dataclass
+class _LastJob:
+    """What building the most recent job file has left in this process."""
+
+    path: Path | None = None
+    is_current: bool = False
+    """Whether the call that built it is still the latest."""
+    modules: set[str] = field(default_factory=set)
+    search_path: list[str] = field(default_factory=list)
+    """What it added to `sys.path`."""
+
+
+_last_job = _LastJob()
+_building = threading.RLock()
+"""All threads share `sys.modules`, so they build one job at a time."""
+
+
+def expire_job_imports() -> None:
+    """Makes the next job import its modules afresh, even if it is the last one again."""
+    _last_job.is_current = False
 
 
 @contextlib.contextmanager
-def recording_imports() -> Iterator[None]:
-    """Makes each of the user's modules that is imported meanwhile keep the text that it was run from."""
-    finder = _RecordingFinder()
-    sys.meta_path.insert(0, finder)
-    try:
+def job_imports(job_file: str | os.PathLike[str] | None) -> Iterator[None]:
+    """Runs a block in which a job file imports what it would as a script, and each module keeps the text that it ran.
+
+    The caller's own imports of the same modules are hidden meanwhile. None, for a job with no file, changes nothing.
+    """
+    if job_file is None:
         yield
-    finally:
-        sys.meta_path.remove(finder)
+        return
+    path = Path(job_file).resolve()
+    with _building:
+        hidden = {} if _last_job.is_current and _last_job.path == path else _make_room_for(path)
+        modules, search_path, finder = set(sys.modules), set(sys.path), _RecordingFinder()
+        sys.meta_path.insert(0, finder)
+        try:
+            yield
+        finally:
+            sys.meta_path.remove(finder)
+            _last_job.path, _last_job.is_current = path, not hidden
+            _last_job.modules |= sys.modules.keys() - modules
+            _last_job.search_path += [each for each in sys.path if each not in search_path]
+            _unload({_package_of(name) for name in hidden})
+            _last_job.modules -= hidden.keys()
+            sys.modules.update(hidden)
+
+
+def _make_room_for(job_file: Path) -> dict[str, ModuleType]:
+    """Unloads the user's packages that may be stale for this job, and returns the modules that were the caller's.
+
+    Those beside the job always may be, since they can read settings as they are imported. A library that lies elsewhere
+    may not tolerate a second import, so it stays unless some source was edited or another folder's job imported it.
+    """
+    folder, last = job_file.parent, _last_job
+    specs = _loaded_specs()
+    own = {name: spec for name, spec in specs.items() if _users_file(name, spec)}
+    deleted = [name for name in specs.keys() - own.keys() if isinstance(specs[name].loader, _FrozenLoader)]
+    started_at = time.time() - process_age_s()
+    is_edited = any(_may_be_edited(spec, started_at) for spec in own.values() if spec.origin != str(last.path))
+    is_elsewhere = last.path is not None and last.path.parent != folder
+    stale = {
+        _package_of(name)
+        for name in (*own, *deleted)
+        if is_edited
+        or (is_elsewhere and name in last.modules)
+        or importlib.machinery.PathFinder.find_spec(_package_of(name), [str(folder)])
+    }
+    unloaded = _unload(stale - {"jax", "jaxlib", "numpy"})  # These may be checkouts, and cannot be loaded twice.
+    callers = {name: module for name, module in unloaded.items() if name not in last.modules}
+    last.modules -= unloaded.keys()
+    if last.path:
+        from meshcut.frontend.load import forget_job_files
+
+        forget_job_files()
+        kept = [] if is_elsewhere else last.search_path
+        sys.path[:] = [each for each in sys.path if each not in last.search_path or each in kept]
+        last.search_path = kept
+    importlib.invalidate_caches()
+    return callers
+
+
+def _may_be_edited(spec: importlib.machinery.ModuleSpec, started_at: float) -> bool:
+    """Compares a module's file with the text that it ran, or, where that is unknown, with the start of the process."""
+    file = Path(str(spec.origin))
+    if isinstance(spec.loader, _FrozenLoader):
+        return file.read_bytes() != spec.loader.file.text
+    return file.stat().st_ctime > started_at
+
+
+def _unload(packages: set[str]) -> dict[str, ModuleType]:
+    return {name: sys.modules.pop(name) for name in list(sys.modules) if _package_of(name) in packages}
+
+
+def _package_of(module: str) -> str:
+    return module.partition(".")[0]
+
+
+def _loaded_specs() -> dict[str, importlib.machinery.ModuleSpec]:
+    modules = {name: each for name, each in list(sys.modules.items()) if isinstance(each, ModuleType)}
+    return {name: spec for name, each in modules.items() if (spec := vars(each).get("__spec__"))}
+
+
+def _names_imported_by(importer: str, source: SourceFile) -> set[str]:
+    """Returns every name in a file's import statements that may be a module's, with those of its packages."""
+    package = importer if Path(source.path).stem == "__init__" else importer.rpartition(".")[0]
+    names: list[str] = []
+    with contextlib.suppress(SyntaxError, ValueError):  # Importing it will say so, if that ever happens.
+        for node in ast.walk(ast.parse(source.text)):
+            if isinstance(node, ast.Import):
+                names += [alias.name for alias in node.names]
+            elif isinstance(node, ast.ImportFrom) and node.level <= len(package.split(".")) * bool(package):
+                base = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+                names += [f"{base}.{alias.name}" for alias in node.names]
+    return {name.rsplit(".", cuts)[0] for name in names for cuts in range(name.count(".") + 1)}
+
+
+def _find_without_importing(name: str) -> importlib.machinery.ModuleSpec | None:
+    """Finds a module of the user's. `importlib.util.find_spec` would run the packages that contain it."""
+    if "." not in name:
+        return _find(name, None)
+    package = _find_without_importing(name.rpartition(".")[0])
+    if not package or not (folders := list(package.submodule_search_locations or ())):
+        return None
+    try:
+        return _find(name, folders)
+    except KeyError:  # Python can describe a namespace package only once its parent has been imported.
+        spec = importlib.machinery.ModuleSpec(name, None)
+        spec.submodule_search_locations = [os.path.join(each, name.rpartition(".")[2]) for each in folders]
+        return spec
+
+
+def _find(name: str, path: Sequence[str] | None) -> importlib.machinery.ModuleSpec | None:
+    """Finds a module as Python would without the finders below."""
+    own = _RecordingFinder | _FrozenFinder
+    others = (each for each in sys.meta_path if hasattr(each, "find_spec") and not isinstance(each, own))
+    return next(filter(None, (each.find_spec(name, path) for each in others)), None)
 
 
 class _RecordingFinder(importlib.abc.MetaPathFinder):
     def find_spec(
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> importlib.machinery.ModuleSpec | None:
-        others = (each for each in sys.meta_path if hasattr(each, "find_spec") and type(each) is not _RecordingFinder)
-        spec = next(filter(None, (each.find_spec(fullname, path, target) for each in others)), None)
+        spec = _find(fullname, path)
         if spec and type(spec.loader) is importlib.machinery.SourceFileLoader and (file := _users_file(fullname, spec)):
             spec.loader = _FrozenLoader(fullname, SourceFile.read(file))
         return spec
 
 
 class _FrozenFinder(importlib.abc.MetaPathFinder):
-    def __init__(self, modules: dict[str, SourceFile]) -> None:
-        self._modules = modules
+    """Serves the frozen modules. One whose name the job computes is not among them, and must not have been edited."""
+
+    def __init__(self, code: JobCode) -> None:
+        self._code = code
 
     def find_spec(
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> importlib.machinery.ModuleSpec | None:
-        if (file := self._modules.get(fullname)) is None:
-            return None
-        return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
+        code = self._code
+        if file := code.modules.get(fullname):
+            return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
+        spec = _find(fullname, path)
+        if on_disk := _users_file(fullname, spec):
+            is_jobs = _package_of(fullname) in code.modules or on_disk.is_relative_to(Path(code.job_file.path).parent)
+            if is_jobs and on_disk.stat().st_mtime > code.frozen_at:
+                raise RuntimeError(
+                    f"{on_disk} has been edited since the command began, and its earlier text is not known. "
+                    f"Run the command again. To be able to edit it meanwhile, write `import {fullname}` in the job."
+                )
+        return spec
 
 
 class _FrozenLoader(importlib.machinery.SourceFileLoader):

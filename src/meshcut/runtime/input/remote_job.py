@@ -18,6 +18,7 @@ from meshcut import rpc
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend import Job, named_leaves, user_code
 from meshcut.frontend.retracing import with_checked_batches
+from meshcut.frontend.target_devices import on_host
 from meshcut.ir.keys import to_stored
 
 BATCH_TIMEOUT_S = 24 * 3600.0
@@ -87,7 +88,7 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
 def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     try:
-        with user_code(f"running {request.function}({request.step})", remedy=""):
+        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""):
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
         return Reply({}, str(error))

@@ -114,13 +114,18 @@ def _launch(
     listener = stack.enter_context(open_listener(cluster.listen))
     admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
     stack.enter_context(no_refusals(lambda: os.path.getsize(admitted.path)))
-    agent = None
-    if workers := cluster.local_workers(training):
+    own_agent = stack.enter_context(contextlib.ExitStack())
+
+    def start_own_agent() -> Supervised | None:
+        if not (workers := cluster.local_workers(training)):
+            return None
         addresses = cluster.coordinators or (rpc.Address(cluster.listen.host, listener.getsockname()[1]),)
         machine = dataclasses.replace(cluster, coordinators=addresses, workers=workers)
-        agent = stack.enter_context(
+        return own_agent.enter_context(
             start_agent(training.run_dir, machine, secret, training.engine, admitted, source, training.request_hash)
         )
+
+    agent = start_own_agent()
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
     try:
@@ -129,6 +134,10 @@ def _launch(
         if agent and os.path.getsize(admitted.path):  # Its workers may be training already, under another coordinator.
             wait_for_agent(agent, signals)
         raise
+    if prepared.run.engine != training.engine:  # The run or a stored plan is for an accelerator.
+        training = dataclasses.replace(training, engine=prepared.run.engine)
+        own_agent.close()
+        agent = start_own_agent()
     _check_etcd_name(training, cluster, claims=True)
     stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
     os.ftruncate(admitted.fd, 1)
