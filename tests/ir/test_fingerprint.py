@@ -318,7 +318,7 @@ meshcut.rule("cos")(lambda op: meshcut.Rule.einsum(op, "...->...", lower=lambda 
 def test_an_edit_to_what_a_users_primitive_or_rule_computes_is_seen(edit):
     def fingerprint_with(source):
         with mock.patch.dict(registry.RULES):
-            exec(source, names := {})
+            exec(source, names := {"__name__": "job"})
             return traced(lambda x: jnp.cos(names["scale_p"].bind(x))).fingerprint
 
     before = fingerprint_with(WITH_OWN_PRIMITIVE)
