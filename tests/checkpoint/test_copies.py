@@ -1,6 +1,8 @@
 import asyncio
+import errno
 import shutil
 import socket
+from unittest import mock
 
 import pytest
 
@@ -15,9 +17,14 @@ from meshcut.checkpoint import (
     Schema,
     Shards,
     Unreachable,
+    locks,
     read_saved,
 )
 from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.replication.disks import Location, locate, name_disks
+from meshcut.checkpoint.replication.recount import ask_all, recount
+from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
 
@@ -50,6 +57,18 @@ class Machines:
             checksums.append(shards.write(SCHEMA, save, rank, blocks_of(SCHEMA, state, rank)))
             await service.replicate(self.log.placement, save, {rank: checksums[-1]})
         return self.log.commit(step, checksums, keep=1).save
+
+    async def recount(self):
+        placement, commit = self.log.placement, self.log.latest
+        request = peers.ShowCopies(commit.save, tuple(commit.shards.values()))
+        return await asyncio.to_thread(recount, placement, request, ask_all(SECRET, placement, request, lambda: True))
+
+    async def export(self, step=None):
+        def read():
+            with read_saved(self.log_dir, step, secret=SECRET) as reader:
+                assert_holds_step(reader)
+
+        await asyncio.to_thread(read)
 
     def holders(self, save, rank):
         return [index for index, shards in enumerate(self.shards) if shards.path(save, rank).exists()]
@@ -86,21 +105,71 @@ async def test_each_shard_is_on_as_many_machines_as_asked(machines, _):
 
 
 @on_machines
-async def test_a_copy_that_vanishes_before_the_commit_is_found_unless_another_machine_has_one(machines, monkeypatch):
-    monkeypatch.setattr(peers, "RECOUNT_PATIENCE_S", 60.0)
-    save, placement = await machines.commit(1), machines.log.placement
-    checksums = list(machines.log.latest.shards.values())
-
-    async def recount() -> tuple[int, str] | None:
-        return await asyncio.to_thread(peers.find_vanished, SECRET, placement, save, checksums, "")
-
-    assert await recount() is None
+async def test_a_copy_that_vanishes_before_the_commit_is_found_unless_another_machine_has_one(machines, _):
+    save = await machines.commit(1)
+    assert await machines.recount() is None
     elsewhere = machines.shards[2].path(save, 1).rename(machines.shards[0].path(save, 1))
-    assert await recount() is None
+    assert await machines.recount() is None
     elsewhere.unlink()
-    assert await recount() == (1, "shard 1 of step 1 has vanished from the disk of m2")
+    assert await machines.recount() == (1, "shard 1 of step 1 has vanished from the disk of m2", True)
+
+
+@on_machines
+async def test_neither_a_silent_machine_nor_a_short_file_counts_as_a_copy(machines, _):
+    save = await machines.commit(1)
+    whole = (path := machines.shards[2].path(save, 1)).read_bytes()
+    for length in (0, len(whole) - 1):
+        path.write_bytes(whole[:length])
+        assert (await machines.recount()).is_certain
+        assert machines.shards[2].find_missing(save, [0, machines.log.latest.shards[1]])
+    path.write_bytes(whole)
     machines.services[2].close()
-    assert await recount() is None
+    rank, reason, is_certain = await machines.recount()
+    assert (rank, is_certain) == (2, False) and "m2 does not answer" in reason
+
+
+@on_machines
+async def test_two_machines_in_one_directory_count_as_one_disk(machines, _):
+    machines.shards[1] = Shards(machines.shards[0].run_dir)
+    machines.services[1] = await machines.serve(1)
+    machines.place()
+    await machines.commit(1)
+    assert "a directory that another machine shares" in (await machines.recount()).reason
+
+    membership = Membership((0, 1, 2, 3), copies=2)
+    for service, shards in zip(machines.services, machines.shards, strict=True):
+        membership.hear(0, Status(service.name, service.name, 1, copy_address=service.address, location=locate(shards)))
+    membership.assign()
+    assert "m0 and m1 use one directory" in membership.cannot_keep_copies(4)
+    machines.log.record_placement(Placement(membership.machines()))
+    save = await machines.commit(2)
+    assert machines.shards[2].path(save, 0).exists() and await machines.recount() is None
+    assert machines.services[1].ranks_to_keep(machines.log.checkpoint()) == [1]
+
+
+def test_directories_on_one_device_are_one_disk_unless_there_are_too_few_devices(tmp_path):
+    machines = [
+        ("a", Location("1", "x")),
+        ("b", Location("1", "y")),
+        ("c", Location("2", "z")),
+        ("d", Location("3", "z")),
+    ]
+    assert name_disks(machines, copies=2) == ["a", "a", "c", "c"]
+    assert name_disks(machines, copies=3) == ["a", "b", "c", "c"]
+    (tmp_path / "a").mkdir()
+    original = locate(Shards(tmp_path / "a"))
+    assert locate(Shards(shutil.copytree(tmp_path / "a", tmp_path / "b"))).directory != original.directory
+
+
+@on_machines
+async def test_a_read_only_disk_offers_its_copies(machines, monkeypatch):
+    await machines.commit(1)
+    shutil.rmtree(machines.shards[0].run_dir)
+    (machines.shards[1].run_dir / "lock").unlink(missing_ok=True)
+    monkeypatch.setattr(locks, "open_lock_file", mock.Mock(side_effect=OSError(errno.EROFS, "Read-only file system")))
+    machines.services[1] = await machines.serve(1)
+    machines.place()
+    await machines.export()
 
 
 @on_machines
@@ -167,7 +236,8 @@ async def test_a_silent_machine_is_passed_over(machines, monkeypatch):
 
 
 @on_machines
-async def test_an_export_pins_its_commit_on_every_machine(machines, _):
+async def test_an_export_pins_its_commit_on_every_machine_even_one_whose_disk_was_emptied(machines, _):
+    shutil.rmtree(machines.shards[1].run_dir, ignore_errors=True)
     first = await machines.commit(1)
     reading = read_saved(machines.log_dir, secret=SECRET)
     reader = await asyncio.to_thread(reading.__enter__)

@@ -7,7 +7,8 @@ from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.machine import Phase
-from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S, answer
+from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S, answer, check_copies
+from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, sleep
 
 if TYPE_CHECKING:
@@ -74,7 +75,13 @@ class CoordinatorProcess(Process):
     def _ask_log(self, request: s.LogRequest) -> None:
         try:
             self._log = self._log or self.world.open_log()
-            result = answer(self._log, request, self.machine.name, self.world.setup.keep, None, self._proposal_at)
+            result = None
+            if isinstance(request, s.WriteCommit) and self.world.setup.copies:
+                ask = SimulatedPeers(self.machine).ask_all
+                result = check_copies(self._log, request, ask, lambda: self.core.phase is Phase.RUNNING)
+            result = result or answer(
+                self._log, request, self.machine.name, self.world.setup.keep, None, self._proposal_at
+            )
         except checkpoint.Fenced:
             result = s.Fenced()
         except (checkpoint.LogUnavailable, OSError) as error:

@@ -1,6 +1,7 @@
 """Replication between simulated local disks. Choosing sources, verifying and writing are real, but sockets are not."""
 
 import contextlib
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import greenlet
@@ -10,6 +11,7 @@ from meshcut import rpc
 from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
 from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable
 from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.replication.recount import Answer
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Cause, Fault
 from tests.simulation.kernel import park, sleep
@@ -41,11 +43,14 @@ class SimulatedPeers(peers.Peers):
         super().__init__(secret=None)
         self._machine = machine
 
+    def ask_all(self, placement: Placement, request: peers.ShowCopies) -> Iterator[Answer]:
+        return ((machine, self.show(machine, request)) for machine in placement.machines)
+
     @contextlib.contextmanager
     def talk(self, machine: Machine):
         if machine.address not in self._failures:
             try:
-                yield _Channel(reach(self._machine, machine).shards)
+                yield _Channel(reach(self._machine, machine).shards, machine.name)
                 return
             except rpc.ChannelClosed:
                 self._failures[machine.address] = f"{machine.name} does not answer"
@@ -53,16 +58,18 @@ class SimulatedPeers(peers.Peers):
 
 
 class _Channel:
-    def __init__(self, shards: Shards) -> None:
-        self._shards = shards
+    def __init__(self, shards: Shards, name: str) -> None:
+        self._shards, self._name = shards, name
 
-    def send(self, request: peers.GetSize | peers.GetBytes) -> None:
+    def send(self, request: peers.GetSize | peers.GetBytes | peers.ShowCopies) -> None:
         self._request = request
 
     def receive(self) -> peers.Reply:
         request = self._request
-        copy = self._shards.local_copy(request.save, request.rank)
         try:
+            if isinstance(request, peers.ShowCopies):
+                return peers.Shown(self._shards.held(request.save, request.checksums), self._name)
+            copy = self._shards.local_copy(request.save, request.rank)
             if isinstance(request, peers.GetSize):
                 return peers.Size(copy.size())
             data = memoryview(bytearray(request.length))

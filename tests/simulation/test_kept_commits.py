@@ -5,13 +5,14 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from meshcut.checkpoint import Save, SaveFailed, Shards
+from meshcut.checkpoint import CommitLog, Save, SaveFailed, Shards
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
 from meshcut.runtime.protocol.messages import Outcome
 from tests.checkpoint.support import Node
+from tests.simulation.kernel import sleep
 from tests.simulation.oracle import Violation
 from tests.simulation.test_scripted_faults import Scripted
 
@@ -195,3 +196,27 @@ def test_a_command_with_nothing_to_do_says_so_if_it_cannot_verify():
         world.again(10, absent="host1")
         outcome = world.end(VERIFY_PATIENCE_S + 2)
         assert outcome.error is None and "not verified" in outcome.note and "host1" in outcome.note
+
+
+@pytest.mark.parametrize("meanwhile", ["a slow disk", "an outage of etcd", "a slow write to etcd"])
+def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is_away(meanwhile, monkeypatch):
+    with Rerun(ranks=3, hosts=3) as world:
+        lost, slow = world.machines["host0"], world.machines["host2"].disk
+        slow.slow_s = 2.0 * (meanwhile == "a slow disk")
+        if meanwhile == "a slow write to etcd":
+            commit = CommitLog.commit
+            monkeypatch.setattr(CommitLog, "commit", lambda *args: sleep(7) or commit(*args))
+        world.again(15)
+        while not (lost.agent.alive and lost.agent.core._status.saves):
+            world.run(0.001)
+            world.etcd.down = int(meanwhile == "an outage of etcd" and world.events("step")[-1]["step"] > 12)
+            assert world.kernel.now < 60
+        world.run(0.5)
+        lost.power_off()
+        lost.disk.root = Node({})
+        world.operator.later(3, setattr, world.etcd, "down", 0)
+        world.run(VERIFY_PATIENCE_S + 10)
+        assert world.commits[-1] == 10 and not world.outcomes
+        slow.slow_s = 0.0
+        lost.power_on()
+        assert world.end().committed_step == world.commits[-1] == 15 and world.copies_of(world.save(15)) == [2, 2, 2]

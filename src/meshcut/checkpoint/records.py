@@ -82,20 +82,28 @@ class Nan(msgspec.Struct, frozen=True, tag="nan"):
     leaf: str
 
 
-class Machine(msgspec.Struct, frozen=True):
-    """A machine with its own disk, and the ranks that run on it."""
+class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A machine with a local disk, and the ranks that run on it."""
 
     name: str
     address: Address
     """The address of its `CopyService`."""
     ranks: tuple[int, ...]
+    shares_disk_with: str = ""
+    """The first machine of the placement that uses the same disk, if that is another one."""
+
+    @property
+    def disk(self) -> str:
+        """A name that two machines of a placement have in common just if they share a disk."""
+        return self.shares_disk_with or self.name
 
 
 class Placement(msgspec.Struct, frozen=True, tag="placement"):
     """The assignment of shards to machines, when machines have only local disks.
 
     The machines form a ring, and a shard is kept on `copies` consecutive ones, starting with its writer's. With
-    machines A, B and C and two copies, the shards of C's ranks are on C and A.
+    machines A, B and C and two copies, the shards of C's ranks are on C and A. A machine is passed over if its disk has
+    a copy already.
     """
 
     machines: tuple[Machine, ...]
@@ -109,7 +117,11 @@ class Placement(msgspec.Struct, frozen=True, tag="placement"):
 
     def holders(self, rank: int) -> list[Machine]:
         """Returns the machines that should keep the rank's shard."""
-        return self.ring(rank)[: self.copies]
+        by_disk: dict[str, Machine] = {}
+        for machine in self.ring(rank):
+            if len(by_disk) < self.copies:
+                by_disk.setdefault(machine.disk, machine)
+        return list(by_disk.values())
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
