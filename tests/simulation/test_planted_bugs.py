@@ -11,7 +11,7 @@ from meshcut.checkpoint.log.files import FileLog
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.coordinator.membership import Membership
-from tests.simulation import faults
+from tests.simulation import coordinator, faults
 from tests.simulation.oracle import Violation
 from tests.simulation.schedules import play_at_every_write, play_seed
 
@@ -82,6 +82,8 @@ def plant(monkeypatch, owner: type, method: str, old: str, new: str) -> None:
 def test_the_simulator_catches(name, monkeypatch):
     patch, promise = BUGS[name]
     plant(monkeypatch, *patch)
+    if name == "a save is reported before it is copied":  # The recount alone would keep such a save from its commit.
+        monkeypatch.setattr(coordinator, "check_copies", lambda *_: None)
     for seed in range(MOST_SEEDS):
         try:
             play_seed(seed)
