@@ -180,15 +180,14 @@ activation. Following gradients from their seed would have lost those that arriv
 
 ## What the rules do not cover
 
-- A tie that needs the same long computation on both sides, as in `gelu(h) == gelu(max(h))`. One device does not round those alike reliably.
-- XLA may fuse a large value into two readers that meet in a softmax, a normalization or through a matmul, as it may under `jax.jit`. It matters if the
-  logits are huge for a reason that lies before their matmul, or if a mean has a single term that is not zero.
+- XLA may fuse a large value into two readers that meet in a normalization or through a matmul, as it may under `jax.jit`. It matters if a mean
+  has a single term that is not zero. The exception for a softmax [is gone](bugs/attention_with_huge_logits_is_nan.md).
 - A large channel that is constant over the batch may come out of a normalization as ±1e-5 and not as 0, and a ReLU may follow. Any sharding of the sum can do the same.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.
   Storing scalars too would add a loop to every step that clips its gradients, for a case that plain `jax.jit` has as well.
 - Quantised activations inside the user's own `jax.checkpoint` are recomputed, as written.
-- A primitive with a rule of the user's own is judged by its dtypes, so a comparison hidden inside it is not seen.
+- A primitive with a rule of the user's own is judged by its dtypes, so a comparison hidden inside it is made again when it is recomputed. Its operands are stored, so its ties hold.
 
 ## `check` forces the rewrites
 

@@ -461,3 +461,25 @@ def test_a_value_is_replaced_only_by_another_copy_of_itself_whatever_the_analysi
     monkeypatch.setattr(Decisions, "conflicts", conflicts)
     with pytest.raises(PassDoesNotApply, match="not known to be equal"):
         recomputing_scans(variant).graph  # noqa: B018
+
+
+def test_a_step_with_a_decision_may_close_over_a_key():
+    key = jax.random.key(0)
+
+    def loss(weights, x):
+        own = jax.random.fold_in(key, x.argmax())
+        return (jax.nn.relu(x @ weights[0]) * jax.random.uniform(own, x.shape) * (own != key)).sum()
+
+    assert_as_unfused(jax.grad(loss), [in_microbatches])
+
+
+@pytest.mark.timeout(120)
+def test_a_value_is_followed_through_any_number_of_branches_that_hand_it_on():
+    def function(x, index):
+        x, y = jnp.exp(x), x
+        for _ in range(600):
+            x, y = lax.cond(index > 0, lambda x, y: (y, x), lambda x, y: (x, y), x, y)
+        return x > (x - y).max() * 1.3
+
+    graph = run_passes(as_written(function, draw(8), np.int32(1)).graph, [AddReshardPoints()])
+    assert sum(op.name == "cond" for op in graph.ops) == 600

@@ -5,9 +5,14 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 from jax import lax
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
 
+import meshcut
+from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
 from meshcut.passes.tiling.temporaries import Temporary
+from meshcut.rules.registry import RULES
 from tests.passes.support import as_written, draw
 from tests.passes.test_decisions import (
     BATCH,
@@ -18,6 +23,7 @@ from tests.passes.test_decisions import (
     WIDTH,
     assert_as_unfused,
     in_microbatches,
+    rewritten,
     scanned,
 )
 
@@ -219,3 +225,69 @@ def test_tiles_meet_the_maximum_of_the_same_tiles():
 def test_a_value_that_meets_its_own_sum_is_computed_once_for_both():
     graph = as_written(lambda e: jnp.sin(jnp.cumsum(h := jnp.exp(e)) - h), draw(8)).graph
     assert any(op.name == "materialize" for op in run_passes(graph, [AddReshardPoints()]).ops)
+
+
+def test_attention_is_finite_when_the_weights_alone_make_its_logits_huge():
+    def attend(weights, x):
+        scores = jnp.einsum("btd,bsd->bts", x @ (weights[0] * 2.0**20), x @ (weights[1] * 2.0**20)) / np.sqrt(24)
+        return jax.nn.softmax(scores) @ x
+
+    assert_as_unfused(attend, [])
+
+
+GUARDED = {
+    "root": lambda d: jnp.sqrt(jnp.where(d > 0, d, 1)),
+    "logarithm": lambda d: jnp.log(d * (d > 0) + 1e-20) / 50,
+    "test of a square": lambda d: jnp.arccos(jnp.where(1 - (c := 1 + d) * c > 0, c, 0)),
+    "root of a sum": lambda d: jnp.sqrt(1e-20 + jnp.where(d > 0, d, 0).reshape(*d.shape[:2], -1, 2).sum(3)).repeat(
+        2, 2
+    ),
+    "branch": lambda d: sum(lax.cond((e := d[0, n, 0]) > 0, jnp.sqrt, jnp.sin, e) for n in range(8)) + d,
+}
+
+
+@pytest.mark.parametrize(
+    ("guarded", "rewrite"),
+    [(each, "scans") for each in GUARDED] + [("root", each) for each in ("checkpoint", "segments", "scans in stages")],
+)
+def test_a_guard_and_what_it_guards_read_the_same_copy_of_rounding_noise(guarded, rewrite):
+    def layer(x, w):
+        h = jnp.tanh(x @ w) + 1.5
+        return x + h * lax.stop_gradient(GUARDED[guarded](lax.stop_gradient(h - jnp.exp(jnp.log(h)))))
+
+    stack, rewrites = REWRITES[rewrite]
+    function = jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean())
+    results = VirtualMesh(rewritten(function, rewrites).candidate(None).lower().program)(WEIGHTS, BATCH)
+    assert all(np.isfinite(each).all() for each in results)
+
+
+@pytest.mark.parametrize(
+    "activation",
+    [lambda h: jax.nn.softmax(jnp.where(h > -1, h, -9)), lambda h: jax.nn.standardize(jax.nn.leaky_relu(h), (1, 2))],
+)
+def test_a_softmax_or_a_normalization_behind_a_saved_mask_is_still_recomputed(activation):
+    assert sum(size == BATCH.size for size in saved_by_recomputation(activation)) == 1
+
+
+@pytest.mark.parametrize("function", [jax.nn.gelu, lambda h: ((h * 0.3 + 0.7) * h + 1.1) * h * 1.7 + h])
+@pytest.mark.parametrize("tie", [lambda a, b: a == b, lambda a, b: a - b == 0])
+def test_a_tie_survives_the_same_function_on_both_sides(function, tie, monkeypatch):
+    """The test mode would round the two sides differently, so this has XLA's own fusions."""
+
+    def count_maxima(w, x):
+        h = 1.3 * jnp.tanh(x @ w) + 0.7 * (x @ w)
+        return tie(function(h), function(h.max(0, keepdims=True))).sum()
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    mesh = jax.sharding.Mesh(jax.devices()[:2], ("x",))
+    assert meshcut.jit(count_maxima, mesh, (jax.P(), jax.P("x")))(draw(24, 64), draw(64, 24) * 4) == 64
+
+
+def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
+    primitive = Primitive("keep_the_largest")
+    primitive.def_abstract_eval(lambda h: h)
+    mlir.register_lowering(primitive, mlir.lower_fun(lambda h: h * (h == h.max(1, keepdims=True)), False))
+    monkeypatch.setitem(RULES, primitive.name, lambda op: meshcut.Rule([["row", None]], [["row", None]]))
+    graph = as_written(lambda e: primitive.bind(e * 1.3 + jnp.sin(e)), draw(8, 32)).graph
+    names = [op.name for op in run_passes(graph, [AddReshardPoints()]).ops if op.primitive]
+    assert names[-2:] == ["materialize", primitive.name]

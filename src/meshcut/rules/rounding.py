@@ -97,6 +97,12 @@ def wraps_code(op: Op) -> bool:
     return name_of(op) in ("custom_partitioning", "pallas_call", "reduce", "reduce_window")
 
 
+def is_opaque(op: Op) -> bool:
+    """Returns whether an operation has a rule of the user's own, so that nothing is known of what it does inside."""
+    maker = RULES.get(name_of(op))
+    return maker is not None and not getattr(maker, "__module__", "").startswith("meshcut.")
+
+
 def gives_whole_numbers(op: Op) -> bool:
     """Returns whether an operation's results are whole numbers, whatever its float operands are."""
     return name_of(op) in _TO_WHOLE_NUMBERS
@@ -193,7 +199,7 @@ def _tests_for_special_values(op: Op) -> bool:
     """No last bit makes a number infinite or NaN, unless it is about to overflow anyway."""
     if op.results[0].dtype != np.bool_ or len(op.operands) != 2:
         return name_of(op) == "is_finite"
-    scalars = (value.constant for value in op.operands if value.constant is not None and not value.rank)
+    scalars = (each.constant for each in filter(is_float, op.operands) if each.constant is not None and not each.rank)
     return op.operands[0] is op.operands[1] or not all(map(np.isfinite, scalars))
 
 

@@ -9,6 +9,7 @@ from meshcut.ir import Cond, Region
 from meshcut.ir.settings import own_settings
 from meshcut.passes import (
     Microbatch,
+    PassDoesNotApply,
     RematerializeBranches,
     RematerializeGroups,
     RematerializeScans,
@@ -39,7 +40,9 @@ def recomputation_instead(plan: Candidate) -> tuple[list[str], float] | None:
     with own_settings(plan.function.settings):
         as_written = Variant.as_written(plan.function, plan.problem.mesh, plan.target)
         whole = replace(as_written, graph=plan.earlier_graphs[-1])
-        if (other := next(propose_remat(whole, 0), None)) is None:
+        try:
+            other = next(propose_remat(whole, 0))
+        except (StopIteration, PassDoesNotApply):
             return None
         steps = zip(other.rewrites, other.earlier_graphs, strict=True)
         return [rewrite.describe(graph) for rewrite, graph in steps], other.work_s - whole.work_s
