@@ -3,7 +3,7 @@
 **The problem.** Under a memory cap the gradient of `max` was silently zero, while 20,000 cases of
 [the program fuzzer](fuzzing.md) and 2,000 [fuzzed jobs](job-fuzzer.md) were clean. An independent review found it in an hour.
 
-    python -m tests.fuzz.models --seeds 0 5000 --jobs 32 --log models.jsonl
+    python -m tests.fuzz.models --seeds 1000000 1005000 --jobs 32 --log models.jsonl
     python -m tests.fuzz.models --replay 17 --shrink
 
 ## Why the older fuzzers missed it
@@ -25,6 +25,9 @@ an optimizer, and float32, float64 or bfloat16. It also draws a mesh, a target a
 set of flags. It is planned by `meshcut.jit` or `meshcut.plan`, compiled, run on two sets of inputs, and compared leaf by leaf.
 A seed has six cases, or eight if its mesh allows stages. They share the reference and a cache. Only a case that ran and agreed counts
 as clean: a refusal does not. Two caps can lead to one plan, so the totals also count distinct plans.
+
+Seeds from 1,000,000 on also draw second derivatives (a gradient penalty, or a gradient through an inner step), two gradients in a row, a `custom_vjp`
+that calls `jax.vjp`, a constant key, and guarded roots and logarithms of rounding noise. The earlier seeds keep the models that they always drew.
 
 97% of the seeds run in the fuzzer's own process, 96% of those with LLVM's optimizations off. The rest are jobs on real workers.
 Most capped cases forbid microbatches, which the search otherwise prefers to recomputation. Jobs are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
@@ -64,8 +67,7 @@ and one of 492 on nine devices took 45, so the size of the program was never the
 A typical case takes 1 to 4 core-seconds, and the reference 2 to 3 for each model. Refusals build several plans, declined flags
 give no case, and disturbed bits double XLA's time. On an overloaded machine, a *clean* case therefore came to 4 to 5.5 core-seconds,
 against an aim of 2 to 3. With the best-first search, 64 models gave 350 clean cases in 2,640 core-seconds, which is 7.5 each.
-That includes ten unfinished models, and leaves out the workers' own processes. CI runs seeds 1 to 4, and for each rewrite one model for which the search must choose it.
-Seed 0 is left to the campaign, since its capped cases took over 150 core-seconds.
+That includes ten unfinished models, and leaves out the workers' own processes. CI runs seeds 0 to 4, and for each rewrite one model for which the search must choose it.
 
 ## What it found at first
 

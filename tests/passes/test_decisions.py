@@ -30,6 +30,7 @@ from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.tiling.temporaries import Temporary
 from meshcut.rules.rounding import outcomes_of
 from tests.fuzz.models.blocks import BLOCKS, third_largest_by_bisection
+from tests.fuzz.models.model import recomputed_by_hand
 from tests.fuzz.models.reference import UNFUSED
 from tests.passes.support import as_written, assert_unchanged, draw
 from tests.support.partitioned import assert_all_close
@@ -418,12 +419,6 @@ def test_a_loop_may_make_the_same_comparison_in_its_test_and_its_body():
 def test_a_comparison_inside_a_kernel_counts():
     function = tied_gradient(lambda h: BLOCKS["maximum_in_a_kernel"].apply(h, 0, None, w=WEIGHTS[0]), scanned)
     assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))
-
-
-def recomputed_by_hand(layer):
-    wrapped = jax.custom_vjp(layer)
-    wrapped.defvjp(lambda *inputs: (layer(*inputs), inputs), lambda inputs, g: jax.vjp(layer, *inputs)[1](g))
-    return wrapped
 
 
 def test_a_recomputed_gradient_penalty_keeps_its_own_values():

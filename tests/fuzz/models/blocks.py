@@ -25,14 +25,16 @@ class Block(NamedTuple):
     """The shape of each weight, in letters: d is the width, f the hidden width, e the experts and k a window."""
     is_smooth: bool
     """Whether it makes no choice that rounding to bfloat16 would change for a large part of the result."""
+    is_late: bool
+    """Whether it was added after seeds had been cited in tests and journals, so that those seeds must not draw it."""
 
 
 BLOCKS: dict[str, Block] = {}
 
 
-def block(is_smooth: bool = False, **weights: str):
+def block(is_smooth: bool = False, is_late: bool = False, **weights: str):
     def register(apply):
-        BLOCKS[apply.__name__] = Block(apply, weights, is_smooth)
+        BLOCKS[apply.__name__] = Block(apply, weights, is_smooth, is_late)
         return apply
 
     return register
@@ -279,6 +281,23 @@ def distances(x, variant, key, w):
     differences = h[:, :, None] - others
     squares = ((differences @ w if variant % 2 else differences) ** 2).mean(-1)
     return h * jnp.where(squares > 0, 1 / (1 + squares), 0).mean(-1, keepdims=True)
+
+
+@block(is_late=True, w="dd")
+def guarded_singularity(x, variant, key, w):
+    """The diagonal is rounding noise around zero. It is masked out in the end, so only a NaN there can show."""
+    h = _mixed(x, w)
+    squares = (h * h).sum(-1)
+    sums = squares[:, :, None] + squares[:, None]
+    d = (sums - 2 * h @ h.mT) / (sums + 1)
+    guarded = _pick(
+        variant,
+        lambda: jnp.where(d > 0, jnp.sqrt(jnp.where(d > 0, d, 1)), 0),
+        lambda: jnp.log(jnp.where(d > 0, d, 1)) / 4,
+        lambda: jnp.sqrt((clipped := jnp.maximum(d, 0)) + (clipped == 0) * 1e-16) * (clipped != 0),
+        lambda: jnp.arccos(jnp.where((1 - d) ** 2 < 1, 1 - d, 0)),
+    )()
+    return jnp.where(jnp.eye(x.shape[1], dtype=bool), 0, jnp.cos(guarded)) @ h / x.shape[1]
 
 
 @block(w="dd")

@@ -1,4 +1,4 @@
-"""Runs many fuzzed models side by side: python -m tests.fuzz.models --seeds 0 4000 --jobs 32 --log models.jsonl
+"""Runs many fuzzed models side by side: python -m tests.fuzz.models --seeds 1000000 1004000 --jobs 32 --log FILE
 
 It prints each failure, and ends with a line of totals in JSON. `--replay SEED` runs one seed in this process.
 """
@@ -17,7 +17,7 @@ from typing import Any
 
 import tests.conftest  # noqa: F401  (makes the virtual devices)
 from meshcut.passes import Rewrite
-from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, run_cases
+from tests.fuzz.models.cases import FIRST_LATE_SEED, Case, Kind, Outcome, Setup, draw, run_cases
 from tests.fuzz.models.model import Model
 from tests.support.campaigns import Log, Result, run_in_processes
 
@@ -103,7 +103,9 @@ def _shrink(model: Model, setup: Setup, cases: list[Case], seed: int, failure: O
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs=2, default=(0, 100), metavar=("FIRST", "END"))
+    parser.add_argument(
+        "--seeds", type=int, nargs=2, default=(FIRST_LATE_SEED, FIRST_LATE_SEED + 100), metavar=("FIRST", "END")
+    )
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--log", type=Path, help="record each seed in this file, and skip those that it has already")
     parser.add_argument("--limit", type=float, default=200, help="the core-seconds after which a compile is a runaway")

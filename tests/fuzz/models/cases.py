@@ -30,7 +30,7 @@ from meshcut.report.plan import Plan
 from meshcut.target import Link, Target
 from meshcut.units import parse_bytes
 from tests.fuzz.cases import precision
-from tests.fuzz.models.model import Model, draw_model
+from tests.fuzz.models.model import Model, draw_model, with_late_features
 from tests.fuzz.models.reference import Sample, draw_samples, rounding_spreads
 from tests.support import native
 from tests.support.partitioned import QUICK_COMPILE
@@ -40,6 +40,8 @@ MESHES = (
     *({"data": data, "model": model} for data, model in ((2, 2), (2, 2), (2, 3), (3, 2), (4, 2), (1, 2))),
 )
 ACCELERATORS = ("h100", "tpu-v4")
+FIRST_LATE_SEED = 1_000_000
+"""The seeds from here on draw every feature. The earlier ones keep their models, which tests and journals cite."""
 PROBED_SHARE = 1 / 3
 """The fraction of the seeds with a refusal that also try caps near the smallest, which are slow to decide."""
 WORKER_BYTES = 6_000_000
@@ -118,6 +120,8 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     """Returns all that a seed decides."""
     rng = Random(seed)
     model = draw_model(rng)
+    if seed >= FIRST_LATE_SEED:
+        model = with_late_features(model, Random(f"late {seed}"))
     engine = rng.choices([None, "native", "jax"], [97, 2, 1])[0]
     mesh = rng.choice(MESHES) if engine or rng.random() < 0.45 else {"data": 1}
     if engine:  # The activations must be large beside a worker's buffers, or no cap would call for a rewrite.

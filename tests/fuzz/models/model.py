@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from random import Random
 from typing import Any
@@ -17,11 +17,26 @@ from tests.fuzz.models.blocks import BLOCKS, EXPERTS, VARIANTS
 
 STACKS = ("scanned", "reversed", "nested", "scanned_pairs", "shared", "unrolled", "sliced")
 """The ways to apply the layers. "unrolled" has leaves of its own for each, and "sliced" indexes stacked ones."""
+
+
+def recomputed_by_hand(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Returns a function with a `custom_vjp` that saves only the arguments, and calls `jax.vjp` on them."""
+    wrapped = jax.custom_vjp(function)
+    wrapped.defvjp(lambda *inputs: (function(*inputs), inputs), lambda inputs, g: jax.vjp(function, *inputs)[1](g))
+    return wrapped
+
+
 CHECKPOINTS = {
     "none": lambda function: function,
     "layer": jax.checkpoint,
     "matmuls_kept": functools.partial(jax.checkpoint, policy=jax.checkpoint_policies.dots_saveable),
+    "by_hand": recomputed_by_hand,
 }
+EARLY_CHECKPOINTS = ("none", "layer", "matmuls_kept")
+DERIVATIVES = ("first", "penalty", "meta", "sharpness")
+"""The step takes a gradient, or that of a gradient penalty, or one through an inner step, or two in a row."""
+_ONCE_DIFFERENTIABLE = {"gate_in_a_kernel", "maximum_in_a_kernel", "sorted_experts"}
+"""The blocks of which JAX has no second derivative."""
 OPTIMIZERS = {
     "none": None,
     "momentum": optax.sgd(0.5, momentum=0.5),
@@ -55,6 +70,9 @@ class Model:
     hidden: int
     classes: int
     residual_scale: float = 0.5
+    derivative: str = "first"
+    closes_over_key: bool = False
+    """Whether the layers' key comes from a typed key that is a constant of the step."""
 
     @property
     def weight_dtype(self) -> np.dtype:
@@ -93,7 +111,7 @@ class Model:
     def step(self, state: Any, batch: Any) -> tuple[Any, Any]:
         """Takes one step of training. Without an optimizer it subtracts the gradients, and also returns them."""
         params, (key, next_key) = state["params"], jax.random.split(state["key"])
-        gradient = functools.partial(jax.grad(self._loss, has_aux=True), params, key)
+        gradient = functools.partial(self._gradient, params, key)
         if self.accumulates:
 
             def add(total: Any, half: Any) -> tuple[Any, Any]:
@@ -109,6 +127,27 @@ class Model:
             return {"params": optax.apply_updates(params, updates), "key": next_key, "moments": moments}, metrics
         params = jax.tree.map(jnp.subtract, params, gradients)
         return {"params": params, "key": next_key}, metrics | {"gradients": gradients}
+
+    def _gradient(self, params: Any, key: jax.Array, batch: Any) -> tuple[Any, Any]:
+        if self.closes_over_key:
+            with jax.ensure_compile_time_eval():
+                constant = jax.random.key(7)
+            key = jax.random.key_data(jax.random.fold_in(constant, key[0]))
+
+        def loss(params: Any, features: jax.Array = batch["features"]) -> tuple[jax.Array, Any]:
+            return self._loss(params, key, batch | {"features": features})
+
+        def moved(params: Any, rate: float) -> Any:
+            return jax.tree.map(
+                lambda leaf, slope: leaf + rate * slope, params, jax.grad(loss, has_aux=True)(params)[0]
+            )
+
+        def penalized(params: Any) -> tuple[jax.Array, Any]:
+            slopes, (value, metrics) = jax.grad(loss, 1, has_aux=True)(params, batch["features"])[0], loss(params)
+            return value + ((jnp.sqrt((slopes**2).sum((1, 2)) + 1e-4) - 1) ** 2).mean(), metrics
+
+        objective = {"penalty": penalized, "meta": lambda params: loss(moved(params, -0.05))}.get(self.derivative, loss)
+        return jax.grad(objective, has_aux=True)(moved(params, 0.05) if self.derivative == "sharpness" else params)
 
     def _loss(self, params: Any, key: jax.Array, batch: Any) -> tuple[jax.Array, Any]:
         table, features, labels = params["embedding"], batch["features"], batch["labels"]
@@ -177,6 +216,7 @@ class Model:
             yield replace(self, blocks=self.blocks[:index] + self.blocks[index + 1 :])
         simplest: dict[str, Any] = {"accumulates": False, "optimizer": "none", "checkpoint": "none", "depth": 2}
         simplest |= {"stack": "scanned", "loss": "squared_error", "examples": 4, "length": 8, "width": 8}
+        simplest |= {"derivative": "first", "closes_over_key": False}
         yield from (replace(self, **{name: value}) for name, value in simplest.items() if getattr(self, name) != value)
 
 
@@ -193,9 +233,14 @@ def _parts_over_time(h: jax.Array, trips: jax.Array) -> tuple[jax.Array, jax.Arr
     return lax.while_loop(lambda carry: carry[0] < trips, body, (jnp.zeros_like(trips), h, zeros, zeros))[2:]
 
 
+def _blocks_for(dtype: str, is_late: bool) -> list[str]:
+    suited = (name for name, block in BLOCKS.items() if block.is_smooth or dtype != "bfloat16")
+    return [name for name in suited if BLOCKS[name].is_late == is_late]
+
+
 def draw_model(rng: Random) -> Model:
     dtype = rng.choices(["float32", "float64", "bfloat16"], [5, 4, 1])[0]
-    names = [name for name, block in BLOCKS.items() if block.is_smooth or dtype != "bfloat16"]
+    names = _blocks_for(dtype, is_late=False)
     stack = rng.choices(STACKS, [6, 1, 2, 1, 1, 3, 2])[0]
     if stack in ("unrolled", "sliced"):
         depth, count = (DEEP, 3) if rng.random() < 0.015 and dtype == "float64" else (rng.choice([2, 3, 4, 6]), 1)
@@ -206,7 +251,7 @@ def draw_model(rng: Random) -> Model:
         blocks=tuple((rng.choice(names), rng.randrange(VARIANTS)) for _ in range(count)),
         depth=depth,
         stack=stack,
-        checkpoint=rng.choices(list(CHECKPOINTS), [7, 2, 1])[0],
+        checkpoint=rng.choices(EARLY_CHECKPOINTS, [7, 2, 1])[0],
         loss=rng.choice(SMOOTH_LOSSES if dtype == "bfloat16" else ("cross_entropy", *LOSSES)),
         optimizer=rng.choices(list(OPTIMIZERS), [5, 3, 2, 1])[0],
         accumulates=rng.random() < 0.06,
@@ -216,4 +261,20 @@ def draw_model(rng: Random) -> Model:
         width=rng.choice([8, 12, 16]),
         hidden=rng.choice([16, 30, 96]),
         classes=rng.choice([7, 32, 150]),
+    )
+
+
+def with_late_features(model: Model, rng: Random) -> Model:
+    """Returns the model with some of the features that the early seeds do not draw."""
+    blocks = model.blocks
+    if (names := _blocks_for(model.dtype, is_late=True)) and rng.random() < 0.25:
+        blocks = ((rng.choice(names), rng.randrange(VARIANTS)), *blocks[1:])
+    allows_second = _ONCE_DIFFERENTIABLE.isdisjoint(name for name, _ in blocks)
+    derivative = rng.choices(DERIVATIVES, [12, 3, 2, 3] if allows_second else [12, 0, 0, 3])[0]
+    return replace(
+        model,
+        blocks=blocks,
+        checkpoint="by_hand" if rng.random() < 0.2 else model.checkpoint,
+        derivative=derivative,
+        closes_over_key=rng.random() < 0.2,
     )

@@ -23,7 +23,6 @@ from tests.support.partitioned import QUICK_COMPILE
 SAMPLES = 2
 MOST_DRAWS = 6
 MOVEMENTS_ALLOWED = 4
-LOGIT_ROUNDINGS = 16
 RANDOM_ROUNDINGS = 64
 UNFUSED = QUICK_COMPILE | {"xla_disable_hlo_passes": "fusion"}
 """Makes XLA compute each value once. With fusion, plain `jax.jit` loses the gradients of some of these maxima too."""
@@ -108,11 +107,6 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
 
     wanted = run(arguments)
     sizes = {name: _distance(leaf, 0) * (leaf.dtype.kind == "f") for name, leaf in wanted.items()}
-    # A softmax may subtract the maximum of another copy of its logits, which errs by their last bits however they are
-    # nudged. That only shows in a model that has diverged, whose loss is often as large as its logits.
-    drift = LOGIT_ROUNDINGS * float(np.finfo(wanted["1/loss"].dtype).eps) * sizes["1/loss"]
-    if not drift <= precision.most_movement:
-        return None
     tolerances = {name: precision.least_tolerance * size for name, size in sizes.items()}
     for _ in range(precision.pairs):
         direction = jax.tree.map(lambda leaf: rng.uniform(-1, 1, leaf.shape), arguments)
@@ -121,7 +115,7 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
                 if not (movement := _distance(leaf, wanted[name])) <= precision.most_movement * sizes[name] < math.inf:
                     return None
                 tolerances[name] = max(tolerances[name], MOVEMENTS_ALLOWED * movement)
-    disturbed = {name: precision.disturbed_slack * max(tolerances[name], drift * sizes[name]) for name in sizes}
+    disturbed = {name: precision.disturbed_slack * tolerances[name] for name in sizes}
     return Sample(arguments, wanted, tolerances, disturbed)
 
 

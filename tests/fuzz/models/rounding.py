@@ -46,13 +46,8 @@ class _Interpreter:
         def read(variables: Sequence[Any]) -> list[Any]:
             return [each.val if isinstance(each, Literal) else values[each] for each in variables]
 
-        exponents = {each.invars[0] for each in jaxpr.eqns if each.primitive.name == "exp"}
         for equation in jaxpr.eqns:
-            inputs = read(equation.invars)
-            if equation.primitive.name == "sub" and equation.outvars[0] in exponents:
-                # XLA may compute a softmax's logits once for their maximum, and again for this.
-                inputs[0] = self._flipped(jnp.asarray(inputs[0]), "logits")
-            values.update(zip(equation.outvars, self._apply(equation, inputs), strict=True))
+            values.update(zip(equation.outvars, self._apply(equation, read(equation.invars)), strict=True))
         return read(jaxpr.outvars)
 
     def _apply(self, equation: Any, inputs: list[Any]) -> Sequence[Any]:

@@ -64,7 +64,7 @@ def test_the_fuzzer_finds_a_gradient_that_a_recomputed_maximum_loses(rewrite, mo
     assert first_outcome_with(rewrite).kind == Kind.WRONG
 
 
-@pytest.mark.parametrize("seed", range(1, 5))
+@pytest.mark.parametrize("seed", range(5))
 def test_drawn_models(seed):
     outcomes = list(run_seed(seed))
     assert [each for each in outcomes if each.kind in FAILURES | {Kind.ILL_CONDITIONED}] == []
