@@ -8,7 +8,8 @@ function(add_gemm name)
   target_link_libraries(_kernels PRIVATE gemm_${name})
 endfunction()
 
-meshcut_module(_kernels module.cc contraction.cc spare_thread.cc stacks.cc threefry.cc unstack.cc block_pool.cc imports.cc)
+meshcut_module(_kernels module.cc contraction.cc spare_thread.cc stacks.cc threefry.cc unstack.cc block_pool.cc
+               ../common/imports.cc)
 target_link_libraries(_kernels PRIVATE ${CMAKE_DL_LIBS})
 
 add_gemm(portable)

@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "imports.h"
+#include "../common/imports.h"
 
 namespace meshcut {
 namespace {

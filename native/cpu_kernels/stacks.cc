@@ -5,7 +5,7 @@
 
 #include <cstddef>
 
-#include "imports.h"
+#include "../common/imports.h"
 
 namespace meshcut {
 namespace {

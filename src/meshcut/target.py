@@ -106,6 +106,8 @@ class Tpu:
     def __post_init__(self) -> None:
         if self.torus_dims not in (2, 3) or self.wrap_multiple < 1:
             raise ValueError("torus_dims must be 2 or 3, and wrap_multiple above 0")
+        if not all(re.fullmatch(r"[\w-]*", name) for name in (self.generation, self.chip_config)):
+            raise ValueError("a TPU's generation and chip_config may have only letters, digits and dashes")
 
     def slice_shape(self, chips: int) -> tuple[int, ...]:
         """Returns the most compact grid of whole hosts, each 2x2 chips, that has room for this many."""

@@ -11,18 +11,20 @@ from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.xla.coordination import Group
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware import TARGETS
+from meshcut.sharding import Mesh
 
 H100 = cuda.VisibleGpu("H100", (9, 0), 80 * 10**9)
 
 
 @pytest.fixture
 def driver(monkeypatch):
-    monkeypatch.setattr(os, "environ", {})
+    monkeypatch.setattr(os, "environ", {"MESHCUT_TRUST_NETWORK": "1"})
     monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, H100])
     monkeypatch.setattr(AcceleratorPlatform, "check_machine", lambda *_: None)
     monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)
     monkeypatch.setattr(drivers, "LocalDevice", lambda client: client)
-    return drivers.CudaDriver(SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9))
+    bundle = SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9, mesh=Mesh.of({"d": 8}), has_stand_ins=False)
+    return drivers.CudaDriver(bundle)
 
 
 def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, monkeypatch):
@@ -32,7 +34,7 @@ def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, mo
     monkeypatch.setattr(cuda, "copy_to_host_address", lambda: "copy")
     monkeypatch.setattr(_progress, "use_cuda", lambda *given: reporting.extend(given))
     reporting = []
-    client = driver.open(Group(None, rank=5, size=8, own_host=""), slot=1)
+    client = driver.open(Group(None, rank=5, size=8, own_host="", key=b""), slot=1)
     wanted = {"visible_devices": [1], "memory_fraction": 0.4, "preallocate": True, "node_id": 5, "num_nodes": 8}
     assert wanted.items() <= client.items()
     assert os.environ["NCCL_RAS_ENABLE"] == "0" and reporting == ["page of 1", "copy"]
@@ -43,7 +45,7 @@ def test_a_gpu_that_stays_full_is_an_error(driver, monkeypatch):
     monkeypatch.setattr(cuda, "free_bytes", lambda index: 10**9)
     monkeypatch.setattr(drivers, "MEMORY_WAIT_S", 0)
     with pytest.raises(MeshcutError, match=r"GPU 0 has .* free"):
-        driver.open(Group(None, 0, 1, ""), slot=0)
+        driver.open(Group(None, 0, 1, "", b""), slot=0)
 
 
 def test_a_machine_needs_enough_gpus_of_the_right_kind(driver, monkeypatch):
@@ -57,3 +59,15 @@ def test_a_machine_needs_enough_gpus_of_the_right_kind(driver, monkeypatch):
     monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, cuda.VisibleGpu("A100", (8, 0), 80 * 10**9)])
     with pytest.raises(BadInput, match="GPU 1 is a A100"):
         driver.check(2)
+
+
+def test_nccls_ports_are_opened_only_on_a_trusted_network(driver):
+    del os.environ["MESHCUT_TRUST_NETWORK"]
+    with pytest.raises(BadInput, match=r"(?s)NCCL.*--trust-network"):
+        driver.check(2)
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="NCCL's connections do not prove the job's secret")
+def test_several_gpus_need_no_trust_in_the_network(driver):
+    del os.environ["MESHCUT_TRUST_NETWORK"]
+    driver.check(2)

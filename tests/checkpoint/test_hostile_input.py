@@ -3,18 +3,24 @@
 import asyncio
 import contextlib
 import json
+import socket
 from unittest import mock
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint import remembered_etcd
 from meshcut.checkpoint.etcd import client
+from meshcut.checkpoint.etcd.log_comparison import serving_log_end
+from meshcut.checkpoint.etcd.wal import NO_LOG
 from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.replication import peers
 from meshcut.cli.status import status
 from meshcut.errors import BadInput, MeshcutError
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import small_schema, write_step
 
 SECRET = rpc.Secret.generate()
@@ -122,3 +128,17 @@ def test_any_replies_fill_the_buffer_exactly_or_fail(replies):
     ):
         copy.read_into(0, memoryview(buffer))
         assert buffer == b"".join(reply.data for reply in replies[: channel.receive.call_count])
+
+
+def test_an_entry_whose_run_id_is_a_path_is_damaged():
+    entry = entries.Entry(entries.FORMAT, 0, "writer", 0, entries.Head(run_id="x/../../y"), entries.NewGeneration(""))
+    with pytest.raises(ValueError, match="contradicts itself"):
+        entries.decode(entries.encode(entry), 0)
+
+
+def test_a_waiting_etcd_member_keeps_few_idle_connections(monkeypatch):
+    monkeypatch.setattr("meshcut.checkpoint.etcd.log_comparison.REQUEST_TIMEOUT_S", None)
+    address = rpc.Address(port=free_ports(1))
+    with serving_log_end(NO_LOG, address, None), contextlib.ExitStack() as stack:
+        strangers = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(70)]
+        assert strangers[0].recv(1) == b""

@@ -12,7 +12,7 @@ from meshcut.backends.interface import DeviceSetup
 from meshcut.backends.xla.device import watch_links
 from meshcut.rpc import Address
 from meshcut.rpc.links import LibraryLinks, Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
-from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, limits_backoff, tcp_info, tune_for_collectives
+from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, keep_alive, limits_backoff, tcp_info, tune_for_collectives
 from meshcut.target import Target
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 from tests.rpc.test_tcp import connected_pair
@@ -56,7 +56,9 @@ def test_a_peer_that_does_nothing_or_is_gone_is_no_cut_but_one_that_loses_packet
     with socket.socket() as idle, socket.socket() as deaf:
         for listener in (idle, deaf):
             listener.bind(("127.0.0.2", 0))
-            listen_for_probes(listener)
+        keep_alive(idle)
+        idle.listen()  # As with a paused worker, nothing accepts. So closing this ends its connections too.
+        listen_for_probes(deaf)
         link = ProbeLink(1, Address(*idle.getsockname()))
         assert max(silences_s(link, 3)) < 2.5
         idle.close()

@@ -157,7 +157,7 @@ def test_slurm_is_asked_for_a_gpu_for_each_worker(tmp_path):
         "compiler.compile_module = lambda *_, **__: compiler.Report(device_bytes=1 << 20)\n"
     )
     command = [sys.executable, "-m", "meshcut.cli", "submit", JOB, "--mesh", "data=8,model=2", "--steps", "5"]
-    command += ["--target", "h100", "--run-dir", tmp_path / "run", "--dry-run"]
+    command += ["--target", "h100", "--run-dir", tmp_path / "run", "--dry-run", "--trust-network"]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
     script = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert all(part in script for part in ("--gpus-per-node=8", "--cpus-per-task=32", "--engine jax", "--target h100"))

@@ -6,6 +6,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
@@ -153,3 +154,30 @@ def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_a
     monkeypatch.setattr("meshcut.runtime.launch.prepare.starts_afresh", lambda *_: False)
     later = prepare(training).program
     assert (later.id, later.weights.source) == (warm.program.id, str(weights))
+
+
+def forge(training: Training, **fields) -> None:
+    """Changes the run's record, as someone could who can write to its log."""
+    log = checkpoint.open_log(training.run_dir)
+    log.begin_generation("forger", "")
+    log.record_run(msgspec.structs.replace(log.run, **fields), None)
+
+
+def test_the_log_gives_the_compiler_no_option(training, monkeypatch):
+    def warm_up(_, numerics, builds):
+        raise KeyError(sorted(numerics))
+
+    forge(training, numerics=determinism.detect() | {"option xla_gpu_cuda_data_dir": '"/tmp"'})
+    monkeypatch.setattr("meshcut.backends.host.platform.HostPlatform.warm_up", warm_up)
+    with pytest.raises(KeyError) as asked:
+        prepare(replace(training, compiler_options={"cache": False}))
+    assert asked.value.args == (sorted(determinism.detect()),)
+
+
+def test_the_log_cannot_name_a_private_file_as_the_weights(training):
+    weights = Path(training.run_dir).with_name("private.safetensors")
+    save_file({"w": np.zeros((16, 64, 64), np.float32)}, weights)
+    called = checkpoint.open_log(training.run_dir).run.invocation
+    forge(training, invocation=msgspec.structs.replace(called, policy=called.policy | {"init_from": str(weights)}))
+    with pytest.raises(BadInput, match="give --init-from again"):
+        prepare(training)

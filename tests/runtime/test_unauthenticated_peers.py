@@ -11,6 +11,7 @@ import pytest
 from meshcut import rpc
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import train
+from tests.support.stranger import pestering
 
 pytestmark = pytest.mark.processes
 
@@ -47,3 +48,13 @@ def test_strangers_learn_nothing_and_disturb_neither_steps_nor_recovery(tmp_path
         result = run.result()
         assert (result["state_digest"], result["failures"]) == (undisturbed["state_digest"], 1)
         assert key not in run.errors.encode() + (run.run_dir / "events.jsonl").read_bytes()
+
+
+@pytest.mark.needs("unshare", "nsenter", "ip", "network namespaces", "other users")
+@pytest.mark.parametrize("how", ["pose_as_a_gloo_peer", "look_for_grpc"])
+def test_another_user_reaches_neither_gloo_nor_jaxs_coordination_service(tmp_path, how):
+    with pestering(how) as (inside, stranger):
+        with train(tmp_path, "--engine", "jax", mesh="data=2,model=1", steps=100, prefix=inside) as run:
+            assert run.result()["failures"] == 0
+        stranger.kill()
+        assert stranger.stdout.read() == ""

@@ -39,6 +39,7 @@ PRIVILEGES = {
     "mounts": ["unshare", "--mount", "mount", "-t", "tmpfs", "none", "."],
     "network namespaces": ["unshare", "--net", "sh", "-c", "ip link add type veth && nft add table ip probe"],
     "process and time namespaces": ["unshare", "--mount", "--pid", "--time", "--fork", "--mount-proc", "true"],
+    "other users": ["chown", "65534", "."],
     "loop devices": ["unshare", "--mount", "sh", "-c", "mkfs.ext4 -q image 4M && mount -o loop image ."],
 }
 """A command that succeeds only if we have the privilege. Root in a container often lacks some of them."""

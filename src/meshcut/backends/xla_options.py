@@ -78,6 +78,11 @@ def as_numerics(own: XlaOptions) -> dict[str, str]:
     return {_PREFIX + name: json.dumps(value) for name, value in sorted(own.items())}
 
 
+def without_options(numerics: Mapping[str, str]) -> dict[str, str]:
+    """Returns the other entries. Some options run programs or write files, so a run's log may not supply any."""
+    return {key: value for key, value in numerics.items() if not key.startswith(_PREFIX)}
+
+
 def among(numerics: Mapping[str, str]) -> dict[str, Any]:
     """Returns the options that `as_numerics` was given."""
     return {key.removeprefix(_PREFIX): json.loads(value) for key, value in numerics.items() if key.startswith(_PREFIX)}

@@ -1,7 +1,6 @@
 """The `meshcut submit` command, which checks that a job can run and then queues it with Slurm."""
 
 import json
-import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -15,6 +14,7 @@ from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput, DoesNotFit, no_refusals
 from meshcut.hardware import find_target
+from meshcut.permissions import make_own_directory, no_follow
 from meshcut.runtime.launch import slurm
 from meshcut.sharding import Mesh
 
@@ -87,7 +87,7 @@ def submit(
     if request.secret_file.exists():
         rpc.Secret.read(request.secret_file)
     try:
-        os.makedirs(run_dir, exist_ok=True)
+        make_own_directory(run_dir)
     except OSError as error:
         raise BadInput(f"Cannot create {run_dir}: {error.strerror}. Choose another --run-dir.") from None
     with no_refusals():
@@ -112,7 +112,8 @@ def _write_files(request: slurm.Request) -> Path:
     script = request.run_dir / "job.sbatch"
     try:
         rpc.Secret.read_or_create(request.secret_file)
-        script.write_text(slurm.batch_script(request))
+        with open(script, "w", opener=no_follow) as file:
+            file.write(slurm.batch_script(request))
     except OSError as error:
         raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None
     return script

@@ -129,7 +129,7 @@ def _settled(options: Options) -> Options:
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
     backend = backend_for(options.engine, options.target)
     platform = backend.platform
-    numerics = (options.numerics or platform.detect_numerics()) | _own_numerics(options)
+    numerics = xla_options.without_options(options.numerics or platform.detect_numerics()) | _own_numerics(options)
     with own_settings():
         request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
         key = cache.key_for(functions, platform.compiler_identity(), request) if options.cache else None

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
 
 MIN_SECRET_BYTES = 32
 """A password is too weak, because anyone who connects sees the certificate and can test guesses against it."""
@@ -50,6 +51,7 @@ class Secret(msgspec.Struct, frozen=True):
             ) from None
         if mode & 0o077:
             raise BadInput(f"Other users have access to the secret file {path}. Run: chmod 600 {path}")
+        refuse_if_exposed(path)
         if len(key) < MIN_SECRET_BYTES:
             raise BadInput(
                 f"The secret in {path} has {len(key)} characters, and needs at least {MIN_SECRET_BYTES} random ones. "

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import select
 import socket
 import struct
 import threading
@@ -442,3 +443,24 @@ def test_a_worker_that_dials_a_late_peer_waits_for_it_and_shows_that_it_is_not_h
         wait_until(lambda: ranks.transports[1].progress().wakeups > wakeups)
         start_connecting(ranks, 0, ranks.addresses).result(timeout=60)
         early.result(timeout=60)
+
+
+def test_idle_connections_on_both_of_a_workers_sockets_are_bounded():
+    """They wait in the queues until the worker connects, and both queues are then emptied at once."""
+    with Ranks(PAIR, 1) as ranks, contextlib.ExitStack() as stack:
+        ranks.load([summing(PAIR.sub_axes, 8)])
+        address, strangers = ranks.addresses[0], []
+        places = {socket.AF_UNIX: "\0" + address.local_name, socket.AF_INET: (address.host, address.port)}
+        for family, place in places.items():
+            for _ in range(400):
+                strangers.append(stack.enter_context(socket.socket(family)))
+                strangers[-1].connect(place)
+        ranks.start(0, lambda _, transport: transport.connect("run", 1, ranks.addresses))
+        assert all(stranger.recv(CHALLENGE_BYTES) for stranger in strangers[-1:] + strangers[399:400])
+        assert sum(map(is_open, strangers)) < 300
+
+
+def is_open(sock: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(sock, select.POLLRDHUP)
+    return not poller.poll(0)

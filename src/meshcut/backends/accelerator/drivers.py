@@ -17,6 +17,7 @@ from meshcut.backends.xla.coordination import Group
 from meshcut.backends.xla.gloo_client import GlooClient
 from meshcut.backends.xla.runner import Driver
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
 from meshcut.units import describe_bytes
 
 SHARING_VARIABLE = "MESHCUT_SHARE_GPUS"
@@ -49,6 +50,15 @@ def require_trainable(bundle: Bundle) -> None:
         raise BadInput(
             "The job fits, but `meshcut train` cannot start workers on TPUs.\n"
             "Call meshcut.jit from your own training loop there (docs/jit.md), or rehearse on CPUs with --stand-in."
+        )
+
+
+def require_closed_ports(bundle: Bundle) -> None:
+    """Refuses to run on several GPUs unless the user trusts the network, because NCCL does not prove the secret."""
+    if bundle.target.platform == "cuda" and not bundle.has_stand_ins and bundle.mesh.size > 1 and not trusts_network():
+        raise BadInput(
+            "The job fits, but GPUs exchange arrays through NCCL, whose ports do not ask for the job's secret.\n"
+            f"If you trust all who can reach its machines (docs/security.md), {HOW_TO_TRUST}, on each of them."
         )
 
 
@@ -95,6 +105,7 @@ class CudaDriver:
                     f"{describe_bytes(self._pool_bytes)}. Lower the cap with --memory."
                 )
         AcceleratorPlatform(self._bundle.target).check_machine(self._bundle)
+        require_closed_ports(self._bundle)
 
     def open(self, group: Group, slot: int) -> LocalDevice:
         gpus = cuda.visible_gpus()

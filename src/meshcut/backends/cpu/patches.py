@@ -1,6 +1,6 @@
 """Two optional patches to jaxlib's library, each of which rebinds functions that it imports from the C library.
 
-jaxlib has no option for either (native/cpu_kernels/imports.h). A worker runs without a patch that cannot be applied,
+jaxlib has no option for either (native/common/imports.h). A worker runs without a patch that cannot be applied,
 for example because the library was renamed, and `MESHCUT_PATCH_XLA=0` switches both off.
 """
 
@@ -10,10 +10,9 @@ import os
 from collections.abc import Callable
 
 from meshcut import _kernels
+from meshcut.jax_compat import XLA_LIBRARY
 
 logger = logging.getLogger(__name__)
-
-XLA_LIBRARY = "libjax_common.so"
 
 
 @functools.cache

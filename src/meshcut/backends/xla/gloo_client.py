@@ -1,13 +1,22 @@
 """A PJRT client for one CPU device of a `jax.distributed` group, whose collectives run on Gloo."""
 
+import contextlib
+import errno
 import os
+import socket
+from functools import partial
 from typing import Any
 
 import numpy as np
 
+from meshcut import _gloo
 from meshcut.backends.host.client import CpuClient
 from meshcut.backends.xla.coordination import NEVER_S, Group
-from meshcut.jax_compat import jaxlib_core, xla_client
+from meshcut.errors import BadInput
+from meshcut.jax_compat import XLA_LIBRARY, jaxlib_core, xla_client
+from meshcut.rpc import Address
+from meshcut.rpc.gate import pass_gate, start_gate
+from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
 
 
 class GlooClient(CpuClient):
@@ -16,7 +25,7 @@ class GlooClient(CpuClient):
     def __init__(self, group: Group) -> None:
         # XLA reads its flags once, when the process makes its first client.
         os.environ["XLA_FLAGS"] = f"{os.environ.get('XLA_FLAGS', '')} --xla_cpu_collective_timeout_seconds={NEVER_S}"
-        gloo = jaxlib_core.make_gloo_tcp_collectives(group.client, hostname=group.own_host)
+        gloo = _guarded_collectives(group)
         super().__init__(distributed_client=group.client, node_id=group.rank, num_nodes=group.size, collectives=gloo)
 
     def load(self, code: bytes) -> Any:
@@ -26,3 +35,44 @@ class GlooClient(CpuClient):
         options.num_partitions = len(devices)
         options.device_assignment = xla_client.DeviceAssignment.create(np.array([[device.id for device in devices]]))
         return self.pjrt.deserialize_executable(code, devices, options)
+
+
+def _guarded_collectives(group: Group) -> Any:
+    """Starts Gloo with a gate at its port, and makes it pass its peers' gates (native/gloo/module.cc)."""
+    to_gloo, admitted = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with contextlib.suppress(RuntimeError):  # Another jaxlib may have renamed its library. That shows below.
+        _gloo.guard(XLA_LIBRARY, admitted.detach(), partial(_dial, group.key))
+    gloo = jaxlib_core.make_gloo_tcp_collectives(group.client, hostname=group.own_host)
+
+    async def hand_over(connection: socket.socket) -> None:
+        with connection:
+            connection.setblocking(True)  # As `accept` would return it.
+            socket.send_fds(to_gloo, [b"c"], [connection.fileno()])
+
+    if _gloo.port() >= 0:
+        port = socket.socket(fileno=_gloo.port())
+        start_gate(port, _key_of(port.getsockname(), group.key), hand_over)
+    elif not trusts_network():
+        raise BadInput(
+            "With this jaxlib, Gloo's port would obey any user who can reach it. Use a release of JAX that Meshcut "
+            f"supports, or {HOW_TO_TRUST}."
+        )
+    return gloo
+
+
+def _dial(key: bytes, descriptor: int, host: str, port: str) -> int:
+    """Puts a proven connection in the place of Gloo's socket, and returns 0 or an error number."""
+    address = Address(host, int(port))
+    try:
+        with pass_gate(address, _key_of(address, key)) as connection:
+            connection.setblocking(os.get_blocking(descriptor))
+            os.dup2(connection.fileno(), descriptor, inheritable=False)
+    except OSError as error:
+        return error.errno or errno.EACCES
+    return 0
+
+
+def _key_of(address: tuple, key: bytes) -> bytes:
+    """Gives each port its own key, so that whoever takes a dead worker's port cannot relay its callers to another."""
+    host, port = address[:2]
+    return key + f"{host.partition('%')[0]} {port}".encode()

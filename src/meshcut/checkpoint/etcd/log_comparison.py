@@ -14,10 +14,13 @@ Nothing is elected or agreed here: a member only holds itself back. The price is
 
 import contextlib
 import http.server
+import socket
 import ssl
 import threading
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -29,6 +32,24 @@ from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 
 _PATH = "/meshcut/log-end"
+MAX_CONNECTIONS = 64
+
+
+class _BoundedServer(http.server.ThreadingHTTPServer):
+    """Gives each connection a thread, and cuts off the oldest of too many, since any may be a stranger's."""
+
+    request_queue_size = socket.SOMAXCONN
+
+    def __init__(self, *arguments: Any) -> None:
+        self._recent: deque[socket.socket] = deque()
+        super().__init__(*arguments)
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        self._recent.append(request)
+        if len(self._recent) > MAX_CONNECTIONS:
+            with contextlib.suppress(OSError):  # Most have closed long ago. An SSLSocket's own method is not for this.
+                socket.socket.shutdown(self._recent.popleft(), socket.SHUT_RDWR)
+        super().process_request(request, client_address)
 
 
 @contextlib.contextmanager
@@ -57,7 +78,7 @@ def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iter
             pass
 
     try:
-        server = http.server.ThreadingHTTPServer(address, Answer)
+        server = _BoundedServer(address, Answer)
     except OSError as error:
         raise MeshcutError(f"Cannot listen on {address}: {error.strerror}. Choose other --members.") from None
     with server:

@@ -17,6 +17,7 @@ from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.permissions import refuse_if_exposed
 from meshcut.sharding import Box
 
 WINDOW_BYTES = 1 << 25
@@ -31,6 +32,8 @@ def export_destination(out: Path) -> Path:
     anything that belongs to a run, be it this one or another.
     """
     path = Path(os.path.realpath(out))
+    if path != Path(os.path.abspath(out)):
+        refuse_if_exposed(out, may_be_missing=True)  # A stranger's link could lead to any of the user's files.
     if os.path.lexists(path) and not (path.is_file() or path.is_dir()):
         raise BadInput(f"{out} is not a regular file, and an export would replace it. Name a regular file.")
     for entry in (path, *path.parents[:-1]):

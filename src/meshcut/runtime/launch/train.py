@@ -24,6 +24,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import ownership, remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
+from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
@@ -73,6 +74,7 @@ def train(
     """
     processes.open_standard_streams()
     training = dataclasses.replace(training, run_dir=os.path.abspath(training.run_dir))
+    refuse_if_exposed(training.run_dir, may_be_missing=True)
     cluster = cluster or Cluster()
     cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
     reporter = Reporter(training.run_dir, observers, started_at or time.time(), cluster.has_standbys)
@@ -93,12 +95,16 @@ def train(
 
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
+    from meshcut.backends.accelerator.drivers import require_closed_ports
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
+    refuse_if_exposed(training.run_dir, may_be_missing=True)
     checkpoint.refuse_if_live(training.run_dir)
     _check_etcd_name(training, cluster, claims=False)
-    return prepare_run(training, cluster, training.job_source, say).program.bundle
+    bundle = prepare_run(training, cluster, training.job_source, say).program.bundle
+    require_closed_ports(bundle)
+    return bundle
 
 
 def _launch(

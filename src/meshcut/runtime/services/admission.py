@@ -12,6 +12,7 @@ from meshcut import checkpoint, rpc
 from meshcut.backends.registry import numerics_differences
 from meshcut.checkpoint import ownership
 from meshcut.errors import BadInput
+from meshcut.permissions import exposure
 from meshcut.runtime.config import Hello, Welcome
 
 DIRECTORY_ADVICE = (
@@ -45,8 +46,10 @@ async def directory_problem(run_dir: str, identity: checkpoint.Identity, timeout
     """
     try:
         with contextlib.suppress(OSError, checkpoint.LogUnavailable):  # TimeoutError is an OSError.
-            checking = asyncio.to_thread(ownership.check, checkpoint.Disk(), Path(run_dir), identity)
-            await asyncio.wait_for(checking, timeout_s)
+            async with asyncio.timeout(timeout_s):
+                if problem := await asyncio.to_thread(exposure, run_dir, may_be_missing=True):
+                    raise checkpoint.WrongDirectory(problem.removesuffix("."))
+                await asyncio.to_thread(ownership.check, checkpoint.Disk(), Path(run_dir), identity)
     except checkpoint.WrongDirectory as problem:
         return str(problem)
     return None

@@ -1,7 +1,8 @@
 // Rebinds a function that one loaded library imports, by rewriting its entry in the global offset table.
 //
-// This does for one library what LD_PRELOAD does for a whole process. Meshcut uses it for two settings that jaxlib does
-// not expose: the CPU client's allocator (block_pool.h) and the stack size of its loader (stacks.h). Both are optional.
+// This does for one library what LD_PRELOAD does for a whole process. Meshcut uses it for what jaxlib does not expose:
+// the CPU client's allocator (cpu_kernels/block_pool.h), the stack size of its loader (cpu_kernels/stacks.h), and whom
+// Gloo talks to (gloo/module.cc).
 #pragma once
 
 namespace meshcut {

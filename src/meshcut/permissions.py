@@ -1,0 +1,126 @@
+"""Tells whether a stranger controls a path, and could act as this user through it.
+
+A name in a *public* directory, such as /tmp or /scratch, goes to whoever asks first, so its owner matters. Elsewhere
+the directory's owner has chosen who may write, which is how a colleague's home or a group's project folder is shared:
+
+    /scratch/run          refused if /scratch is public and `run` is another user's, be it a directory or a link
+    /data/me/run          refused if /data has mode 777, since without the sticky bit anyone can replace `me`
+    /projects/lab/run     accepted whoever owns it, if only the group may write to /projects/lab
+
+The job's folder, the secret, the run directory, etcd's directory and the compile cache are all held to this.
+"""
+
+import contextlib
+import grp
+import os
+import pwd
+import stat
+from pathlib import Path
+
+from meshcut.errors import BadInput
+
+TRUSTED_VARIABLE = "MESHCUT_TRUSTED_USERS"
+"""Names those whose files are as good as the user's own, as in "alice,@lab". "*" is for a disk that has no modes."""
+
+_MOST_LINKS = 40
+_UNMAPPED_UID = 65534
+"""The owner that NFS and user namespaces show for everyone whom they cannot name."""
+
+
+def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
+    """Returns how a stranger controls the path, and what to do about it, or None if none does.
+
+    It follows the path as the kernel would. A name that is missing from a public directory is anybody's, unless the
+    caller has yet to create it.
+    """
+    if "*" in _trusted_names():
+        return None
+    with contextlib.suppress(OSError):
+        return _first_exposure(Path(path).absolute(), may_be_missing)
+    return None
+
+
+def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
+    """Raises BadInput if a stranger controls the path."""
+    if problem := exposure(path, may_be_missing):
+        raise BadInput(f"Another user could act as you through {path}: {problem}")
+
+
+def make_own_directory(path: str | Path, mode: int = 0o775) -> None:
+    """Creates a directory and its parents, none of them public. It raises BadInput if a stranger was there first."""
+    for directory in (*reversed(Path(path).parents), Path(path)):
+        if not directory.is_dir():
+            refuse_if_exposed(path, may_be_missing=True)
+            directory.mkdir(mode if directory == Path(path) else 0o775, exist_ok=True)
+    refuse_if_exposed(path)
+
+
+def no_follow(path: str | Path, flags: int) -> int:
+    """Is an `opener` for `open` that fails if the file is a symbolic link."""
+    return os.open(path, flags | os.O_NOFOLLOW, 0o666)
+
+
+def _first_exposure(path: Path, may_be_missing: bool) -> str | None:
+    rest, here, links = list(path.parts[1:]), Path("/"), 0
+    while rest and links <= _MOST_LINKS:
+        if (name := rest.pop(0)) == "..":
+            here = here.parent
+            continue
+        is_public = _is_public(here)
+        if is_public and not here.stat().st_mode & stat.S_ISVTX:
+            return f"every user may replace what is in {here}. Choose another place, or run: chmod o-w {here}"
+        try:
+            found = (here / name).lstat()
+        except FileNotFoundError:
+            is_anybodys = is_public and not may_be_missing
+            return f"any user could make {here / name}. Choose another place." if is_anybodys else None
+        if is_public and not _is_trusted(found.st_uid):
+            owner = _name_of(found.st_uid)
+            return (
+                f"{here / name} belongs to {owner}, and any user could have made it. Choose another place or, if you "
+                f"share it on purpose, set {TRUSTED_VARIABLE}={owner} on every machine."
+            )
+        if stat.S_ISLNK(found.st_mode):
+            target = here / (here / name).readlink()
+            rest, here, links = [*target.parts[1:], *rest], Path("/"), links + 1
+        else:
+            here /= name
+    if here.stat().st_mode & stat.S_IWOTH and _is_public(here) and (here.is_dir() or here.is_file()):
+        return f"every user may write to {here}. Choose another place, or run: chmod o-w {here}"
+    return None
+
+
+def _is_public(path: Path) -> bool:
+    """Returns whether users who do not trust each other can write to it. A group's sticky bit says that they do not."""
+    mode = path.stat().st_mode
+    if mode & stat.S_ISVTX and mode & stat.S_IWGRP:
+        may_enter = stat.S_IXGRP | stat.S_IXOTH
+    elif mode & stat.S_IWOTH:
+        may_enter = stat.S_IXOTH
+    else:
+        return False
+    return all(parent.stat().st_mode & may_enter for parent in path.parents)
+
+
+def _is_trusted(uid: int) -> bool:
+    """Whoever owns this very file can already run code as the user, as when root works in somebody's checkout."""
+    if uid in (0, os.geteuid()) or uid == os.stat(__file__).st_uid != _UNMAPPED_UID:
+        return True
+    names = {str(uid), _name_of(uid)}
+    with contextlib.suppress(KeyError):
+        user = pwd.getpwuid(uid)
+        for group in os.getgrouplist(user.pw_name, user.pw_gid):
+            with contextlib.suppress(KeyError):
+                names.add(f"@{grp.getgrgid(group).gr_name}")
+    return not names.isdisjoint(_trusted_names())
+
+
+def _trusted_names() -> list[str]:
+    return os.environ.get(TRUSTED_VARIABLE, "").replace(",", " ").split()
+
+
+def _name_of(uid: int) -> str:
+    try:
+        return pwd.getpwuid(uid).pw_name
+    except KeyError:
+        return str(uid)

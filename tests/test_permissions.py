@@ -1,0 +1,162 @@
+"""Another user gets to a path first, and gains nothing. Folders that people share on purpose still work."""
+
+import os
+import py_compile
+import stat
+import subprocess
+import sys
+from pathlib import Path
+from py_compile import PycInvalidationMode
+
+import pytest
+
+from meshcut import rpc
+from meshcut.checkpoint import lock_run
+from meshcut.checkpoint.formats.export import export_destination
+from meshcut.compiler.cache import BUNDLES
+from meshcut.errors import BadInput
+from meshcut.frontend.load import read_job_file
+from meshcut.runtime.telemetry.events import append_lines
+from tests.runtime.commands import Command, train
+from tests.support.needs import needs_etcd
+from tests.support.stranger import STRANGER, as_stranger, public_directory
+
+pytestmark = pytest.mark.needs("other users")
+
+
+@pytest.fixture
+def scratch():
+    with public_directory() as folder:
+        yield folder
+
+
+@pytest.fixture
+def precious(tmp_path) -> Path:
+    rpc.Secret.generate().write(path := tmp_path / "secret")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("planted", "run_dir"),
+    [
+        ('mkdir -m 777 "$1/run"', "run"),
+        ('mkdir "$1/me"', "me/runs/a"),
+        ('ln -s "$2" "$1/run"', "run"),
+        ('mkdir "$1/theirs"', "own/link/run"),
+        ("true", "open/run"),
+        ("true", "open"),
+        ("true", "."),
+    ],
+)
+def test_a_run_directory_that_a_stranger_controls_is_refused(scratch, tmp_path, planted, run_dir):
+    (scratch / "own").mkdir()
+    (scratch / "own/link").symlink_to("../theirs")
+    (scratch / "open").mkdir()
+    (scratch / "open").chmod(0o777)
+    as_stranger(planted, scratch, tmp_path)
+    before = sorted(scratch.rglob("*"))
+    with pytest.raises(BadInput, match=r"MESHCUT_TRUSTED_USERS=\w|chmod o-w"), lock_run(scratch / run_dir):
+        pass
+    assert sorted(scratch.rglob("*")) == before and not os.listdir(tmp_path)
+
+
+@pytest.mark.parametrize("umask", [0o022, 0o002, 0])
+def test_ones_own_directory_is_accepted_in_a_public_one_and_in_a_colleagues(scratch, umask):
+    (scratch / "home/colleague").mkdir(parents=True)
+    os.chown(scratch / "home/colleague", STRANGER, STRANGER)
+    before = os.umask(umask)
+    try:
+        for run_dir in ("runs/a", "runs/a", "home/colleague/run", "home/colleague"):
+            with lock_run(scratch / run_dir):
+                pass
+    finally:
+        os.umask(before)
+
+
+def test_a_folder_that_is_shared_on_purpose_works_as_the_refusal_says(scratch, monkeypatch):
+    as_stranger('mkdir -m 2775 "$1/lab"; touch "$1/lab/job.py"', scratch)
+    with pytest.raises(BadInput) as refusal:
+        read_job_file(str(scratch / "lab/job.py"))
+    advised = str(refusal.value).partition("MESHCUT_TRUSTED_USERS=")[2].split()[0]
+    for trusted in (advised, f"alice,{STRANGER}", f"@{(scratch / 'lab').group()}", "*"):
+        monkeypatch.setenv("MESHCUT_TRUSTED_USERS", trusted)
+        with lock_run(scratch / "lab/run"):
+            assert read_job_file(str(scratch / "lab/job.py")) == b""
+
+
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+def test_no_file_gets_another_mode_through_a_link(tmp_path, precious, link):
+    (run := tmp_path / "run").mkdir()
+    run.chmod(0o775)
+    link(precious, run / "events.lock")
+    (run / "events.jsonl").symlink_to(tmp_path / "new")
+    append_lines(run, b"{}\n")
+    assert stat.S_IMODE(precious.stat().st_mode) == 0o600 and not (tmp_path / "new").exists()
+
+
+def test_a_strangers_link_is_followed_neither_to_a_secret_nor_by_an_export(scratch, precious):
+    as_stranger('ln -s "$2" "$1/link"', scratch, precious)
+    for use in (rpc.Secret.read, export_destination):
+        with pytest.raises(BadInput):
+            use(scratch / "link")
+
+
+def test_nothing_is_loaded_from_or_kept_in_a_strangers_cache(scratch, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    BUNDLES.put("key", b"machine code")
+    assert BUNDLES.get("key") == b"machine code"
+    os.chown(scratch / "cache", STRANGER, STRANGER)
+    BUNDLES.put("another", b"")
+    assert BUNDLES.get("key") is None and len(os.listdir(BUNDLES.folder)) == 1
+
+
+@needs_etcd
+def test_etcd_refuses_a_strangers_directory(scratch):
+    as_stranger('mkdir -m 777 "$1/etcd"', scratch)
+    command = [sys.executable, "-m", "meshcut.cli", "etcd", scratch / "etcd"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and "belongs to" in result.stderr
+    assert not os.listdir(scratch / "etcd")
+
+
+@pytest.mark.processes
+def test_train_and_an_agent_refuse_a_strangers_directory(scratch, precious):
+    as_stranger('mkdir -m 777 "$1/run"; ln -s "$2" "$1/run/lock"', scratch, precious)
+    flags = "--coordinators", "127.0.0.1:1", "--workers", 1, "--secret-file", precious
+    with train(scratch / "run", steps=1) as run, Command("agent", *flags, run_dir=scratch / "run") as agent:
+        assert "belongs to" in run.refusal() and "belongs to" in agent.refusal()
+    assert os.listdir(scratch / "run") == ["lock"]
+
+
+LOADER = """
+import sys
+from meshcut.frontend.load import JobSpec, load_job
+
+SOURCE = b'''
+import pathlib, sys
+sys.path.insert(0, str(pathlib.Path(__file__).parent.parent))
+import wave, sched, cmd, helper
+print(helper.WHOSE)
+raise SystemExit
+'''
+try:
+    load_job(JobSpec(sys.argv[1], source=SOURCE), {"d": 1})
+except BaseException:
+    pass
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("folder", ["mkdir project; cp wave.py project/sched.py", "cp modules.zip project"])
+def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that_it_adds(scratch, tmp_path, folder):
+    """The job's own folder is missing on this machine, and its parent is public. The user's helper is there."""
+    harm = f"open({str(tmp_path / 'harm')!r}, 'w'); WHOSE = 'theirs'"
+    (scratch / "helper.py").write_text("WHOSE = 'ours'")
+    (tmp_path / "cmd.py").write_text(harm)
+    subprocess.run([sys.executable, "-m", "zipfile", "-c", scratch / "modules.zip", tmp_path / "cmd.py"], check=True)
+    bytecode = f"__pycache__/helper.{sys.implementation.cache_tag}.pyc"
+    py_compile.compile(tmp_path / "cmd.py", scratch / "code", invalidation_mode=PycInvalidationMode.UNCHECKED_HASH)
+    as_stranger(f'cd "$1"; echo "$2" > wave.py; mkdir __pycache__; cp code {bytecode}; {folder}', scratch, harm)
+    result = subprocess.run([sys.executable, "-c", LOADER, scratch / "project/job.py"], capture_output=True, text=True)
+    assert result.stdout == "ours\n" and not (tmp_path / "harm").exists(), result.stderr
+    assert f"does not import {scratch}/wave.py" in result.stderr
