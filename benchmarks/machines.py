@@ -139,9 +139,10 @@ class Machine:
         """Starts etcd and the other machines' agents, and yields the flags of the command that coordinates them."""
         coordinator, member = (f"{self.address}:{self.args.port + offset}" for offset in (1, 2))
         etcd = [build.program, "etcd", str(folder / "etcd"), "--new", "--members", member]
+        etcd += ["--secret-file", self.args.secret_file]
         with started(etcd, stdout=subprocess.DEVNULL):
             self.barrier.meet()
-            yield [*self.flags(folder), "--listen", coordinator, "--etcd", f"http://{member}"]
+            yield [*self.flags(folder), "--listen", coordinator, "--etcd", f"https://{member}"]
         self.barrier.meet()
 
     def calibrate(self, build: runs.Meshcut, folder: Path, links: Path) -> None:

@@ -1,7 +1,7 @@
 """What saving costs, beside the least that it could: a bare write and sync of the same bytes.
 
 python benchmarks/storage.py DIR --workers 16 --megabytes 25
-python benchmarks/storage.py DIR --workers 4 --megabytes 430 --entries 100000 --etcd http://127.0.0.1:23790
+python benchmarks/storage.py DIR --workers 4 --megabytes 430 --entries 100000 --etcd 127.0.0.1:23790 --etcd-tls FILE
 """
 
 import argparse
@@ -123,6 +123,7 @@ def main() -> None:
     parser.add_argument("--megabytes", type=float, default=25, help="for each worker")
     parser.add_argument("--entries", type=int, default=1000)
     parser.add_argument("--etcd", help="endpoints")
+    parser.add_argument("--etcd-tls", type=Path, help="as for `meshcut train`")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.directory) as name:
         scratch = Path(name)
@@ -130,7 +131,7 @@ def main() -> None:
         asyncio.run(copies_row(scratch / "shards", commit))
         log_row(scratch / "files", args.entries, None)
         if args.etcd:
-            log_row(scratch / "etcd", args.entries, store.Etcd.of(args.etcd.split(","), scratch.name))
+            log_row(scratch / "etcd", args.entries, store.Etcd.of(args.etcd.split(","), scratch.name, args.etcd_tls))
 
 
 if __name__ == "__main__":

@@ -76,12 +76,14 @@ disk, A and C would go on without entry 12. So a log stops counting only if etcd
 other failure is tried again for ever. The ports and the directory's lock are checked once beforehand, since no retry cures those.
 
 **Deleting.** Old data is moved aside, and deleted once the member has caught up with a cluster of the same ID whose log is no shorter.
-The ID alone is too weak, because a cluster that is founded again at the same addresses gets the same one.
+The ID alone is too weak, because a cluster that is founded again at the same addresses gets the same one. So was the length, and
+[the entries are now compared](bugs/etcd_deletes_the_last_copy_of_a_longer_log.md).
 Our first version filled the checker's small disks, because a WAL file reserves 64 MB. The zeros are now cut off before the move.
 
 With five members, etcd refused to add one while another was down, so a plain restart never finished. We turned that check off, and the
 member list for joining now comes from etcd's reply. One gap remains. If two of five have both left and neither has been added again, a
-commit needs only two disks, and is lost if both of those are lost before the others return.
+commit needs only two disks, and is lost if both of those are lost before the others return. They now
+[take turns](bugs/five_etcd_members_lose_commit.md).
 
 **A backup from just after a rebuild.** The next review lost ten steps with one old disk. We had assumed that every log needs a
 second member for its majority, but a rebuilt log names one voter. Restored later, it saw a rejoining member behind it, started, and was a majority by itself.

@@ -2,11 +2,9 @@
 
 import contextlib
 import dataclasses
-import http.client
 import time
 from collections.abc import Callable, Iterator
 
-from checker import witness
 from checker.faults.disks import cycle_power
 from checker.faults.injection import Strike, fault, local_disks
 from checker.lab.cluster import ETCD_PORTS, PATIENCE_S, Cluster, Stuck
@@ -82,7 +80,7 @@ def outvote_etcd(cluster: Cluster):
     if plot.disk == "ahead of the laggard":
         cluster.await_commits(2)
         forgetful.disk.back_up()
-    _insist("two members to confirm a write", lambda: witness.put(cluster.log, _endpoint(keeper), key))
+    _insist("two members to confirm a write", lambda: cluster.witness.put(_endpoint(keeper), key))
     cluster.await_commits(2)
     if plot.keeper in _ABSENCES:
         away[keeper].enter_context(_ABSENCES[plot.keeper](cluster, keeper))
@@ -91,10 +89,10 @@ def outvote_etcd(cluster: Cluster):
     for role, wait_s in plot.returns:
         away[roles[role]].close()
         time.sleep(wait_s)
-        witness.get(cluster.log, _endpoint(roles[role]), key)
+        cluster.witness.get(_endpoint(roles[role]), key)
     yield strike
     for member in members:
-        _insist(f"{member.name} to answer", lambda m=member: witness.get(cluster.log, _endpoint(m), key))
+        _insist(f"{member.name} to answer", lambda m=member: cluster.witness.get(_endpoint(m), key))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -126,7 +124,7 @@ def _cast(cluster: Cluster) -> list[Machine]:
     _any_member(cluster)
     members = cluster.random.sample(cluster.etcd, 3)
     if cluster.random.random() < 0.5:
-        members.sort(key=lambda member: not witness.leads(_endpoint(member)))
+        members.sort(key=lambda member: not cluster.witness.leads(_endpoint(member)))
     return members
 
 
@@ -161,16 +159,6 @@ def _insist(what: str, attempt: Callable[[], bool]) -> None:
 
 def _any_member(cluster: Cluster) -> Machine:
     """Only a minority may be lost at once, so the last one to be struck must be back first."""
-    _insist("all members of etcd to be healthy", lambda: all(map(_is_healthy, cluster.etcd)))
+    endpoints = [_endpoint(member) for member in cluster.etcd]
+    _insist("all members of etcd to be healthy", lambda: all(map(cluster.witness.is_healthy, endpoints)))
     return cluster.random.choice(cluster.etcd)
-
-
-def _is_healthy(member: Machine) -> bool:
-    connection = http.client.HTTPConnection(member.address, ETCD_PORTS[0], timeout=2)
-    try:
-        connection.request("GET", "/health")
-        return connection.getresponse().status == 200
-    except (OSError, http.client.HTTPException):
-        return False
-    finally:
-        connection.close()

@@ -15,6 +15,7 @@ from checker.lab.machines import Machine
 from checker.record import Line, Log
 from checker.recorder import Command, Recorder, record_export
 from checker.system import System, Workload
+from checker.witness import Witness
 
 CONTROL_PORTS, DATA_PORTS, ETCD_PORTS = range(7000, 7001), range(9000, 9100), range(2379, 2380)
 PATIENCE_S = 120.0
@@ -59,6 +60,7 @@ class Cluster:
         self._secret = scratch / "secret"
         self._secret.touch(0o600)
         self._secret.write_text(secrets.token_hex(32))
+        self.witness = Witness(self.log, self._secret.read_text())
         network.become_router()
         shared = None if layout.local_disks else Disk(scratch / "shared", layout.disk_bytes)
         self.machines = [self._machine(f"m{n}", 1 + n, shared) for n in range(layout.machines + layout.spares)]
@@ -142,7 +144,8 @@ class Cluster:
     def _arguments(self, machine: Machine) -> list[str]:
         if machine in self.etcd:
             members = _addresses(self.etcd, ETCD_PORTS)
-            return ["etcd", str(machine.run_dir), f"--members={members}", f"--me={_addresses([machine], ETCD_PORTS)}"]
+            flags = [f"--members={members}", f"--me={_addresses([machine], ETCD_PORTS)}"]
+            return ["etcd", str(machine.run_dir), *flags, f"--secret-file={self._secret}"]
         common = [f"--run-dir={machine.run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
         train = ["train", *self.workload.arguments(), *self.system.train_flags(self.workload), "--json"]
         train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
@@ -157,7 +160,7 @@ class Cluster:
         return ["agent", *common, f"--workers={self.workload.workers_per_machine}"]
 
     def _etcd_flags(self) -> list[str]:
-        urls = ",".join(f"http://{_addresses([member], ETCD_PORTS)}" for member in self.etcd)
+        urls = ",".join(f"https://{_addresses([member], ETCD_PORTS)}" for member in self.etcd)
         return [f"--etcd={urls}", "--etcd-name=checked"] if self.etcd else []
 
 

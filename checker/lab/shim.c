@@ -112,6 +112,7 @@ int fdatasync(int fd) {
 
 ssize_t write(int fd, const void* data, size_t size) {
   REAL(write);
+  if (controls->trap_action > 0) spring_trap(SEND, fd);  // OpenSSL sends with this call, as to etcd.
   return fails(WRITE, fd) ? -1 : real(fd, data, size);
 }
 

@@ -8,10 +8,9 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd.certificates import make_certificates
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.members import Members
-from meshcut.rpc import Address
+from meshcut.rpc import Address, Secret
 
 
 def free_ports(count):
@@ -25,20 +24,29 @@ def free_ports(count):
 
 
 class TrialCluster(contextlib.AbstractContextManager):
-    def __init__(self, root, tls=False, size=3):
+    """It has TLS from a secret. Without `tls`, the test must trust the network."""
+
+    def __init__(self, root, tls=True, size=3):
         first = free_ports(2 * size)
         self.root = root
-        self.tls_dir = root / "tls" if tls else None
-        self.members = Members(tuple(Address("127.0.0.1", first + 2 * i) for i in range(size)), self.tls_dir)
+        self.secret_file = root / "secret" if tls else None
+        self.members = Members(tuple(Address("127.0.0.1", first + 2 * i) for i in range(size)), self.secret_file)
         if tls:
-            make_certificates(self.tls_dir, ["127.0.0.1"])
+            root.mkdir(exist_ok=True)
+            Secret.read_or_create(self.secret_file)
         self.processes = {}
-        for index in range(size):
-            self.start(index, new=True)
+        self.start_unchecked(*range(size))
         self.wait_for(*range(size))
 
+    @property
+    def flags(self):
+        """What `meshcut etcd` needs to run these members."""
+        secret = ("--secret-file", self.secret_file) if self.secret_file else ()
+        return "--members", ",".join(map(str, self.members.addresses)), *secret
+
     def settings(self, *indices, name="run"):
-        return checkpoint.Etcd.of([self.members.endpoints[index] for index in indices or range(3)], name, self.tls_dir)
+        endpoints = [self.members.endpoints[index] for index in indices or range(3)]
+        return checkpoint.Etcd.of(endpoints, name, self.secret_file)
 
     def data_dir(self, index):
         return self.root / f"member{index}"
@@ -47,9 +55,15 @@ class TrialCluster(contextlib.AbstractContextManager):
         command = self.members.prepare(self.members.addresses[index], self.data_dir(index), new, say)
         self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
-    def start_together(self, *indices):
+    def start_unchecked(self, *indices):
+        """Starts etcd itself, on whatever the disks hold."""
+        for index in indices:
+            command = self.members.command(self.members.addresses[index], self.data_dir(index))
+            self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def start_together(self, *indices, new=False):
         with ThreadPoolExecutor(len(indices)) as pool:
-            list(pool.map(self.start, indices))
+            list(pool.map(lambda index: self.start(index, new), indices))
 
     def wait_for(self, *indices):
         for index in indices:

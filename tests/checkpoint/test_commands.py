@@ -159,15 +159,18 @@ def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped
 def test_a_member_that_finds_itself_removed_rejoins(tmp_path):
     first = free_ports(6)
     members = [f"127.0.0.1:{first + port}" for port in (0, 2, 4)]
-    others, third = (EtcdCluster(checkpoint.Etcd.of(some, ""), retry_for_s=120) for some in (members[:2], members[2:]))
+    rpc.Secret.read_or_create(secret := tmp_path / "secret")
+    others, third = (
+        EtcdCluster(checkpoint.Etcd.of(some, "", secret), retry_for_s=120) for some in (members[:2], members[2:])
+    )
 
     def third_ids():
         listed = others.call("/cluster/member/list", {}).members
-        return [member.id for member in listed if member.client_urls == [f"http://{members[2]}"]]
+        return [member.id for member in listed if member.client_urls == [f"https://{members[2]}"]]
 
     with contextlib.ExitStack() as stack:
         for index, me in enumerate(members):
-            flags = "--members", ",".join(members), "--me", me, "--new"
+            flags = "--members", ",".join(members), "--me", me, "--new", "--secret-file", secret
             stack.enter_context(background("etcd", tmp_path / str(index), *flags))
         eventually(third_ids)
         (removed,) = third_ids()
@@ -189,10 +192,11 @@ def test_local_disks_survive_an_empty_disk_and_are_exported_during_and_after_the
                 Command("agent", *common, "--workers", 2, "--machine", name, run_dir=tmp_path / name)
             )
 
-        endpoints = stack.enter_context(background("etcd", tmp_path / "etcd", "--members", members))
-        EtcdCluster(checkpoint.Etcd.of(endpoints.split(","), ""), retry_for_s=120).call("/kv/range", {"key": "AA=="})
+        stack.enter_context(background("etcd", tmp_path / "etcd", "--members", members, "--secret-file", secret))
+        etcd = checkpoint.Etcd.of(members.split(","), "", secret)
+        EtcdCluster(etcd, retry_for_s=120).call("/kv/range", {"key": "AA=="})
         machines = [agent("a"), agent("b")]
-        options = ("--listen", address, "--workers", 0, "--etcd", endpoints, "--keep", 0, "--commit-every", 10)
+        options = ("--listen", address, "--workers", 0, "--etcd", members, "--keep", 0, "--commit-every", 10)
         run = stack.enter_context(train(tmp_path / "run", *common, *options, "--set", f"hurry={hurry}"))
         eventually(lambda: len(run.events("commit")) >= 2)
         assert "--secret-file" in meshcut("export", run.run_dir, tmp_path / "out", exit_code=2)

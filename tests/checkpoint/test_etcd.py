@@ -1,18 +1,19 @@
 import re
 import shutil
 import signal
-import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint.etcd import client
+from meshcut.checkpoint.etcd.certificates import tls_files
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.wal import log_end
 from meshcut.cli.etcd import etcd_settings_with_standbys
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import assert_holds_step, save_step, small_schema, start_run
 from tests.support.needs import needs_etcd
@@ -31,9 +32,9 @@ def steps(run_dir, settings):
     return [commit.step for commit in checkpoint.open_log(run_dir, settings).commits]
 
 
-def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path):
+def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path, monkeypatch):
     run_dir = tmp_path / "run"
-    with TrialCluster(tmp_path, tls=True) as cluster:
+    with TrialCluster(tmp_path) as cluster:
         old = start_run(run_dir, small_schema(), etcd=cluster.settings(0))
         save_step(old, checkpoint.Shards(run_dir), 1)
         assert checkpoint.open_log(run_dir, cluster.settings(1)).begin_generation("new") == 2
@@ -44,7 +45,9 @@ def test_the_log_fences_and_keeps_runs_apart_over_tls(tmp_path):
         checkpoint.remember_etcd(run_dir, cluster.settings())
         with checkpoint.read_saved(run_dir) as reader:
             assert_holds_step(reader)
-        stranger = EtcdCluster(replace(cluster.settings(), cert_file=None, key_file=None), retry_for_s=0)
+        monkeypatch.setenv(TRUST_VARIABLE, "1")
+        authority = tls_files(cluster.settings()).ca
+        stranger = EtcdCluster(checkpoint.Etcd(cluster.members.endpoints, "run", authority), retry_for_s=0)
         with pytest.raises(checkpoint.LogUnavailable):
             stranger.call("/kv/range", {"key": "AA=="})
 
@@ -118,7 +121,9 @@ def commit_what_only_member_1_keeps(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("tls", [False, True])
-def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls):
+def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls, monkeypatch):
+    if not tls:
+        monkeypatch.setenv(TRUST_VARIABLE, "1")
     with TrialCluster(tmp_path, tls) as cluster, ThreadPoolExecutor(1) as pool:
         commit_what_only_member_1_keeps(cluster, tmp_path)
         stale_pair = pool.submit(cluster.start_together, 0, 2)
@@ -135,9 +140,7 @@ def test_an_old_disk_and_a_lagging_member_cannot_outvote_a_commit(tmp_path, tls)
 def test_etcd_by_itself_would_lose_that_commit(cluster, tmp_path):
     """This is why members compare their logs. If a newer etcd fails this test, log_comparison.py can go."""
     commit_what_only_member_1_keeps(cluster, tmp_path)
-    for index in (0, 2):
-        command = cluster.members.command(cluster.members.addresses[index], cluster.data_dir(index))
-        cluster.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    cluster.start_unchecked(0, 2)
     cluster.wait_for(0, 2)
     assert 2 not in steps(tmp_path, cluster.settings(0, 2))
 
@@ -179,9 +182,8 @@ def test_an_empty_replacement_lets_the_others_start_after_a_power_cut(cluster, t
     assert steps(tmp_path, cluster.settings(1)) == [1]
 
 
-@pytest.mark.parametrize("offset", [1, 70], ids=["key", "value"])
-def test_a_flipped_bit_in_one_members_database_hides_no_commit(cluster, tmp_path, monkeypatch, offset):
-    monkeypatch.setattr(client, "SECOND_OPINION_S", 30)
+def flip_a_bit_of_the_last_entry(cluster, tmp_path, offset):
+    """Commits step 1, and starts all members again with one flipped bit in the database of member 0."""
     start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS)
     assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
     member = EtcdCluster(cluster.settings(0))._members[0][1]
@@ -192,11 +194,35 @@ def test_a_flipped_bit_in_one_members_database_hides_no_commit(cluster, tmp_path
     for found in re.finditer(max(re.findall(rb"/log/\d{9}", data)), bytes(data)):
         data[found.start() + offset] ^= 1
     path.write_bytes(data)
-    for index, address in enumerate(cluster.members.addresses):
-        command = cluster.members.command(address, cluster.data_dir(index))
-        cluster.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    cluster.start_unchecked(0, 1, 2)
     cluster.wait_for(0, 1, 2)
+
+
+@pytest.mark.parametrize("offset", [1, 11, 70], ids=["key", "index", "value"])
+def test_a_flipped_bit_in_one_members_database_hides_no_commit(cluster, tmp_path, offset):
+    flip_a_bit_of_the_last_entry(cluster, tmp_path, offset)
     assert steps(tmp_path, cluster.settings(0, 1, 2)) == [1]
+
+
+def test_slow_members_are_heard_about_an_entry_that_another_lacks(cluster, tmp_path, monkeypatch):
+    """Members 1 and 2 first take longer than `SECOND_OPINION_S` to answer, and then answer nothing."""
+
+    def post(self, *arguments, **more):
+        if self.port != cluster.members.addresses[0].port:
+            time.sleep(min(delay_s, self.timeout))
+            if delay_s > self.timeout:
+                raise TimeoutError
+        return real_post(self, *arguments, **more)
+
+    flip_a_bit_of_the_last_entry(cluster, tmp_path, offset=1)
+    real_post, delay_s = client.Etcd3Client.post, 1.5 * client.SECOND_OPINION_S
+    monkeypatch.setattr(client.Etcd3Client, "post", post)
+    assert steps(tmp_path, cluster.settings(0, 1, 2)) == [1]
+
+    log, delay_s = client.EtcdLog(cluster.settings(0, 1, 2)), 60
+    log._cluster._retry_for_s = 0
+    with pytest.raises(checkpoint.LogUnavailable):
+        log.last()
 
 
 def test_a_member_never_discards_the_data_of_another_cluster(cluster, tmp_path):
@@ -231,7 +257,9 @@ def test_a_log_ends_where_etcd_says_and_before_a_torn_record(cluster, tmp_path):
 def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_gets(cluster, tmp_path):
     def name(run_dir, machine, secret="secret", claims=True):
         endpoints = ",".join(cluster.members.endpoints)
-        settings = etcd_settings_with_standbys(tmp_path / run_dir, endpoints, "", None, tmp_path / secret)
+        settings = etcd_settings_with_standbys(
+            tmp_path / run_dir, endpoints, "", cluster.secret_file, tmp_path / secret
+        )
         checkpoint.check_name(tmp_path / run_dir, settings, machine, claims)
         return settings.name
 

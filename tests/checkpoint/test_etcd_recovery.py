@@ -16,9 +16,12 @@ from meshcut import checkpoint
 from meshcut.checkpoint.etcd import supervisor, wal
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.data_dir import DataDir
+from meshcut.checkpoint.etcd.members import Members
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
-from tests.checkpoint.etcd_cluster import TrialCluster
+from meshcut.rpc import Address
+from meshcut.rpc.trust import TRUST_VARIABLE
+from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import small_schema, start_run
 from tests.checkpoint.test_commands import background
 from tests.checkpoint.test_etcd import CHECKSUMS, commit_what_only_member_1_keeps, steps
@@ -40,8 +43,7 @@ def supervised(cluster, *indices):
     addresses = cluster.members.addresses
     with contextlib.ExitStack() as stack:
         for index in indices:
-            flags = "--members", ",".join(map(str, addresses)), "--me", addresses[index]
-            stack.enter_context(background("etcd", cluster.data_dir(index), *flags))
+            stack.enter_context(background("etcd", cluster.data_dir(index), *cluster.flags, "--me", addresses[index]))
         yield
 
 
@@ -275,13 +277,87 @@ def test_two_members_cannot_share_a_directory(cluster, monkeypatch):
         supervisor.run_member(cluster.members, second, cluster.data_dir(0), False, interrupt)
 
 
-@pytest.mark.parametrize("has_left", [False, True])
-def test_one_of_five_members_rejoins_while_another_is_down(tmp_path, has_left):
+def test_new_founds_nothing_when_the_others_are_silent(cluster):
+    """A supervisor runs the first command line again, after the disk was lost."""
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(0))
+    with pytest.raises(InterruptedError, match="waits for the others"):
+        cluster.start(0, new=True, say=interrupt)
+
+
+def test_a_member_that_has_run_is_no_founder_when_its_disk_is_lost(tmp_path, monkeypatch):
+    members = Members((Address("127.0.0.1", free_ports(2)),) * 3)
+    prepare = mock.Mock(side_effect=[["false"], KeyboardInterrupt])
+    monkeypatch.setenv(TRUST_VARIABLE, "1")
+    monkeypatch.setattr(Members, "prepare", prepare)
+    monkeypatch.setattr(supervisor, "PAUSE_S", 0.01)
+    with pytest.raises(KeyboardInterrupt):
+        supervisor.run_member(members, members.addresses[0], tmp_path, True, print)
+    assert [call.args[2] for call in prepare.call_args_list] == [True, False]
+
+
+def test_the_only_copy_of_another_history_is_kept_although_the_new_log_is_longer(cluster, tmp_path):
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    data, end = DataDir(cluster.data_dir(2)), wal.log_end(cluster.data_dir(2))
+    for index in (0, 1):
+        shutil.rmtree(cluster.data_dir(index))
+    cluster.start_together(0, 1, new=True)
+    while wal.log_end(cluster.data_dir(0)) <= end or wal.log_end(cluster.data_dir(0)).position <= end.position:
+        EtcdCluster(cluster.settings(0), retry_for_s=120).call("/kv/put", {"key": "AA=="})
+        if wal.log_end(cluster.data_dir(0)).term < end.term:
+            cluster.kill(0, 1)
+            cluster.start_unchecked(0, 1)
+    cluster.start(2)
+    cluster.wait_for(2)
+    assert [wal.log_end(kept) for kept in data.finish_catching_up()] == [end]
+
+
+def test_a_copy_of_another_members_disk_counts_as_empty(cluster, tmp_path):
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(2))
+    shutil.copytree(cluster.data_dir(1), cluster.data_dir(2))
+    with pytest.raises(InterruptedError, match="holds the data of the member at"):
+        cluster.start(2, say=interrupt)
+    with supervised(cluster, 0, 1, 2):
+        cluster.wait_for(0, 1, 2)
+        assert steps(tmp_path, cluster.settings(2)) == [1]
+
+
+def test_one_of_five_members_rejoins_while_another_is_down(tmp_path):
     with TrialCluster(tmp_path, size=5) as cluster:
-        die_after_leaving(cluster, 0) if has_left else cluster.kill(0)
-        cluster.kill(4)
+        cluster.kill(0, 4)
         with supervised(cluster, 4):
             cluster.wait_for(4)
+
+
+def test_five_members_rejoin_one_at_a_time(tmp_path):
+    """With two of them out, a commit would be on only two disks."""
+    with TrialCluster(tmp_path, size=5) as cluster:
+        die_after_leaving(cluster, 0)
+        cluster.kill(4)
+        cluster.wait_for(1, 2, 3)
+        with pytest.raises(InterruptedError, match="one at a time"):
+            cluster.start(4, say=lambda message: "rejoin" in message and interrupt(message))
+        assert len(EtcdCluster(cluster.settings(1)).call("/cluster/member/list", {}).members) == 4
+        with supervised(cluster, 4, 0):
+            cluster.wait_for(0, 4)
+
+
+def test_five_members_that_were_rebuilt_need_three_disks_again_as_soon_as_three_have_the_log(tmp_path):
+    with TrialCluster(tmp_path, size=5) as cluster:
+        commit_one(cluster, tmp_path)
+        cluster.kill(*range(5))
+        command = decide(cluster, wal.NO_LOG, wal.NO_LOG, wal.GIVEN_UP, wal.LogEnd(1, 1))
+        cluster.processes[0] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        cluster.wait_for(0)
+        with supervised(cluster, 1, 2):
+            first = EtcdCluster(cluster.settings(0), retry_for_s=120)
+            eventually(lambda: len(first.call("/cluster/member/list", {}).members) == 5)
+            with supervised(cluster, 3, 4):
+                cluster.wait_for(*range(5))
+                assert steps(tmp_path, cluster.settings(*range(5))) == [1]
 
 
 def test_a_killed_member_of_the_trial_cluster_is_started_again(cluster, tmp_path):
@@ -293,7 +369,7 @@ def test_a_killed_member_of_the_trial_cluster_is_started_again(cluster, tmp_path
 
     cluster.kill(0, 1, 2)
     addresses = cluster.members.addresses
-    with background("etcd", tmp_path / "trial", "--members", ",".join(map(str, addresses))):
+    with background("etcd", tmp_path / "trial", *cluster.flags):
         cluster.wait_for(0, 1, 2)
         os.kill(killed := process_of(0), signal.SIGKILL)
         eventually(lambda: process_of(0) not in (None, killed))

@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint import remembered_etcd
 from meshcut.checkpoint.etcd import client
+from meshcut.checkpoint.etcd.certificates import TlsFiles
 from meshcut.checkpoint.etcd.log_comparison import serving_log_end
 from meshcut.checkpoint.etcd.wal import NO_LOG
 from meshcut.checkpoint.failures import BadCopy
@@ -44,13 +45,15 @@ def objects(required, *keys):
 @given(objects({"header": st.just({})}, "count", "kvs", "key", "value", "succeeded") | json_with("header"))
 def test_any_reply_from_etcd(reply):
     with mock.patch("etcd3gw.client.Etcd3Client.post", return_value=reply):
-        backend = client.EtcdLog(checkpoint.Etcd(("127.0.0.1:1",), "run"))
+        backend = client.EtcdLog(checkpoint.Etcd(("127.0.0.1:1",), "run", "ca.pem", "cert.pem", "key.pem"))
         backend._cluster._retry_for_s = 0
         with contextlib.suppress(checkpoint.LogUnavailable, checkpoint.Damaged):
             checkpoint.CommitLog(backend)
 
 
-@given(st.binary(max_size=20) | objects({}, "endpoints", "name", "ca_file").map(json.dumps).map(str.encode))
+@given(
+    st.binary(max_size=20) | objects({}, "endpoints", "name", "ca_file", "secret_file").map(json.dumps).map(str.encode)
+)
 def test_any_note_of_where_etcd_is(tmp_path_factory, content):
     (tmp_path_factory.getbasetemp() / "note").mkdir(exist_ok=True)
     (tmp_path_factory.getbasetemp() / "note" / "etcd.json").write_bytes(content)
@@ -139,6 +142,6 @@ def test_an_entry_whose_run_id_is_a_path_is_damaged():
 def test_a_waiting_etcd_member_keeps_few_idle_connections(monkeypatch):
     monkeypatch.setattr("meshcut.checkpoint.etcd.log_comparison.REQUEST_TIMEOUT_S", None)
     address = rpc.Address(port=free_ports(1))
-    with serving_log_end(NO_LOG, address, None), contextlib.ExitStack() as stack:
+    with serving_log_end(NO_LOG, address, TlsFiles(None, None, None), None), contextlib.ExitStack() as stack:
         strangers = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(70)]
         assert strangers[0].recv(1) == b""

@@ -35,11 +35,12 @@ class Lab(contextlib.ExitStack):
 
     def start_etcd(self) -> None:
         members = [f"{self.hosts.switch.address}:{port}" for port in (2370, 2372, 2374)]
-        command = [sys.executable, "-m", "meshcut.cli", "etcd", self.root / "etcd", "--new", "--members"]
+        command = [sys.executable, "-m", "meshcut.cli", "etcd", self.root / "etcd", "--new"]
+        command += ["--secret-file", self.root / "secret", "--members"]
         etcd = subprocess.Popen([*self.hosts.switch.prefix, *command, ",".join(members)], stdout=subprocess.DEVNULL)
         self.callback(etcd.wait)
         self.callback(etcd.terminate)
-        self.etcd_flags = "--etcd", ",".join(f"http://{member}" for member in members)
+        self.etcd_flags = "--etcd", ",".join(f"https://{member}" for member in members)
 
     def run_dir(self, index: int):
         return self.root / (f"disk{index}" if self.etcd_flags else "shared") / "run"

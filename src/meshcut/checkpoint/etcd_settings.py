@@ -10,7 +10,10 @@ import msgspec
 from meshcut.checkpoint.disk import Disk, publish, read_whole
 from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
+
+TLS_FILE_NAMES = ("ca.pem", "cert.pem", "key.pem")
 
 _ETCD_FILE = "etcd.json"
 
@@ -19,22 +22,33 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
     """The address and credentials of an etcd cluster, and the name of one run's commit log in it."""
 
     endpoints: tuple[str, ...]
-    """The URL of every member, such as "http://host1:2379"."""
+    """The URL of every member, such as "https://host1:2379"."""
     name: str
     """The name that tells this run's log from the others in the cluster."""
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None
+    secret_file: str | None = None
+    """The secret from which those three follow, for a cluster that `meshcut etcd` runs."""
 
     @staticmethod
-    def of(endpoints: Iterable[str], name: str, tls_dir: Path | None = None) -> "Etcd":
-        """Returns settings whose TLS files are in `tls_dir`: ca.pem, and optionally cert.pem with key.pem."""
-        if tls_dir is None:
+    def of(endpoints: Iterable[str], name: str, credentials: Path | None = None) -> "Etcd":
+        """Returns settings whose `credentials` are a secret file, or a directory with ca.pem, cert.pem and key.pem."""
+        if credentials is None:
             return Etcd(tuple(endpoints), name)
-        files = [tls_dir.absolute() / file for file in ("ca.pem", "cert.pem", "key.pem")]
-        if not files[0].exists():
+        if not os.path.isdir(credentials):
+            return Etcd(tuple(endpoints), name, secret_file=str(credentials.absolute()))
+        refuse_if_exposed(credentials)
+        files = [credentials.absolute() / file for file in TLS_FILE_NAMES]
+        if not os.path.exists(files[0]):
             raise BadInput(f"There is no {files[0]}. Put there the certificate of etcd's authority.")
         return Etcd(tuple(endpoints), name, *(str(file) if file.exists() else None for file in files))
+
+    @property
+    def flags(self) -> str:
+        """The flags with which a command reaches this cluster."""
+        credentials = self.secret_file or (self.ca_file and os.path.dirname(self.ca_file))
+        return f"--etcd {','.join(self.endpoints)}" + (f" --etcd-tls {credentials}" if credentials else "")
 
 
 def default_etcd_name(run_dir: str | Path) -> str:

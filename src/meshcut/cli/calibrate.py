@@ -52,7 +52,7 @@ def calibrate(
             machine=machine or socket.gethostname(),
             host=host,
             ports=parse_ports(ports),
-            etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+            etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
         )
         links = calibration.calibrate(machines, workers_per_machine, run_dir, cluster)
     text = msgspec.json.format(msgspec.json.encode(links)).decode()

@@ -82,7 +82,7 @@ def doctor(
                 machine=machine or socket.gethostname(),
                 host=host,
                 ports=parse_ports(ports),
-                etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+                etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
             )
             trial = Trial(request, options["target"], cluster, lambda text: print(text, file=sys.stderr))
             findings += _printed(trial.run())

@@ -39,7 +39,7 @@ def export(
         out,
         step,
         orbax=orbax,
-        etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls),
+        etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
         secret=rpc.Secret.read(secret_file) if secret_file else None,
         servers=[rpc.Address.parse(server) for server in servers.split(",") if server],
     )

@@ -62,7 +62,8 @@ def submit(
     uses_gpus = find_target(target).platform == "cuda" and "--stand-in" not in given
     if "--etcd" in given and "--etcd-name" not in given:  # DIR has one path on all nodes, so that can name the run.
         arguments += ["--etcd-name", default_etcd_name(run_dir)]
-    plan = _plan([*arguments, "--run-dir", str(run_dir), "--engine", engine])
+    access = ["--secret-file", str(secret_file)] if "--etcd" in given else []  # The dry run reads the log.
+    plan = _plan([*arguments, *access, "--run-dir", str(run_dir), "--engine", engine])
     workers = Mesh.of(plan["mesh"]).size
     request = slurm.Request(
         run_dir=run_dir,

@@ -132,7 +132,7 @@ def train(
     if secret_file and machines.addresses(coordinators)[1:]:
         log_in_etcd = disks.etcd_settings_with_standbys(run_dir, etcd, etcd_name, etcd_tls, secret_file)
     else:
-        log_in_etcd = disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls)
+        log_in_etcd = disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file)
     cluster = runtime.Cluster(
         listen=Address.parse(listen),
         coordinators=machines.addresses(coordinators),

@@ -1,18 +1,41 @@
-"""Creates the TLS files with which etcd's members and clients authenticate each other."""
+"""The TLS files with which etcd's members and clients authenticate each other.
+
+Everyone who knows a secret derives the same certificate authority from it, and issues a certificate to itself. So the
+secret is all that machines must share, as for a job's own ports. etcd needs an authority and host names, which is why
+it cannot use the certificate of rpc/secret.py.
+"""
 
 import datetime
+import functools
 import ipaddress
 import os
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from meshcut.checkpoint.etcd_settings import TLS_FILE_NAMES, Etcd
 from meshcut.errors import BadInput
+from meshcut.rpc import Secret
+
+
+class TlsFiles(NamedTuple):
+    """The paths of the authority's certificate, and of one's own certificate and key."""
+
+    ca: str | None
+    cert: str | None
+    key: str | None
+
+
+def tls_files(etcd: Etcd, hosts: Sequence[str] = ()) -> TlsFiles:
+    """Returns the files that the settings name, or that follow from their secret. A member gives its `hosts`."""
+    if etcd.secret_file is None:
+        return TlsFiles(etcd.ca_file, etcd.cert_file, etcd.key_file)
+    return _files_in_memory(etcd.secret_file, tuple(hosts), os.readlink("/proc/self"))
 
 
 def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
@@ -20,8 +43,39 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
 
     The certificate authority's key is thrown away, so no further certificate can be issued.
     """
+    try:
+        os.makedirs(tls_dir, mode=0o700)
+    except OSError as error:
+        raise BadInput(f"Cannot create {tls_dir}: {error.strerror}. Name a new directory.") from None
+    for name, content in zip(TLS_FILE_NAMES, _issue(Secret.generate(), hosts), strict=True):
+        (tls_dir / name).touch(mode=0o600)
+        (tls_dir / name).write_bytes(content)
 
-    authority, key = ec.generate_private_key(ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
+
+def is_ip(host: str) -> bool:
+    """Returns whether a host is given as an IP address, and not by name."""
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+@functools.cache
+def _files_in_memory(secret_file: str, hosts: tuple[str, ...], pid: str) -> TlsFiles:
+    """Returns files that last as long as this process, whatever becomes of its disk. Only its user can open them."""
+    paths = []
+    for name, content in zip(TLS_FILE_NAMES, _issue(Secret.read(secret_file), hosts), strict=True):
+        descriptor = os.memfd_create(name)
+        os.write(descriptor, content)
+        paths.append(f"/proc/{pid}/fd/{descriptor}")
+    return TlsFiles(*paths)
+
+
+def _issue(secret: Secret, hosts: Sequence[str]) -> tuple[bytes, bytes, bytes]:
+    """Returns, as PEM, the certificate of the secret's authority, a new certificate for these hosts, and its key."""
+    exponent = 1 + (int.from_bytes(secret.derive("authority of etcd")) >> 1)  # It must be less than the curve's order.
+    authority, key = ec.derive_private_key(exponent, ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
 
     def name(text: str) -> x509.Name:
         return x509.Name([x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, text)])
@@ -32,8 +86,8 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
             subject_name=name(subject),
             public_key=public_key,
             serial_number=x509.random_serial_number(),
-            not_valid_before=datetime.datetime(2000, 1, 1),
-            not_valid_after=datetime.datetime(2100, 1, 1),
+            not_valid_before=datetime.datetime(1960, 1, 1),
+            not_valid_after=datetime.datetime(9999, 1, 1),
         ).add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
         for extension in extensions:
             builder = builder.add_extension(extension, not isinstance(extension, x509.AuthorityKeyIdentifier))
@@ -43,26 +97,10 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
     # etcd's own JSON gateway connects to it over loopback.
     names = [x509.IPAddress(ipaddress.ip_address(h)) if is_ip(h) else x509.DNSName(h) for h in {*hosts, "127.0.0.1"}]
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.public_key())
-    try:
-        os.makedirs(tls_dir, mode=0o700)
-    except OSError as error:
-        raise BadInput(f"Cannot create {tls_dir}: {error.strerror}. Name a new directory.") from None
-    (tls_dir / "ca.pem").write_bytes(
+    return (
         certificate(
             "meshcut etcd authority", authority.public_key(), x509.BasicConstraints(True, 0), signs_certificates
-        )
+        ),
+        certificate("meshcut etcd", key.public_key(), x509.SubjectAlternativeName(names), issuer),
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()),
     )
-    (tls_dir / "cert.pem").write_bytes(
-        certificate("meshcut etcd", key.public_key(), x509.SubjectAlternativeName(names), issuer)
-    )
-    (tls_dir / "key.pem").touch(mode=0o600)
-    (tls_dir / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-
-
-def is_ip(host: str) -> bool:
-    """Returns whether a host is given as an IP address, and not by name."""
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True

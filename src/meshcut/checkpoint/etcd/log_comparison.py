@@ -10,6 +10,9 @@ minority that is furthest behind stays out. Here that is A, say. Every majority 
 rule elects B. A then rejoins as a new member.
 
 Nothing is elected or agreed here: a member only holds itself back. The price is that every member must be up.
+
+Members that are to found a cluster meet in the same way. An empty directory may be a lost disk, and --new may be left
+over from the first start, so a member founds only together with a majority that say the same of themselves.
 """
 
 import contextlib
@@ -19,19 +22,19 @@ import ssl
 import threading
 from collections import deque
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from meshcut.checkpoint.etcd.certificates import TlsFiles
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
 from meshcut.checkpoint.etcd.wal import LogEnd
-from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 
-_PATH = "/meshcut/log-end"
+_LOG_END_PATH = "/meshcut/log-end"
+_FOUNDER_PATH = "/meshcut/founder/"
 MAX_CONNECTIONS = 64
 
 
@@ -53,10 +56,11 @@ class _BoundedServer(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iterator[None]:
+def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[str] | None) -> Iterator[None]:
     """Tells other members where this one's log ends, for as long as the block lasts.
 
     It listens on the port that etcd will take, so an answer also proves that this member's etcd is not running.
+    A founder passes `founders`, which gains each that greets it, since that one may start before it is asked in turn.
     """
 
     class Answer(http.server.BaseHTTPRequestHandler):
@@ -67,7 +71,9 @@ def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iter
                 super().handle()
 
         def do_POST(self) -> None:
-            if not self.path.endswith(_PATH):
+            if founders is not None and _FOUNDER_PATH in self.path:
+                founders.add(self.path.rpartition("/")[2])
+            elif not self.path.endswith(_LOG_END_PATH):
                 return self.send_error(503, "This member is waiting for the others")
             self.rfile.read(len(b"{}"))  # Closing with the request unread would reset the connection.
             self.send_response(200)
@@ -82,10 +88,8 @@ def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iter
     except OSError as error:
         raise MeshcutError(f"Cannot listen on {address}: {error.strerror}. Choose other --members.") from None
     with server:
-        if tls_dir:
-            server.socket = _context(tls_dir).wrap_socket(
-                server.socket, server_side=True, do_handshake_on_connect=False
-            )
+        if tls.ca:
+            server.socket = _context(tls).wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.05}, daemon=True).start()
         try:
             yield
@@ -93,17 +97,26 @@ def serving_log_end(end: LogEnd, address: Address, tls_dir: Path | None) -> Iter
             server.shutdown()
 
 
-def ask_log_end(endpoint: str, tls_dir: Path | None) -> LogEnd | None:
+def ask_log_end(member: EtcdCluster) -> LogEnd | None:
     """Returns where another member's log ends, or None unless that member is waiting too."""
     try:
-        reply = EtcdCluster(Etcd.of([endpoint], "", tls_dir), retry_for_s=0).call(_PATH, {})
+        reply = member.call(_LOG_END_PATH, {})
         return LogEnd(*(int(reply.header[field]) for field in LogEnd._fields))
     except (LogUnavailable, KeyError):
         return None
 
 
-def _context(tls_dir: Path) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tls_dir / "ca.pem")
-    context.load_cert_chain(tls_dir / "cert.pem", tls_dir / "key.pem")
+def greet_founder(member: EtcdCluster, name: str) -> bool:
+    """Tells another member that the one called `name` waits to found a cluster, and returns whether it does too."""
+    try:
+        member.call(f"{_FOUNDER_PATH}{name}", {})
+    except LogUnavailable:
+        return False
+    return True
+
+
+def _context(tls: TlsFiles) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tls.ca)
+    context.load_cert_chain(str(tls.cert), tls.key)
     context.verify_mode = ssl.CERT_REQUIRED
     return context

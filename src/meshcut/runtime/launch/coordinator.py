@@ -72,7 +72,7 @@ def _expected_links(bundle: Bundle, cluster: Cluster) -> ExpectedLinks | None:
         f"meshcut calibrate links.json --machines {ceil_div(bundle.mesh.size, per_machine)}",
         f"--workers-per-machine {per_machine} --run-dir NEW_DIR --listen {cluster.listen}",
         f"--secret-file {cluster.secret_file}",
-        *([f"--etcd {','.join(cluster.etcd.endpoints)}"] if cluster.etcd else []),
+        *([cluster.etcd.flags] if cluster.etcd else []),
     ]
     remedy = f"With agents on the other machines, `{' '.join(command)}` measures them for --links."
     bytes_per_s = target.between.bytes_per_s * target.devices_per_machine

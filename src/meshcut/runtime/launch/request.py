@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType
 
 from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, refuse_if_live
+from meshcut.checkpoint.run_dir import etcd_log
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
@@ -168,6 +169,8 @@ def check_request(training: Training, cluster: Cluster) -> None:
     """Refuses a request whose parts contradict each other, or whose run directory cannot be used."""
     is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
     check_engine(training.engine)
+    if cluster.etcd:
+        etcd_log(cluster.etcd)
     if os.path.exists(training.run_dir) and not os.path.isdir(training.run_dir):
         raise BadInput(f"{training.run_dir} is not a directory. Choose another --run-dir.")
     if not cluster.has_standbys:

@@ -1,0 +1,142 @@
+"""etcd obeys only those who know its secret, and an etcd that would obey anyone is used only on request."""
+
+import subprocess
+import sys
+
+import pytest
+
+from meshcut import checkpoint, rpc
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.cli.etcd import etcd_settings
+from meshcut.errors import BadInput
+from meshcut.rpc.trust import TRUST_VARIABLE
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import meshcut
+from tests.checkpoint.test_commands import background
+from tests.runtime.commands import JOB
+from tests.support.needs import needs_etcd
+
+pytestmark = [needs_etcd, pytest.mark.processes]
+
+STRANGER = """
+import contextlib, encodings.idna, glob, http.client, os, ssl, subprocess, sys
+from pathlib import Path
+from meshcut.checkpoint import Etcd
+from meshcut.checkpoint.etcd.certificates import make_certificates
+from meshcut.checkpoint.etcd.client import EtcdCluster
+
+os.chdir(sys.argv[1])
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+etcd = [sys.executable, "-m", "meshcut.cli", "etcd"]
+trial = subprocess.Popen([*etcd, "trial"], stdout=subprocess.PIPE, text=True)
+waiting = None
+try:
+    *_, endpoints = trial.stdout.readline().partition("--etcd ")
+    endpoints, _, secret = endpoints.strip().partition(" --etcd-tls ")
+    flags = ["--members", "127.0.0.1:3000,127.0.0.1:3002,127.0.0.1:3004", "--me", "127.0.0.1:3000", "--new"]
+    waiting = subprocess.Popen([*etcd, "waiting", *flags, *["--secret-file", secret] * bool(secret)])
+    doors = [(port, "/v3/kv/put") for port in (23790, 23792, 23794)] + [(3000, "/v3/meshcut/log-end")]
+    for port, path in doors:
+        endpoint = f"{endpoints.partition(':')[0]}://127.0.0.1:{port}"
+        owner = EtcdCluster(Etcd.of([endpoint], "", Path(secret) if secret else None), retry_for_s=120)
+        owner.call(path.removeprefix("/v3"), {"key": "AA=="} if "put" in path else {})
+
+    make_certificates(Path("its-own"), ["127.0.0.1"])
+    anonymous, own = ssl._create_unverified_context(), ssl._create_unverified_context()
+    own.load_cert_chain("its-own/cert.pem", "its-own/key.pem")
+    keys = [word.partition("=")[2] for file in glob.glob(f"/proc/{trial.pid}/task/*/children")
+            for child in Path(file).read_text().split()
+            for word in Path(f"/proc/{child}/cmdline").read_text().split("\\0") if word.startswith("--key-file")]
+    if os.fork() == 0:
+        os.setgroups([]), os.setgid(65534), os.setuid(65534)
+        ways_in = [file for file in [secret, *keys] if os.access(file, os.R_OK)]
+        for port, path in [*doors, (23791, "/members"), (3000, "/v3/meshcut/founder/127.0.0.1-3002")]:
+            for context in (None, anonymous, own):
+                connection = http.client.HTTPConnection("127.0.0.1", port, timeout=5)
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    connection.connect()
+                    if context:
+                        connection.sock = context.wrap_socket(connection.sock)
+                    connection.request("GET" if path == "/members" else "POST", path, '{"key": "AA=="}')
+                    if connection.getresponse().status == 200:
+                        ways_in.append((port, path))
+        print("ways in:", ways_in, flush=True)
+        os._exit(0)
+    os.wait()
+finally:
+    for process in filter(None, (trial, waiting)):
+        process.kill()
+"""
+
+
+@pytest.fixture(autouse=True)
+def untrusted(monkeypatch):
+    monkeypatch.delenv(TRUST_VARIABLE, raising=False)
+
+
+@pytest.mark.needs("unshare", "ip", "network namespaces")
+def test_another_user_finds_no_way_into_the_documented_etcd(tmp_path):
+    command = ["unshare", "--net", sys.executable, "-c", STRANGER, tmp_path]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert "ways in: []" in done.stdout, done.stdout + done.stderr
+
+
+def test_a_run_in_an_etcd_without_tls_is_refused_until_the_network_is_trusted(tmp_path, monkeypatch):
+    run_dir, secret = tmp_path / "run", tmp_path / "secret"
+    train = "train", JOB, "--mesh", "data=1,model=1", "--run-dir", run_dir, "--copies", 1, "--steps"
+    monkeypatch.setenv(TRUST_VARIABLE, "1")
+    with TrialCluster(tmp_path, tls=False) as cluster:
+        meshcut(*train, 1, "--etcd", ",".join(cluster.members.endpoints))
+        monkeypatch.delenv(TRUST_VARIABLE)
+        for command in (
+            (*train, 2, "--secret-file", secret),
+            ("export", run_dir, tmp_path / "out"),
+            ("status", run_dir),
+        ):
+            assert "--trust-network" in meshcut(*command, exit_code=2)
+        assert not secret.exists()
+        meshcut(*train, 2, "--trust-network")
+        assert "step 2" in meshcut("export", run_dir, tmp_path / "out", "--trust-network")
+
+        cluster.kill(0, 1, 2)
+        (trial := tmp_path / "trial").mkdir()
+        for index, address in enumerate(cluster.members.addresses):
+            cluster.data_dir(index).rename(trial / str(address.port))
+        member = trial / str(address.port), *cluster.flags, "--me", address
+        rpc.Secret.read_or_create(secret)
+        for arguments in ((trial, *cluster.flags), member, (*member, "--secret-file", secret)):
+            assert "--trust-network" in meshcut("etcd", *arguments, exit_code=2)
+        assert not (trial / "secret").exists()
+        with background("etcd", trial, *cluster.flags, "--trust-network"):
+            monkeypatch.setenv(TRUST_VARIABLE, "1")
+            cluster.wait_for(0, 1, 2)
+            assert checkpoint.open_log(run_dir).latest.step == 2
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        checkpoint.Etcd(("host:2379",), "run"),
+        checkpoint.Etcd(("https://host:2379",), "run", "ca.pem"),
+        checkpoint.Etcd(("https://one:2379", "http://two:2379"), "run", "ca.pem", "cert.pem", "key.pem"),
+    ],
+)
+def test_every_endpoint_needs_tls_and_a_client_certificate(settings):
+    with pytest.raises(BadInput, match="--trust-network"):
+        EtcdCluster(settings)
+
+
+def test_submit_reaches_etcd_with_the_jobs_secret_and_with_no_other(tmp_path):
+    with TrialCluster(tmp_path) as cluster:
+        submit = "submit", JOB, "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--copies", 1
+        submit += "--dry-run", "--etcd", ",".join(cluster.members.endpoints), "--secret-file"
+        assert "#SBATCH" in meshcut(*submit, cluster.secret_file)
+        rpc.Secret.read_or_create(tmp_path / "another")
+        with pytest.raises(checkpoint.LogUnavailable, match="Give its secret"):
+            settings = checkpoint.Etcd.of(cluster.members.endpoints, "run", tmp_path / "another")
+            EtcdCluster(settings, retry_for_s=0).call("/kv/range", {"key": "AA=="})
+
+
+def test_an_agents_directory_takes_the_secret_from_its_path_on_that_machine(tmp_path):
+    checkpoint.remember_etcd(tmp_path, checkpoint.Etcd.of(["https://host:2379"], "run", tmp_path / "elsewhere"))
+    assert etcd_settings(tmp_path, "", "", None, tmp_path / "here").secret_file == str(tmp_path / "here")
