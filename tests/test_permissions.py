@@ -134,7 +134,7 @@ from meshcut.frontend.load import JobSpec, load_job
 
 SOURCE = b'''
 import pathlib, sys
-sys.path.insert(0, str(pathlib.Path(__file__).parent.parent))
+sys.path.insert(0, str(pathlib.Path(sys.argv[1]).parent.parent))
 import wave, sched, cmd, helper
 print(helper.WHOSE)
 raise SystemExit
@@ -147,12 +147,21 @@ except BaseException:
 
 
 @pytest.mark.processes
-@pytest.mark.parametrize("folder", ["mkdir project; cp wave.py project/sched.py", "cp modules.zip project"])
+@pytest.mark.parametrize(
+    "folder",
+    [
+        "mkdir project; cp wave.py project/sched.py",
+        "cp modules.zip project",
+        "cp wave.py home/them/sched.py; ln -s home/them project",
+    ],
+)
 def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that_it_adds(scratch, tmp_path, folder):
     """The job's own folder is missing on this machine, and its parent is public. The user's helper is there."""
     harm = f"open({str(tmp_path / 'harm')!r}, 'w'); WHOSE = 'theirs'"
     (scratch / "helper.py").write_text("WHOSE = 'ours'")
     (tmp_path / "cmd.py").write_text(harm)
+    (scratch / "home/them").mkdir(parents=True)
+    os.chown(scratch / "home/them", STRANGER, STRANGER)
     subprocess.run([sys.executable, "-m", "zipfile", "-c", scratch / "modules.zip", tmp_path / "cmd.py"], check=True)
     bytecode = f"__pycache__/helper.{sys.implementation.cache_tag}.pyc"
     py_compile.compile(tmp_path / "cmd.py", scratch / "code", invalidation_mode=PycInvalidationMode.UNCHECKED_HASH)

@@ -40,6 +40,14 @@ def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
     return None
 
 
+def belongs_to_a_stranger(path: str | Path) -> bool:
+    """Returns whether any part of a path is another user's. This stricter test is for a path that a stranger chose."""
+    try:
+        return not all(_is_trusted(part.lstat().st_uid) for part in (Path(path), *Path(path).parents))
+    except OSError:
+        return True
+
+
 def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
     """Raises BadInput if a stranger controls the path."""
     if problem := exposure(path, may_be_missing):
@@ -106,7 +114,7 @@ def _is_trusted(uid: int) -> bool:
     """Whoever owns this very file can already run code as the user, as when root works in somebody's checkout."""
     if uid in (0, os.geteuid()) or uid == os.stat(__file__).st_uid != _UNMAPPED_UID:
         return True
-    names = {str(uid), _name_of(uid)}
+    names = {"*", str(uid), _name_of(uid)}
     with contextlib.suppress(KeyError):
         user = pwd.getpwuid(uid)
         for group in os.getgrouplist(user.pw_name, user.pw_gid):

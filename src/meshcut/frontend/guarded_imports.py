@@ -16,7 +16,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.permissions import exposure
+from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure
 
 logger = logging.getLogger(__name__)
 
@@ -27,9 +27,18 @@ _LOADERS = (
 )
 
 
+def guard_imports(job_file: str) -> None:
+    """Checks this process's imports from now on.
+
+    If the job's own path is a stranger's for the taking here, it may be a link into their home, which the job or its
+    loader could resolve. No other user's modules are then trusted, wherever they are.
+    """
+    _GuardedFinder.trusts_colleagues = not exposure(job_file)
+    _install_hook()
+
+
 @functools.cache
-def guard_imports() -> None:
-    """Checks all later imports of this process, but for those from the folders that are on `sys.path` now."""
+def _install_hook() -> None:
     chosen = {os.path.abspath(entry) for entry in sys.path}
 
     def finder_for(folder: str) -> Any:
@@ -38,7 +47,7 @@ def guard_imports() -> None:
         if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in chosen:
             raise ImportError("Python's own finders serve this folder")
         with contextlib.suppress(ImportError):
-            if not exposure((archive := zipimport.zipimporter(folder)).archive):
+            if not _GuardedFinder.objection((archive := zipimport.zipimporter(folder)).archive):
                 return archive
         return _GuardedFinder(folder, *_LOADERS)
 
@@ -48,11 +57,20 @@ def guard_imports() -> None:
 class _GuardedFinder(machinery.FileFinder):
     """Passes over a stranger's module. Raising would let any user end a run."""
 
+    trusts_colleagues = True
+
+    @classmethod
+    def objection(cls, path: str) -> str | None:
+        """Returns why nothing may be imported from a path, or None if it may."""
+        if not cls.trusts_colleagues and belongs_to_a_stranger(path):
+            return f"it is another user's, and so could the job's folder be. To trust them, set {TRUSTED_VARIABLE}."
+        return exposure(path)
+
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
         if (spec := super().find_spec(fullname, target)) is None:
             return None
         for path in [spec.origin] if spec.origin else spec.submodule_search_locations or ():
-            if problem := exposure(path):
+            if problem := self.objection(path):
                 logger.warning("Meshcut does not import %s: %s", path, problem)
                 return None
         if spec.cached and isinstance(spec.loader, machinery.SourceFileLoader) and exposure(spec.cached):
