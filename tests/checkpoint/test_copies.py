@@ -63,6 +63,10 @@ class Machines:
         request = peers.ShowCopies(commit.save, tuple(commit.shards.values()))
         return await asyncio.to_thread(recount, placement, request, ask_all(SECRET, placement, request, lambda: True))
 
+    async def heal(self, index):
+        with self.services[index].connect() as pool:
+            return await self.services[index].heal(self.log.checkpoint(), pool)
+
     async def export(self, step=None):
         def read():
             with read_saved(self.log_dir, step, secret=SECRET) as reader:
@@ -203,7 +207,7 @@ async def test_an_empty_old_or_corrupt_disk_is_not_believed_and_is_mended(machin
         machines.place()
         await machines.read_on(1)
         await machines.read_on(3)
-        assert await machines.services[1].heal(machines.log.checkpoint()) == []
+        assert await machines.heal(1) == []
         for rank in (0, 1):
             assert (
                 machines.shards[1].path(save, rank).read_bytes()
@@ -223,7 +227,7 @@ async def test_a_shard_is_called_damaged_only_when_every_machine_has_answered(ma
     machines.place()
     with pytest.raises(Damaged, match=r"shard 1: .*the copy on m2 is missing"):
         await machines.read_on(0)
-    assert "shard 1 of step 1" in (await machines.services[2].heal(machines.log.checkpoint()))[0]
+    assert "shard 1 of step 1" in (await machines.heal(2))[0]
 
 
 @on_machines

@@ -31,6 +31,7 @@ class Lab(contextlib.ExitStack):
         self.hosts = self.enter_context(Hosts(hosts))
         self.coordinators = [f"{self.hosts[index].address}:7000" for index in range(coordinators)]
         self.etcd_flags: tuple = ()
+        self.ports: tuple = "--ports", PORTS
         rpc.Secret.generate().write(root / "secret")
 
     def start_etcd(self) -> None:
@@ -47,7 +48,7 @@ class Lab(contextlib.ExitStack):
 
     def start(self, index: int) -> Command:
         flags = "--coordinators", ",".join(self.coordinators), "--secret-file", self.root / "secret"
-        flags += "--workers", 2, "--machine", f"host{index}", "--ports", PORTS, "--engine", self.engine
+        flags += "--workers", 2, "--machine", f"host{index}", *self.ports, "--engine", self.engine
         prefix = self.hosts[index].prefix
         if index >= len(self.coordinators):
             return self.enter_context(Command("agent", *flags, run_dir=self.run_dir(index), prefix=prefix))
@@ -163,6 +164,19 @@ def test_on_local_disks_a_failed_rollback_keeps_the_later_commit_and_a_finished_
         lab.job_flags, agent = (), lab.start(1)
         assert lab.start(0).result()["state_digest"] == digest
         assert (len(shards(4, "?")), len(shards(2, "?"))) == (8, 6)
+
+
+@needs_etcd
+def test_a_finished_run_whose_machines_stay_away_is_not_called_done_and_its_addresses_stay_true(tmp_path):
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=("--copies", 1), steps=2) as lab:
+        lab.ports = ()  # Any port will do, so each agent's first choice is a new one.
+        lab.start_etcd()
+        run, agent = lab.start(0), lab.start(1)
+        run.result()
+        agent.wait()
+        address = (lab.run_dir(0) / "address").read_text()
+        assert "could not be verified" in lab.start(0).refusal(exit_code=1)
+        assert (lab.run_dir(0) / "address").read_text() == address
 
 
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):

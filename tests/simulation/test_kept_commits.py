@@ -195,7 +195,7 @@ def test_a_command_with_nothing_to_do_says_so_if_it_cannot_verify():
     with Rerun() as world:
         world.again(10, absent="host1")
         outcome = world.end(VERIFY_PATIENCE_S + 2)
-        assert outcome.error is None and "not verified" in outcome.note and "host1" in outcome.note
+        assert outcome.error is None and "host1" in outcome.unverified
 
 
 @pytest.mark.parametrize("meanwhile", ["a slow disk", "an outage of etcd", "a slow write to etcd"])
@@ -220,3 +220,18 @@ def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is
         slow.slow_s = 0.0
         lost.power_on()
         assert world.end().committed_step == world.commits[-1] == 15 and world.copies_of(world.save(15)) == [2, 2, 2]
+
+
+def test_the_steps_go_on_while_the_commits_wait_for_a_long_history_to_be_healed():
+    with Rerun(keep=1000) as world:
+        world.again(300)
+        assert world.end(60).committed_step == 300
+        old, emptied = [world.save(step) for step in world.kept], world.machines["host0"].disk
+        emptied.root, emptied.slow_s = Node({}), 0.2
+        world.again(2000)
+        world.run(20)
+        assert world.commits[-1] == 300 and world.events("step")[-1]["step"] > 500
+        assert "being copied again" in world.events("waiting")[-1]["reason"]
+        while world.commits[-1] == 300 and world.kernel.now < 200:
+            world.run(0.1)
+        assert world.commits[-1] > 300 and all(world.copies_of(save) == [2, 2] for save in old)

@@ -137,6 +137,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The machines that have no ranks. One that has come back from a failure may have the only copy."""
     run: str = ""
     """The run's identifier. A run that only earlier versions of Meshcut have written has none."""
+    former: tuple[Machine, ...] = ()
+    """The machines that have had ranks since the commit. Healing may have left its only copies with them."""
 
 
 class Retained(msgspec.Struct, frozen=True):

@@ -178,11 +178,28 @@ def _launch(
             log.refresh()
             verify_commit(training, cluster, log.as_proposed().checkpoint())
         raise MeshcutError(outcome.error)
+    if outcome.unverified:
+        _verify_from_own_disk(training, log, outcome.unverified)
     if not cluster.etcd:
         confirm_outcome(training, log, outcome.committed_step)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
+
+
+def _verify_from_own_disk(training: Training, log: checkpoint.CommitLog, why: str) -> None:
+    """Reads the last commit without the other machines, since a run must not end well on one that may be lost."""
+    log.refresh()
+    last = log.checkpoint()
+    assert last
+    try:
+        with checkpoint.Shards(training.run_dir).reader(last) as reader:
+            reader.verify()
+    except (checkpoint.Damaged, checkpoint.Unreachable):
+        raise MeshcutError(
+            f"Step {last.commit.step} is committed, but its shards could not be verified: {why}. "
+            "Run the same command again with the other machines' agents. `meshcut status` needs none of them."
+        ) from None
 
 
 def _confirm_last_commit(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> str | None:

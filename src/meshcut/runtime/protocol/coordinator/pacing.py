@@ -32,6 +32,8 @@ MAX_OPEN_SAVES = 2
 """Training waits once this many saves are uncommitted, so that slow commits cannot fill the disk."""
 MAX_OPEN_QUICK_SAVES = 8
 """The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
+HEALING_PATIENCE_S = 5.0
+"""Once commits have waited this long for the copies of earlier ones, saves that lack room are skipped."""
 RETRY_SAVE_AFTER_S = 2.0
 MAX_TRIES_OF_A_SAVE = 4
 """A stop, or a machine that is leaving, gives up on its save when that has failed this often."""
@@ -110,6 +112,9 @@ class StepWindow:
         """The step of the last settled save, if that failed and is not being tried again."""
         self.save_retries = 0
         """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
+        self.has_skipped_save = False
+        """Whether a save that was due has been left out, so that the steps need not wait for healing."""
+        self._healing_since: float | None = None
         self._granted_retries = 0
         self._retry_at = 0.0
         self._failed_tries = (0, 0)
@@ -190,6 +195,13 @@ class StepWindow:
         self.saves.remove(step)
         self._settled_before, self.settled = self.settled, step
 
+    def note_healing(self, now: float, is_healing: bool) -> None:
+        """Notes whether some machine is restoring its copies of the kept commits, for which every commit waits."""
+        if not is_healing:
+            self._healing_since = None
+        elif self._healing_since is None:
+            self._healing_since = now
+
     def extend(self, now: float, batches_until: int, may_end_soon: bool = False) -> bool:
         """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did.
 
@@ -205,16 +217,22 @@ class StepWindow:
             if step - 1 in self._wanted and step - 1 in self.saves:
                 break  # This step is expected to fail, which would abandon the save before it.
             has_room = len(self.saves) < self._interval.max_open_saves
-            if self._must_save(step) and not has_room:
-                break
-            if self._must_save(step) or (has_room and self._is_worth_saving(now, step)):
+            if has_room and (self._must_save(step) or self._is_worth_saving(now, step)):
                 self.saves.append(step)
                 self._last_save = step
+            elif self._must_save(step):
+                if not self._may_skip(now, step):
+                    break
+                self.has_skipped_save = True
             self.run_until = step
         return self.run_until > before
 
     def _must_save(self, step: int) -> bool:
         return step == self.last_step or step in self._wanted or (self._every is not None and step % self._every == 0)
+
+    def _may_skip(self, now: float, step: int) -> bool:
+        has_waited = self._healing_since is not None and now - self._healing_since >= HEALING_PATIENCE_S
+        return has_waited and step != self.last_step and step not in self._wanted
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
         """Returns whether this step ends nearer to when the next save is due than the step after it would."""
