@@ -49,6 +49,8 @@ class Fault:
     """It held a thread that had nothing to do."""
     stall_limit_s: float | None = None
     """Set for a stall that outlasted this limit while a spare was free."""
+    open_step: int | None = None
+    """The step whose save could not have been complete when the fault took some of its copies."""
 
     @property
     def kind(self) -> Kind:
@@ -66,6 +68,7 @@ class Fault:
             ranks=tuple(line.get("ranks", ())),
             spare=line.get("spare", False),
             offset_s=line.get("offset_s", 0.0),
+            open_step=line.get("open_step"),
             files=tuple(line.get("files", ())),
             idle=line.get("idle", False),
             stall_limit_s=line.get("stall_limit_s"),

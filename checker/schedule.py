@@ -63,6 +63,8 @@ DIRECTORY_FAULTS = ["wrong-directory", "copied-directory", "swapped-directory"]
 """These are drawn from a generator of their own, for the same reason."""
 CUTS_WITH_PAUSES = ["cut-with-brief-pauses"]
 """So is this."""
+LOST_DISK_FAULTS = ["lost-holder", "read-only-disk", "dead-leader-disk"]
+"""And these, which share a run on the layout whose spare takes over soon."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
     "jax": {"diverge-worker", "diverge-at-step-end", "hang-spare-thread", "hang-transfer-thread"},
@@ -99,7 +101,7 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     ordinary = [name for name in ordinary if name not in stalling]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
-    kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES]
+    kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -132,6 +134,8 @@ def draw_scenarios(
         scenarios += _draw_slow_machines(seed, rounds, ordinary)
     cuts = random.Random(f"{seed}-cuts")
     scenarios += _in_runs(f"{seed}-cuts", _draw_singles(CUTS_WITH_PAUSES, rounds, only, ordinary, cuts), cuts)
+    disks = random.Random(f"{seed}-disks")
+    scenarios += _in_runs(f"{seed}-disks", _draw_singles(LOST_DISK_FAULTS, rounds, only, stalling, disks), disks)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

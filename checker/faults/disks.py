@@ -5,11 +5,11 @@ import errno
 import time
 from collections.abc import Callable
 from pathlib import Path
-from signal import SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, local_disks, on_machine, trapped
 from checker.lab import shim
-from checker.lab.cluster import PATIENCE_S, Cluster
+from checker.lab.cluster import PATIENCE_S, Cluster, Layout, Stuck
 from checker.lab.disks import Disk
 from checker.lab.machines import Machine
 from checker.lab.network import cut_off
@@ -168,6 +168,66 @@ def truncated_disk(cluster: Cluster):
 def corrupt_disk(cluster: Cluster):
     spoil = cluster.random.choice([_flip_a_bit, _from_another_step])
     yield from _returns_with(cluster, any_machine(cluster), lambda disk: _spoil_all(cluster, disk, spoil))
+
+
+@fault("read-only-disk", local_disks)
+def read_only_disk(cluster: Cluster):
+    """An agent comes back on a disk that it can only read. It cannot save, but the run must resume."""
+    machine = cluster.machines[2]
+    strike, since = Strike([machine], lasts=False), cluster.mark()
+    machine.kill()
+    with machine.disk.read_only():
+        cluster.start(machine)
+        time.sleep(TROUBLE_S)
+        if not cluster.wait(lambda: cluster.events("resume", since), PATIENCE_S):
+            raise Stuck("a resume beside a read-only disk")
+        machine.kill()
+    yield strike
+    cluster.start(machine)
+
+
+def _has_quick_spare(layout: Layout) -> bool:
+    return layout.local_disks and layout.spares > 0 and layout.stall_limit_s is not None
+
+
+@fault("dead-leader-disk", _has_quick_spare)
+def dead_leader_disk(cluster: Cluster):
+    """The leader's disk fails for good. Its events are lost, so commits show in the saves that the others collect."""
+    leader = cluster.leader()
+    strike = Strike([leader], lasts=False)
+    leader.disk.cut_power()
+    time.sleep(TROUBLE_S)
+    others = [machine.disk for machine in cluster.machines if machine is not leader]
+    newest = max(step for disk in others for step in _saved_steps(disk))
+    if not cluster.wait(lambda: all(min(_saved_steps(disk), default=0) > newest for disk in others), PATIENCE_S):
+        raise Stuck("a commit beside the leader's dead disk")
+    leader.kill()
+    leader.disk.restore_power()
+    yield strike
+    cluster.start(leader)
+
+
+@fault("lost-holder", local_disks)
+def lost_holder(cluster: Cluster):
+    """A machine loses its power and its disk after its part of a save, while another's worker is still in a sync."""
+    workers, late = cluster.workers(), any_worker(cluster)
+    ring = list(dict.fromkeys(worker.machine for worker in workers))
+    machine = ring[ring.index(late.machine) - 1]  # The one before it holds none of its copies.
+    trapped(cluster, late.machine, late.pid, shim.SYNC, SIGSTOP)
+    time.sleep(1.5)
+    strike = on_machine(cluster, machine)
+    strike.details["open_step"] = _saved_steps(late.machine.disk)[-1]
+    with cut_off(machine):
+        machine.kill()
+        send_signal([late.pid], SIGCONT)
+        cluster.mark()
+        machine.disk.replace(with_backup=False)
+        yield strike
+    cluster.start(machine)
+
+
+def _saved_steps(disk: Disk) -> list[int]:
+    return sorted(int(path.stem.removeprefix("step-")) for path in disk.path.glob("run/shards/step-*"))
 
 
 @fault("damage-every-copy")

@@ -20,6 +20,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     commits.check_other_directories(record, verdict)
     commits.check_witness(record, verdict)
     commits.check_failed_syncs(record, verdict)
+    commits.check_lost_holders(record, verdict)
     commits.check_power_losses(record, verdict)
     commits.check_stops(record, verdict)
     aborts.check_reports(record, verdict)

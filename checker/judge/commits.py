@@ -89,6 +89,16 @@ def check_failed_syncs(record: Record, verdict: Verdict) -> None:
             verdict.require(latest <= reached, "synced-first", fault.until, detail)
 
 
+def check_lost_holders(record: Record, verdict: Verdict) -> None:
+    """A save that was still open when a machine with its copies was lost must not be committed before a recovery."""
+    for fault in record.faults:
+        if fault.open_step is not None:
+            resumed = min((event["time"] for event in between(record.events("resume"), fault.time)), default=math.inf)
+            latest = latest_commit(record, resumed)
+            detail = f"step {latest} was committed although {fault.hosts} had been lost with its copies"
+            verdict.require(latest < fault.open_step, "synced-first", fault.time, detail)
+
+
 def check_power_losses(record: Record, verdict: Verdict) -> None:
     """The commit that was reported before a power loss must turn out to be there: read, or built upon."""
     for fault in record.faults:

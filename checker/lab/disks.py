@@ -64,6 +64,15 @@ class Disk:
         finally:
             run("fsfreeze", "--unfreeze", self.path)
 
+    @contextlib.contextmanager
+    def read_only(self) -> Iterator[None]:
+        """No process may have a file open for writing as this begins."""
+        self._retry("mount", "-o", "remount,ro", self.path)
+        try:
+            yield
+        finally:
+            run("mount", "-o", "remount,rw", self.path)
+
     def fill(self) -> None:
         """Take all free space. It can be called again, to take what has been freed since."""
         with (self.path / "filler").open("ab") as filler:
@@ -87,10 +96,13 @@ class Disk:
         run("mount", "-o", f"{_UNFORGIVING},noinit_itable", self._image, self.path)
 
     def _unmount(self) -> None:
+        self._retry("umount", self.path)
+
+    def _retry(self, *command: object) -> None:
         deadline = time.monotonic() + 30
         while True:
             try:
-                return run("umount", self.path)
+                return run(*command)
             except RuntimeError:  # A killed process, or a reader, has not let go yet.
                 if time.monotonic() > deadline:
                     raise

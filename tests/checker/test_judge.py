@@ -121,6 +121,10 @@ SPOILED = {
     "over process_bytes": ("memory", {"usage": usage(140, 201)}),
     "over peak_bytes": ("memory", {"idle": saw(0, "idle", bytes=99)}),
     "commit without a sync": ("synced-first", {"disk": {"fault": "failing-disk", "time": 105, "until": 125}}),
+    "commit after a lost holder": (
+        "synced-first",
+        {"disk": {"fault": "lost-holder", "time": 120.5, "until": 125, "hosts": ["spare"], "open_step": 4}},
+    ),
     "commit gone with the power": (
         "synced-first",
         {"power": {"fault": "power-loss-everywhere", "time": 150, "until": 151}, "end": end(160, code=1)},

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable
+from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, UnreadableCopy
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.recount import Answer
 from meshcut.runtime.protocol import events as s
@@ -76,7 +76,7 @@ class _Channel:
             copy.read_into(request.offset, data)
             return peers.Chunk(data)
         except BadCopy as fault:
-            return peers.Refusal(str(fault))
+            return peers.Refusal(str(fault), isinstance(fault, UnreadableCopy))
 
 
 class _Entries:

@@ -218,6 +218,36 @@ def full_disk(strike: Strike) -> None:
     strike.world.excuses.add(CANNOT_SAVE)
 
 
+def read_only_disk(strike: Strike) -> None:
+    """Makes every change to the disk fail, as ext4 does after an error."""
+    _count_up(strike, strike.machine.disk, "read_only", 1)
+    strike.world.excuses.add(CANNOT_SAVE)
+
+
+def dead_leader_disk(strike: Strike) -> None:
+    """Makes even reads fail, on the disk of the leader's machine."""
+    hosts = strike.world.coordinator_hosts
+    leader = max(hosts, key=lambda host: host.coordinator.core.generation if host.coordinator else 0)
+    _count_up(strike, leader.disk, "dead", 1)
+    strike.world.excuses.add(CANNOT_SAVE)
+
+
+def lose_holder(strike: Strike) -> None:
+    """Empties a machine's disk as soon as it has reported a save, while another disk is slow."""
+    world, until = strike.world, strike.world.kernel.now + strike.lasts_s
+
+    def strike_once_saved() -> None:
+        if (agent := strike.machine.agent) and agent.alive and agent.core._status.saves:
+            empty_disk(strike)
+        elif world.kernel.now < until:
+            world.operator.later(0.01, strike_once_saved)
+
+    _count_up(
+        strike, world.random.choice([disk for disk in world.disks if disk is not strike.machine.disk]), "slow_s", 1
+    )
+    strike_once_saved()
+
+
 def slow_disk(strike: Strike) -> None:
     """Makes syncs take seconds."""
     _count_up(strike, strike.machine.disk, "slow_s", strike.world.random.choice((0.5, 2.0, 6.0)))

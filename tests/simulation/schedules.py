@@ -4,8 +4,11 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
+from unittest import mock
 
-from tests.simulation import faults
+from meshcut.checkpoint import retries
+from meshcut.checkpoint.shards import reader
+from tests.simulation import faults, kernel
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
@@ -54,6 +57,12 @@ LOCAL_DISK_MENU = [
 ]
 STALL_MENU = [(8, faults.stuck_disk, AGENT_OR_COORDINATOR), (8, faults.hang_saver, (WorkerProcess,))]
 """These are drawn only by `play_stall_seed`, so that every other seed still gives the schedule that it always gave."""
+LOST_DISK_MENU = [
+    (8, faults.read_only_disk, (AgentProcess,)),
+    (8, faults.dead_leader_disk, AGENT_OR_COORDINATOR),
+    (8, faults.lose_holder, (AgentProcess,)),
+]
+"""Likewise, these are drawn only by `play_disk_seed`."""
 DELAY_MENU = [
     (8, faults.pause, (WorkerProcess,)),
     (4, faults.pause, AGENT_OR_COORDINATOR),
@@ -248,6 +257,14 @@ def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Like `play_seed`, with stuck disks and hung saving threads among the faults, and a short stall limit."""
     setup, schedule = draw(seed, STALL_MENU)
     return play(replace(setup, stall_limit_s=STALL_LIMIT_S), schedule, seed, history)
+
+
+def play_disk_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Like `play_seed`, always on local disks, which may turn read-only, die under the leader or be lost in a save."""
+    setup, schedule = draw(seed, LOST_DISK_MENU)
+    setup = replace(setup, copies=setup.copies or 2, hosts=max(setup.hosts, 2), stall_limit_s=STALL_LIMIT_S)
+    with mock.patch.object(retries, "time", kernel), mock.patch.object(reader, "time", kernel):  # Reads wait and retry.
+        return play(setup, schedule, seed, history)
 
 
 def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -45,15 +45,24 @@ def _wait_while_stuck(process: Process) -> None:
 
 
 class SimulatedDisk(FragileDisk):
-    """A disk that can be full, slow or stuck, and that knows which of its files would survive a power cut."""
+    """A disk that can fail in several ways, and that knows which of its files would survive a power cut."""
 
     def __init__(self, world: "World") -> None:
         super().__init__()
         self.full = 0
         self.slow_s = 0.0
+        self.read_only = 0
+        self.dead = 0
         self._world = world
 
+    def _node(self, path):
+        if self.dead and current_process():
+            raise OSError(errno.EIO, "Input/output error")
+        return super()._node(path)
+
     def _change(self) -> None:
+        if (self.read_only or self.dead) and current_process():
+            raise OSError(errno.EROFS, "Read-only file system")
         if process := current_process():
             _wait_while_stuck(process)
         if process and (process.machine.disk_errors or before_write(self._world)):

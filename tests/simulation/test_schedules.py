@@ -11,7 +11,14 @@ from tests.simulation import faults
 from tests.simulation.faults import Strike
 from tests.simulation.network import Condition
 from tests.simulation.oracle import ABORT_WITHIN_S
-from tests.simulation.schedules import LOCAL_DISK_MENU, MENU, play_at_every_write, play_seed
+from tests.simulation.schedules import (
+    LOCAL_DISK_MENU,
+    LOST_DISK_MENU,
+    MENU,
+    play_at_every_write,
+    play_disk_seed,
+    play_seed,
+)
 from tests.simulation.world import Setup, World
 
 SEEDS_IN_A_SHARE = 250
@@ -27,6 +34,11 @@ def test_no_schedule_breaks_a_promise(share):
             error.add_note(f"Replay it with: python -m tests.simulation --replay {seed}")
             raise
     assert struck == {kind.__name__ for _, kind, _ in MENU + LOCAL_DISK_MENU}
+
+
+def test_read_only_dead_and_lost_disks_among_other_faults_break_no_promise():
+    struck = {name for seed in range(150) for name in play_disk_seed(seed).struck}
+    assert struck >= {kind.__name__ for _, kind, _ in LOST_DISK_MENU}
 
 
 def test_a_seed_replays_exactly_in_another_process():
