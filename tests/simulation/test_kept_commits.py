@@ -201,8 +201,14 @@ def test_a_command_with_nothing_to_do_says_so_if_it_cannot_verify():
 @pytest.mark.parametrize("meanwhile", ["a slow disk", "an outage of etcd", "a slow write to etcd"])
 def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is_away(meanwhile, monkeypatch):
     with Rerun(ranks=3, hosts=3) as world:
-        lost, slow = world.machines["host0"], world.machines["host2"].disk
-        slow.slow_s = 2.0 * (meanwhile == "a slow disk")
+        lost, write = world.machines["host1"], Shards.write
+
+        def slow_write(shards: Shards, schema, save: Save, rank: int, blocks) -> int:
+            sleep(2.0 * (rank == 2))
+            return write(shards, schema, save, rank, blocks)
+
+        if meanwhile == "a slow disk":
+            monkeypatch.setattr(Shards, "write", slow_write)
         if meanwhile == "a slow write to etcd":
             commit = CommitLog.commit
             monkeypatch.setattr(CommitLog, "commit", lambda *args: sleep(7) or commit(*args))
@@ -217,7 +223,6 @@ def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is
         world.operator.later(3, setattr, world.etcd, "down", 0)
         world.run(VERIFY_PATIENCE_S + 10)
         assert world.commits[-1] == 10 and not world.outcomes
-        slow.slow_s = 0.0
         lost.power_on()
         assert world.end().committed_step == world.commits[-1] == 15 and world.copies_of(world.save(15)) == [2, 2, 2]
 
