@@ -194,3 +194,13 @@ def test_every_16_bit_float_is_widened_and_rounded_as_numpy_does(dtype, instruct
     executable = one_device.compile_local(lambda a, b: [a @ b], [rows, factors])
     for _ in instruction_sets():
         np.testing.assert_array_equal(one_device.run(executable, [rows, factors])[0].astype(np.float32), expected)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64, jnp.bfloat16, np.float16])
+def test_every_instruction_set_gives_the_same_nan(dtype, instruction_sets):
+    values = np.array([0, 2, np.inf, np.nan, -np.nan] + [1.1] * 60).astype(dtype)
+    arrays = [np.random.default_rng(0).choice(values, shape) for shape in ((200, 40), (40, 70))]
+    with jax.enable_x64(dtype == np.float64):
+        executable = one_device.compile_local(lambda a, b: [a @ b, a[0] @ b, a @ b[:, 0]], arrays)
+        results = {b"".join(r.tobytes() for r in one_device.run(executable, arrays)) for _ in instruction_sets()}
+    assert len(results) == 1
