@@ -19,6 +19,7 @@ from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, comp
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.mesh_search import MeshSearch
+from meshcut.compiler.request import Request
 from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
 from meshcut.frontend import JobSpec, load_job
@@ -311,3 +312,16 @@ def test_a_job_that_does_not_fit_on_the_fastest_mesh_gets_the_one_that_needs_lea
     misjudged = {"rows": 4, "columns": 1}
     monkeypatch.setattr(MeshSearch, "best", lambda self, cap_bytes: misjudged if cap_bytes > 1 else best(self, 1))
     assert choose_mesh(JobSpec(str(tmp_path / "job.py")), 4, Options(memory=30 * 10**6)) == {"rows": 1, "columns": 4}
+
+
+def test_advice_that_cannot_be_worked_out_does_not_replace_the_refusal(monkeypatch):
+    def without(*_):
+        raise meshcut.BadInput("This is about a request that the user never made.")
+
+    def step(x):
+        return jnp.sort(meshcut.constrain(jnp.sin(x), P()) @ x[:64])
+
+    monkeypatch.setattr(Request, "without", without)
+    function = meshcut.jit(step, {"data": 64}, P("data"), memory="15MB", as_written=True)
+    with pytest.raises(meshcut.DoesNotFit, match="raise the cap"):
+        function.plan(jax.ShapeDtypeStruct((1 << 16, 64), np.float32))

@@ -340,3 +340,28 @@ def test_a_damaged_table_is_refused(region, loops):
     assert scans(variant.then(Reroll(0, (RerolledLoop(((0, 2, 4), (1, 3, 5))),))))
     with pytest.raises(PassDoesNotApply):
         variant.then(Reroll(region, tuple(loops)))
+
+
+def test_a_table_that_turns_out_not_to_reroll_is_passed_over(monkeypatch):
+    def apply(*_):
+        raise PassDoesNotApply("The proposal was wrong.")
+
+    monkeypatch.setattr(rerolling, "LEAST_OPERATIONS", 0)
+    monkeypatch.setattr(Reroll, "apply", apply)
+    variant = as_written(training(plain), weights(), X)
+    assert not scans(starting_point(variant, Options()))
+    assert not any(map(scans, rerolling.rerolled_at_any_cost(variant)))
+
+
+def test_layers_reroll_although_only_some_of_them_share_a_small_table():
+    def model(params, x):
+        tables = [jnp.cos(jnp.arange(WIDTH) / 8 + x[0, 0]) for _ in range(2)]
+        for index in range(len(params)):
+            x = layer(x, params[str(index)]) * tables[index > 0]
+        return x
+
+    arguments = weights(), X
+    variant = as_written(model, *arguments)
+    positions = [position for position, op in enumerate(variant.graph.ops) if op.name == "dot_general"][::2]
+    columns = tuple(tuple(first + offset for first in positions) for offset in range(positions[1] - positions[0]))
+    assert_unchanged(variant.then(Reroll(0, (RerolledLoop(columns, False),))), model, arguments)

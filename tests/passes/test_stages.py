@@ -9,6 +9,7 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import FunctionPlan
@@ -260,3 +261,16 @@ def test_a_rewrite_that_would_spoil_the_pipeline_is_passed_over():
     shapes = jax.ShapeDtypeStruct((4, 32, 512), np.float32), jax.ShapeDtypeStruct((6000, 32), np.float32)
     staged = with_stages(variant_of(training(model), *shapes, mesh={"x": 2}), 2, None)
     assert isinstance(best_candidate(staged, staged.least_bytes / 2).rewrites[-1], PipelineStages)
+
+
+def test_a_sharding_that_the_planner_chose_does_not_say_where_the_examples_are():
+    def loss(weights, x):
+        def layer(x, w):
+            h = x * jax.lax.rsqrt((x * x).mean(-1, keepdims=True) + 1e-3)
+            return x + jax.nn.softmax((h @ w) @ h.mT) @ h, None
+
+        return (jax.lax.scan(layer, x, weights)[0] ** 2).mean()
+
+    step, arguments = jax.grad(loss), (draw(4, 16, 16), draw(6, 32, 16))
+    found = meshcut.jit(step, jax.sharding.Mesh(jax.devices()[:4], ["d"]), stages=2)(*arguments)
+    np.testing.assert_allclose(found, jax.jit(step)(*arguments), atol=1e-4)

@@ -1,17 +1,20 @@
 """Writes the message for a program that does not fit: what takes the room, and what would make it fit."""
 
+import logging
 from collections.abc import Callable, Iterator
 
 from meshcut.backends.executable import Bundle
 from meshcut.compiler.building import Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
-from meshcut.errors import DoesNotFit
+from meshcut.errors import DoesNotFit, MeshcutError
 from meshcut.planner.buffers import liveness_of
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import describe_sub_axes, num_shards
 from meshcut.units import describe_at_least, describe_bytes
+
+logger = logging.getLogger(__name__)
 
 ARRAYS_LISTED = 5
 MOST_ANNOTATIONS_CHECKED = 2
@@ -55,7 +58,12 @@ def _annotations_to_drop(
         return  # It would be too large even if every array were split over the whole mesh.
     others = alternatives(explanation, suspect_annotations(explanation), budget_bytes)
     for other in [each for each in others if each.estimated_peak_bytes <= budget_bytes][:MOST_ANNOTATIONS_CHECKED]:
-        if (peak_bytes := peak_without(other.annotation)) <= cap_bytes:
+        try:
+            peak_bytes = peak_without(other.annotation)
+        except MeshcutError as error:  # This is only advice, and must not take the refusal's place.
+            logger.debug("There is no plan without %s: %s", other.annotation, error)
+            continue
+        if peak_bytes <= cap_bytes:
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(peak_bytes)}."
         elif peak_bytes < bundle.peak_bytes:
             yield f"Without {other.annotation} it would need {describe_at_least(peak_bytes)}."

@@ -45,11 +45,16 @@ class _InductionAnalysis:
 
     def conditions(self, value: Value) -> list[Value]:
         """Splits a test of the form `a & b & ...` into the conditions that must all hold for the loop to go on."""
-        value = self.without_casts(value)
-        producer = self.producers.get(value)
-        if producer and producer.name == "and":
-            return [condition for operand in producer.operands for condition in self.conditions(operand)]
-        return [value]
+        found, seen, waiting = [], set(), [value]
+        while waiting:
+            if (value := self.without_casts(waiting.pop())) in seen:
+                continue
+            seen.add(value)
+            if (producer := self.producers.get(value)) and producer.name == "and":
+                waiting += producer.operands
+            else:
+                found.append(value)
+        return found
 
     def trips_while(self, condition: Value) -> int | None:
         """Returns for how many trips a condition holds, if it compares two progressions that approach each other."""

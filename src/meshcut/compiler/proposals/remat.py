@@ -54,7 +54,7 @@ def in_branches(variant: Variant) -> Iterator[Variant]:
     for _ in range(_depth_of_branches(variant.graph)):  # Recomputing a branch brings the pairs inside it together.
         pairs = find_branch_pairs(found.graph)
         if sum(pair.saved_bytes for pair in pairs) > _least_bytes(variant):
-            found = found.then(RematerializeBranches(tuple(range(len(pairs)))))
+            found = found.attempt(RematerializeBranches(tuple(range(len(pairs))))) or found
     if found is not variant:
         yield found
 
@@ -71,7 +71,9 @@ def _in_scans(variant: Variant) -> Iterator[Variant]:
     }
     outermost = tuple(n for n, pair in pairs.items() if pair.outer is None)
     innermost = tuple(n for n, pair in pairs.items() if all(other.outer is not pair for other in pairs.values()))
-    yield from (variant.then(RematerializeScans(chosen)) for chosen in dict.fromkeys([outermost, innermost]) if chosen)
+    for chosen in dict.fromkeys([outermost, innermost]):
+        if chosen and (recomputing := variant.attempt(RematerializeScans(chosen))):
+            yield recomputing
 
 
 def _in_segments(variant: Variant) -> Iterator[Variant]:
@@ -79,7 +81,7 @@ def _in_segments(variant: Variant) -> Iterator[Variant]:
     found = {n: choose_segments(region) for n, region in enumerate(variant.graph.walk_regions()) if n not in done}
     best = max(found, key=lambda region: found[region].saved_bytes, default=None)
     if best is not None and found[best].saved_bytes > _least_bytes(variant):
-        yield variant.then(RematerializeSegments(best, found[best].segments))
+        yield from filter(None, [variant.attempt(RematerializeSegments(best, found[best].segments))])
 
 
 def _in_groups(variant: Variant) -> Iterator[Variant]:
@@ -92,7 +94,7 @@ def _in_groups(variant: Variant) -> Iterator[Variant]:
     }
     if groups:
         best = max(groups, key=lambda position: groups[position][1])
-        yield variant.then(RematerializeGroups(best, groups[best][0]))
+        yield from filter(None, [variant.attempt(RematerializeGroups(best, groups[best][0]))])
 
 
 def _least_bytes(variant: Variant) -> float:

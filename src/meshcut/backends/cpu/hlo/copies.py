@@ -97,8 +97,15 @@ def _is_long_computation(array: ir.Value) -> bool:
 
 def _is_broadcast(value: ir.Value) -> bool:
     """Returns whether a value's elements are repeated into an array of more than twice its size."""
-    uses = [user.result for user in mlir.users(value) if user.name in _KEEPS_VALUES]
-    return any(mlir.size(use) > 2 * mlir.size(value) or _is_broadcast(use) for use in uses)
+    waiting, seen = [value], {value}
+    while waiting:
+        value = waiting.pop()
+        uses = {user.result for user in mlir.users(value) if user.name in _KEEPS_VALUES}
+        if any(mlir.size(use) > 2 * mlir.size(value) for use in uses):
+            return True
+        waiting += uses - seen
+        seen |= uses
+    return False
 
 
 def skip_filling_stacks(module: ir.Module) -> None:
@@ -142,14 +149,14 @@ def _is_overwritten(loop: ir.Operation, position: int, counter: ir.Value, trips:
     )
 
 
-def _affine(value: ir.Value, counter: ir.Value) -> tuple[int, int] | None:
-    """Returns (a, b) if the value is a * counter + b."""
+def _affine(value: ir.Value, counter: ir.Value, depth: int = 4) -> tuple[int, int] | None:
+    """Returns (a, b) if the value is a * counter + b, by a formula as shallow as those of a scan's rows."""
     if value == counter:
         return 1, 0
     if (number := mlir.constant(value)) is not None:
         return 0, number
     for name, sign in (("stablehlo.add", 1), ("stablehlo.subtract", -1)):
-        if op := mlir.producer(value, name):
-            left, right = (_affine(operand, counter) for operand in op.operands)
+        if depth and (op := mlir.producer(value, name)):
+            left, right = (_affine(operand, counter, depth - 1) for operand in op.operands)
             return (left[0] + sign * right[0], left[1] + sign * right[1]) if left and right else None
     return None

@@ -32,16 +32,22 @@ def view_of(value: ir.Value, slices: bool) -> View:
 
     Pass `slices` only if the array will be used in its own type, because converting it would convert all of it.
     """
-    if op := mlir.producer(value, "stablehlo.transpose"):
-        view = view_of(op.operands[0], slices)
-        return view._replace(elements=view.elements.transposed(mlir.integers(op, "permutation")))
-    if op := mlir.producer(value, "stablehlo.reshape"):
-        view = view_of(op.operands[0], slices)
-        if elements := view.elements.reshaped(mlir.shape(value)):
-            return view._replace(elements=elements)
+    chain = []
+    while op := mlir.producer(value, "stablehlo.transpose") or mlir.producer(value, "stablehlo.reshape"):
+        chain.append(op)
+        value = op.operands[0]
     if slices and (op := mlir.producer(value, "stablehlo.dynamic_slice")) and mlir.is_in_memory(op.operands[0]):
-        return _dynamic_slice(op)
-    return View.whole(value)
+        view = _dynamic_slice(op)
+    else:
+        view = View.whole(value)
+    for op in reversed(chain):
+        if op.name == "stablehlo.transpose":
+            view = view._replace(elements=view.elements.transposed(mlir.integers(op, "permutation")))
+        elif elements := view.elements.reshaped(mlir.shape(op.result)):
+            view = view._replace(elements=elements)
+        else:
+            view = View.whole(op.result)
+    return view
 
 
 def _dynamic_slice(op: ir.Operation) -> View:
