@@ -5,6 +5,7 @@ import jax.numpy as jnp
 import pytest
 from jax import lax
 
+from meshcut.errors import BadInput
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.trip_counts import MOST_EXPECTED_TRIPS
 from meshcut.rules import decomposition_for
@@ -40,3 +41,28 @@ def test_trips_of_a_while_loop(name):
     function, trips = LOOPS[name]
     (found,) = (op for op in imported(function).ops if op.name == "while")
     assert found.counted_trips == trips
+
+
+def test_a_loop_may_test_very_many_conditions():
+    def test(i, x):
+        go_on = i < 7
+        for _ in range(1500):
+            go_on = go_on & go_on
+        return go_on
+
+    (found,) = (op for op in imported(loop(test)).ops if op.name == "while")
+    assert found.counted_trips == 7
+
+
+def noisy(x):
+    return x + lax.rng_uniform(0.0, 1.0, x.shape)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [noisy, lambda x: lax.map(noisy, x), lambda x: lax.reduce(x, 0.0, lambda a, b: noisy(a + b), [0])],
+    ids=["plain", "in a loop", "in a jaxpr that is kept"],
+)
+def test_numbers_from_hidden_state_are_refused(function):
+    with pytest.raises(BadInput, match=r"(?s)rng_uniform.*Use jax.random.uniform"):
+        imported(function)

@@ -17,6 +17,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
+from meshcut.ir.keys import to_stored
+from meshcut.spmd import Program
 from meshcut.target import Target
 from tests.harnesses import comparison
 from tests.support import native, partitioned
@@ -74,11 +76,36 @@ def check(name: str, engine: str = "virtual", special: bool = False) -> int:
     wanted = partitioned.run_on_one_device(function, arguments)
     result_types = jax.eval_shape(function, *arguments)
     splits = _splits(arguments, result_types)
-    got = _run(function, arguments, result_types, splits, engine)
+    program, copies = _program(function, arguments, result_types, splits)
+    if engine == "native":
+        got = native.run_on_workers(program, copies, Target(), native.shared_workers(engine))
+    else:
+        got = partitioned.run_poisoned(program, copies)
     for index, split in enumerate(splits):
         results = got[index * len(wanted) : (index + 1) * len(wanted)]
         comparison.assert_agree(harness, arguments, results, wanted, f"{name}, {split}")
     return len(splits)
+
+
+def unevenly_split(name: str) -> tuple[Program, list[Any]]:
+    """Returns a program that runs a harness once for each dimension of an operand that can have padding.
+
+    The program's arguments come with it, as they are stored.
+    """
+    harness = all_harnesses()[name]
+    arguments = list(map(jnp.asarray, harness.dyn_args_maker(np.random.RandomState(0))))
+
+    def function(*operands: Any) -> list[Any]:
+        return jax.tree.leaves(harness.dyn_fun(*operands))
+
+    splits = [
+        Split(index, dim, axis)
+        for index, array in enumerate(arguments)
+        for dim, size in enumerate(array.shape)
+        for axis in [axis for axis, shards in MESH.items() if size % shards][:1]
+    ]
+    program, copies = _program(function, arguments, jax.eval_shape(function, *arguments), splits or [Split(-1, 0, "x")])
+    return program, list(map(to_stored, copies))
 
 
 def _with_special_values(array: jax.Array, rng: np.random.RandomState) -> jax.Array:
@@ -104,10 +131,10 @@ def _splits(operands: Sequence[Any], results: Sequence[Any]) -> list[Split]:
     return splits or [Split(-1, 0, "x")]  # Scalars are only replicated.
 
 
-def _run(
-    function: Any, arguments: Sequence[Any], results: Sequence[Any], splits: Sequence[Split], engine: str
-) -> list[np.ndarray]:
-    """Calls the function once for each split, each time on a copy of the arguments."""
+def _program(
+    function: Any, arguments: Sequence[Any], results: Sequence[Any], splits: Sequence[Split]
+) -> tuple[Program, list[Any]]:
+    """Returns a program that calls the function once for each split, and a copy of the arguments for each call."""
     count, once = len(arguments), jax.jit(function)
 
     def repeated(*copies: Any) -> list[Any]:
@@ -117,6 +144,4 @@ def _run(
     out_specs = [split.spec(index, array.ndim) for split in splits for index, array in enumerate(results, count)]
     copies = list(arguments) * len(splits)
     program = partitioned.propagated_program(partitioned.problem_of(repeated, copies, MESH, specs, out_specs))
-    if engine == "native":
-        return native.run_on_workers(program, copies, Target(), native.shared_workers(engine))
-    return partitioned.run_poisoned(program, copies)
+    return program, copies

@@ -1,5 +1,7 @@
 """Checks operations that are decomposed whatever their name: those of other libraries, and quantized sums."""
 
+from functools import partial
+
 import equinox.internal
 import jax
 import jax.numpy as jnp
@@ -7,8 +9,12 @@ import numpy as np
 import pytest
 from jax import lax
 from jax.experimental import sparse
+from jax.extend.core import Primitive
+from jax.interpreters import mlir
 
-from tests.support.partitioned import QUICK, assert_matches_one_device, problem_of
+from meshcut.errors import BadInput
+from meshcut.rules import decomposition_for
+from tests.support.partitioned import QUICK, assert_matches_one_device, graph_of, problem_of
 
 X = np.arange(35, dtype=np.float32).reshape(5, 7) % 3
 ROWS = np.array([3, 0, 3, 1, 4])
@@ -50,3 +56,31 @@ def test_quantised_arrays_move_and_are_never_partial(dtype):
         elif node.op and node.op.name != "gather":
             ports = zip(node.rule.ports, node.values, strict=True)
             assert not any(port.partial and value.dtype == dtype for port, value in ports)
+
+
+def primitive_defined_by(function):
+    primitive = Primitive("defined_by_code")
+    primitive.def_impl(partial(function, primitive))
+    primitive.def_abstract_eval(lambda x, **_: x)
+    mlir.register_lowering(primitive, mlir.lower_fun(partial(function, primitive), multiple_results=False))
+    return primitive
+
+
+def test_a_primitive_that_calls_itself_with_other_parameters_is_split():
+    nested = primitive_defined_by(lambda own, x, depth: jnp.tanh(own.bind(2 * x, depth=depth - 1) if depth else x))
+    assert_matches_one_device(lambda x: nested.bind(x, depth=2), X, **QUICK)
+
+
+@pytest.mark.parametrize("remake", [lambda option: option, lambda option: object()], ids=["the same", "new ones"])
+def test_a_primitive_that_only_binds_itself_again_stays_whole(remake):
+    opaque = primitive_defined_by(lambda own, x, option: jax.jit(partial(own.bind, option=remake(option)))(x))
+    assert [op.name for op in graph_of(lambda x: opaque.bind(x, option=1), [X]).ops] == [opaque.name]
+
+
+def test_a_decomposition_refuses_a_parameter_that_it_does_not_know():
+    (op,) = graph_of(lambda x: jnp.fft.fft(x), [X + 0j]).ops
+    op.params |= {"fft_lengths": X.shape, "unset": None}
+    assert decomposition_for(op)
+    op.params |= {"norm": "ortho"}
+    with pytest.raises(BadInput, match="""uses "fft" with norm='ortho'"""):
+        decomposition_for(op)

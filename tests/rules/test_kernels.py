@@ -286,3 +286,38 @@ def test_a_grouped_matmul_stays_a_kernel_when_it_is_lowered_for_a_tpu():
     plan = meshcut.jit(function, {"a": 8}, (P("a"), None, None)).plan(*shapes, np.zeros(4, np.int32))
     assert plan.stablehlo("tpu").count("tpu_custom_call") == 3
     assert plan.sent_bytes < 4 * shapes[1].size * 4, "only the weights and their gradient should move"
+
+
+def test_a_sum_that_also_writes_to_its_input_is_not_split():
+    def kernel(x, out):
+        @pl.when(pl.program_id(0) == 0)
+        def start():
+            out[...] = jnp.zeros_like(out)
+
+        x[...] = x[...] * 2
+        out[...] += x[...]
+
+    blocks = {"in_specs": [pl.BlockSpec((2, 4), lambda i: (i, 0))], "out_specs": pl.BlockSpec((2, 4), lambda i: (0, 0))}
+    call = pl.pallas_call(kernel, jax.ShapeDtypeStruct((2, 4), np.int32), grid=(6,), **blocks, interpret=True)
+    x = np.ones((12, 4), np.int32)
+    program = partitioned.propagated_program(partitioned.problem_of(call, [x], MESH, [P("a")]))
+    np.testing.assert_array_equal(partitioned.run_poisoned(program, [x])[0], 12)
+
+
+def trailing_zeros(n, out):
+    out[0] = jax.lax.while_loop(lambda s: s[0] % 2 == 0, lambda s: (s[0] // 2, s[1] + 1), (n[0], 0))[1]
+
+
+def counted(n, out):
+    out[0] = jax.lax.fori_loop(0, n[0], lambda i, total: total + i, 0)
+
+
+@pytest.mark.parametrize(("kernel", "rows", "block"), [(trailing_zeros, 7, 7), (trailing_zeros, 8, 4), (counted, 7, 4)])
+def test_a_loop_runs_on_padding_only_if_it_is_sure_to_end(kernel, rows, block):
+    x, one = np.arange(1, 1 + rows, dtype=np.int32), pl.BlockSpec((1,), lambda i: (i,))
+    shape = jax.ShapeDtypeStruct(x.shape, x.dtype)
+    call = pl.pallas_call(kernel, shape, grid=x.shape, in_specs=[one], out_specs=one, interpret=True)
+    program = partitioned.one_factor_program(partitioned.problem_of(call, [x], {"a": 2}), KERNELS, 0)
+    (launch,) = (each for each in program.main.walk() if hasattr(each, "op") and each.op.name in KERNELS)
+    assert launch.results[0].block_type.shape == (block,)
+    np.testing.assert_array_equal(partitioned.run_poisoned(program, [x])[0], jax.jit(call)(x))

@@ -18,7 +18,7 @@ REASONS = {
     "It exists only while JAX differentiates, and cannot run on one device either.": "custom_lin",
     "Tracing turns it into a constant, so it never reaches a program.": "stage",
     "Refs are rewritten into plain arrays before the import.": "get swap",
-    "It draws from hidden state, so it could not give the same results twice. Use jax.random.": "rng_uniform",
+    "It draws from hidden state, which no commit could hold, so the importer refuses it.": "rng_uniform",
 }
 EXCUSED = {name for names in REASONS.values() for name in names.split()}
 

@@ -1,5 +1,7 @@
 """Random numbers must have the same bits as on one device."""
 
+import inspect
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -87,3 +89,11 @@ def test_positions_beyond_32_bits(device):
     high, low = (np.asarray(word, np.int64) for word in context.run([]))
     rows, columns = (np.arange(*span) for span in context.result().sharding.box(shape, device))
     np.testing.assert_array_equal(high << 32 | low, rows[:, None] * shape[1] + columns)
+
+
+if "num_streams" in inspect.signature(random.bits).parameters:
+
+    @pytest.mark.parametrize("generator", ["threefry2x32", "rbg"])
+    def test_several_streams_of_bits(generator):
+        keys = random.split(random.key(0, impl=generator), 3)
+        assert_matches_one_device(jax.vmap(lambda key: random.bits(key, (7, 5), num_streams=2)), keys, **QUICK)

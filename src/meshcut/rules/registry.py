@@ -6,6 +6,7 @@ and its own operations are treated in the same way. The planner then asks `rule_
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any, TypeVar
 
 import jax
@@ -38,13 +39,32 @@ def rule(*primitives: Any) -> Callable[[_Function], _Function]:
     return _registrar(RULES, primitives)
 
 
-def decomposition(*primitives: Any) -> Callable[[_Function], _Function]:
+def decomposition(*primitives: Any, params: str | None = None) -> Callable[[_Function], _Function]:
     """Returns a decorator that registers a decomposition for these primitives, which may be given by name.
 
     The decorated function takes an `Op`. It returns a JAX function that computes the operation's results from its
     operands by simpler operations, or None to keep the operation as it is.
+
+    `params` names the parameters that it takes into account, separated by spaces. An operation that sets any other is
+    refused, so one that a later JAX adds cannot be ignored in silence. Leave it out if all of them are passed on.
     """
-    return _registrar(DECOMPOSITIONS, primitives)
+
+    def register(function: _Function) -> _Function:
+        checked = function if params is None else partial(_if_understood, function, set(params.split()))
+        _registrar(DECOMPOSITIONS, primitives)(checked)
+        return function
+
+    return register
+
+
+def _if_understood(decompose: Decomposition, known: set[str], op: Op) -> Callable[..., Any] | None:
+    code = decompose(op)
+    if code and (unknown := [key for key, value in op.params.items() if key not in known and value is not None]):
+        raise BadInput(
+            f'{op.source} uses "{op.name}" with {unknown[0]}={op.params[unknown[0]]!r}, a parameter that Meshcut does '
+            "not know.\nLeave it out, or use a release of JAX that this Meshcut was tested with."
+        )
+    return code
 
 
 def _registrar(table: dict[str, Any], primitives: tuple[Any, ...]) -> Callable[[_Function], _Function]:

@@ -10,6 +10,7 @@ import numpy as np
 from meshcut import _kernels
 from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.cpu.hlo.ordering import placeholder
+from meshcut.ir.settings import LONG_DIMENSION
 from meshcut.jax_compat import unrolled_threefry
 
 for _name, _handler in _kernels.handlers().items():
@@ -48,7 +49,8 @@ def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **param
         rhs_view = rhs_view.transposed([dim for dim in range(rhs.ndim) if dim != group_dim])
         contracted, batch = ((left, [dim - (dim > group_dim) for dim in right]) for left, right in (contracted, batch))
     contraction = dot_contraction(lhs_view, rhs_view, out_strides, contracted, batch)
-    if count(contraction.depth if ragged_depth else contraction.rows) != lhs.shape[ragged]:
+    has_short_groups = lhs.shape[ragged] < LONG_DIMENSION  # The kernel takes their sizes in 32 bits.
+    if count(contraction.depth if ragged_depth else contraction.rows) != lhs.shape[ragged] or not has_short_groups:
         return dense(lhs, rhs, sizes)
     token = placeholder()
     _, result = jax.ffi.ffi_call("meshcut_ragged_contract", [token, out])(

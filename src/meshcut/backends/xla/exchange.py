@@ -19,6 +19,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.xla.primitives import Primitives, as_bits
+from meshcut.ir.settings import position_type
 from meshcut.sharding import Mesh, Transfer, block_index, collective_plan, num_shards
 
 
@@ -33,10 +34,11 @@ def exchange(primitives: Primitives, transfer: Transfer, block: jax.Array, rank:
 def _exchange(primitives: Primitives, transfer: Transfer, rank: jax.Array, block: jax.Array) -> jax.Array:
     mesh = primitives.mesh
     result = lax.full(transfer.destination_shape, 0, block.dtype)
+    dtype = position_type(max((*block.shape, *result.shape), default=0))
     source_starts = _starts(Transfer(transfer.shape, transfer.source, transfer.source), mesh)
     target_starts = _starts(transfer, mesh)
     for pieces in _rounds(collective_plan.pieces(transfer, mesh, collective_plan.Phases((), (), ())), mesh):
-        sender, receiver = _Table(pieces.sender, mesh, rank), _Table(pieces.receiver, mesh, rank)
+        sender, receiver = _Table(pieces.sender, mesh, rank, dtype), _Table(pieces.receiver, mesh, rank, dtype)
         shape = pieces.extent.max(axis=0)
         # A message starts early where it would run off the end of a block, so its piece may sit further in.
         in_source, in_target = (
@@ -61,16 +63,18 @@ class _Table(NamedTuple):
     devices: collective_plan.Ints
     mesh: Mesh
     rank: jax.Array
+    dtype: np.dtype
+    """The type of the entries, which are positions in a block."""
 
-    def entry(self, column: collective_plan.Ints, absent: int | None = None) -> jax.Array | np.int32:
+    def entry(self, column: collective_plan.Ints, absent: int | None = None) -> jax.Array | np.integer:
         """Returns this device's entry in a column. An unlisted device gets `absent`, or by default any value."""
-        table = np.full(self.mesh.size, column[0] if absent is None else absent, np.int32)
+        table = np.full(self.mesh.size, column[0] if absent is None else absent, self.dtype)
         table[self.devices] = column
         if (table == table[0]).all():
             return table[0]
         return lax.dynamic_index_in_dim(table, self.rank, keepdims=False, allow_negative_indices=False)
 
-    def row(self, rows: collective_plan.Ints) -> list[jax.Array | np.int32]:
+    def row(self, rows: collective_plan.Ints) -> list[jax.Array | np.integer]:
         """Returns this device's row of a matrix."""
         return [self.entry(column) for column in rows.T]
 
@@ -99,8 +103,8 @@ def _written(
     if len(receiver.devices) < receiver.mesh.size:
         tests.append(lax.broadcast(receiver.entry(np.ones_like(receiver.devices), absent=0) > 0, message.shape))
     for dim in np.flatnonzero((extent != message.shape).any(axis=0)).tolist():
-        positions = lax.sub(lax.broadcasted_iota(np.int32, message.shape, dim), receiver.entry(first[:, dim]))
-        tests += [lax.ge(positions, np.int32(0)), lax.lt(positions, receiver.entry(extent[:, dim]))]
+        positions = lax.sub(lax.broadcasted_iota(receiver.dtype, message.shape, dim), receiver.entry(first[:, dim]))
+        tests += [lax.ge(positions, receiver.dtype.type(0)), lax.lt(positions, receiver.entry(extent[:, dim]))]
     if tests:
         old = lax.dynamic_slice(result, at, message.shape, allow_negative_indices=False)
         message = lax.select(functools.reduce(lax.bitwise_and, tests), message, old)

@@ -33,6 +33,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from meshcut.ir.settings import LONG_DIMENSION
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import AnyOf, Dim, Factor
 from meshcut.rules.helpers.addressing import Addressing, Lookups, where_rows
@@ -123,9 +124,11 @@ class RemoteAccess:
     """
 
     def __init__(self, group: DeviceGroup, dim: int, lookups: Lookups, wanted: jax.Array):
+        if wanted.size >= LONG_DIMENSION:
+            raise OverflowError(f"one device would route {wanted.size:,} lookups, and needs more devices for that")
         self.group, self.lookups = group, lookups
         no_owner, addresses = self.group.size, lookups.addresses(wanted)
-        owners = jnp.where(wanted, lookups.owner(dim) % self.group.size, no_owner)
+        owners = jnp.where(wanted, lookups.owner(dim) % self.group.size, no_owner).astype(np.int32)
         self.representatives = _last_of_equals([jnp.where(wanted, along, -1) for along in lookups.coordinates.values()])
         """For each lookup, the number of the one that travels on behalf of all that name its row."""
         owners = jnp.where(self.representatives == jnp.arange(owners.size), owners, no_owner)

@@ -25,6 +25,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from meshcut.ir.settings import position_type
 from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Dim, Factor
 from meshcut.sharding import Window, ceil_div
@@ -102,13 +103,13 @@ def own_entry(values: Sequence[int], shard: ShardInfo, dim: int) -> Any:
     """
     if len(set(values)) == 1:
         return values[0]
-    table = jnp.asarray(values, np.int32)
+    table = jnp.asarray(values, position_type(max(map(abs, values))))
     return lax.dynamic_index_in_dim(table, shard.index(dim), keepdims=False, allow_negative_indices=False)
 
 
 def range_mask(shape: Sequence[int], dim: int, low: Any, high: Any) -> jax.Array:
     """Returns a mask of this shape that is true where `low <= position < high` along `dim`."""
-    positions = lax.broadcasted_iota(np.int32, shape, dim)
+    positions = lax.broadcasted_iota(position_type(shape[dim]), shape, dim)
     return (positions >= low) & (positions < high)
 
 

@@ -35,7 +35,11 @@ Names = list[list[str | None]]
 """The factor of each dimension of each operand and then each result, or None where it cannot be split."""
 
 
-@decomposition("custom_partitioning")
+@decomposition(
+    "custom_partitioning",
+    params="call in_tree out_tree static_args partition sharding_rule decode_shardings propagate_user_sharding "
+    "infer_sharding_from_operands",
+)
 def body(op: Op) -> Callable[..., Any] | None:
     """Inlines the body, unless Meshcut cannot see into it and the declared rule splits it."""
     equations = op.params["call"].jaxpr.eqns

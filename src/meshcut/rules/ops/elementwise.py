@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 import jax
 import jax.numpy as jnp
 from jax import lax
 
 from meshcut.ir import Op, Value
+from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Rule, parallel
 from meshcut.rules.registry import decomposition, rule
 
@@ -16,8 +18,7 @@ _ARITHMETIC = (
 )
 _TRANSCENDENTAL = (
     "acos acosh asin asinh atan atan2 atanh bessel_i0e bessel_i1e cos cosh digamma erf erf_inv erfc exp exp2 expm1 "
-    "igamma igamma_grad_a igammac lgamma log log1p logistic polygamma regularized_incomplete_beta sin sinh sqrt "
-    "square tan tanh zeta"
+    "lgamma log log1p logistic polygamma sin sinh sqrt square tan tanh zeta"
 )
 _LOGIC = (
     "and clz eq eq_to ge gt is_finite le le_to lt lt_to ne not or population_count shift_left "
@@ -44,6 +45,19 @@ def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
         return [dims[dim] if size == shape[dim] else None for dim, size in enumerate(operand_shape)]
 
     return Rule([broadcasting(value.shape) for value in op.operands], [dims] * len(op.results), linear=linear)
+
+
+@rule("igamma", "igamma_grad_a", "igammac", "regularized_incomplete_beta")
+def iterative(op: Op) -> Rule:
+    """Splits a function that iterates over a whole block until every element has converged.
+
+    Padding could prolong that, and so change how the real elements are rounded. Zeros converge at once.
+    """
+
+    def lower(context: ShardContext, *blocks: jax.Array) -> jax.Array:
+        return context.apply(*context.with_zero_padding(blocks))
+
+    return replace(elementwise(op), lower=lower)
 
 
 @rule("add", "add_any", "sub", "neg", "real", "imag", "conj")
@@ -117,7 +131,7 @@ def materialize(op: Op) -> Rule:
     return elementwise(op)
 
 
-ELEMENTWISE_RULES = (elementwise, additive, multiply, divide, select, convert, round_terms, materialize)
+ELEMENTWISE_RULES = (elementwise, iterative, additive, multiply, divide, select, convert, round_terms, materialize)
 
 
 @rule("bitcast_convert_type")
@@ -140,7 +154,7 @@ def multiply_high(x: jax.Array, y: jax.Array) -> jax.Array:
     return (x >> half) * (y >> half) + (first >> half) + (second >> half)
 
 
-@decomposition("mulhi")
+@decomposition("mulhi", params="")
 def spell_out_mulhi(op: Op) -> Callable[..., jax.Array]:
     """Replaces `mulhi` by `multiply_high`."""
     return multiply_high

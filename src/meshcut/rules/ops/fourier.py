@@ -12,11 +12,11 @@ from typing import Any
 
 import jax
 import jax.numpy as jnp
-import numpy as np
 from jax import lax
 from jax.lax import FftType
 
 from meshcut.ir import Op
+from meshcut.ir.settings import position_type
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import decomposition, rule
@@ -49,7 +49,7 @@ def _in_row_major_order(context: ShardContext, block: jax.Array) -> jax.Array:
     return isolated(context.apply(isolated(block)))
 
 
-@decomposition("fft")
+@decomposition("fft", params="fft_type fft_lengths")
 def shorter_transforms(op: Op) -> Callable[..., Any] | None:
     """Rewrites a transform over several axes, or of a few long signals, as batches of shorter ones."""
     kind, lengths = op.params["fft_type"], op.params["fft_lengths"]
@@ -99,7 +99,8 @@ def _four_steps(kind: FftType, rows: int, x: jax.Array) -> jax.Array:
     transposes.
     """
     matrix = _along(x.reshape(*x.shape[:-1], rows, -1), kind, -2)
-    row, column = (lax.broadcasted_iota(np.int32, matrix.shape, matrix.ndim - back) for back in (2, 1))
+    dtype = position_type(x.shape[-1])
+    row, column = (lax.broadcasted_iota(dtype, matrix.shape, matrix.ndim - back) for back in (2, 1))
     step = (-2 if kind == FftType.FFT else 2) * math.pi / x.shape[-1]
     angle = (row * column).astype(jnp.finfo(x.dtype).dtype) * step
     matrix *= lax.complex(jnp.cos(angle), jnp.sin(angle))

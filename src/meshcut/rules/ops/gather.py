@@ -45,7 +45,7 @@ def _fills(op: Op) -> bool:
     return op.params["mode"] == lax.GatherScatterMode.FILL_OR_DROP
 
 
-@decomposition("gather")
+@decomposition("gather", params="dimension_numbers slice_sizes mode fill_value indices_are_sorted unique_indices")
 def simpler_gather(op: Op) -> Callable[..., Any] | None:
     """Rewrites the gathers that the rule does not handle: those of typed keys, of nothing, and of one slice."""
     addressing, result = Addressing.of(op), op.results[0]

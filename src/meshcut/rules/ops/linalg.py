@@ -38,8 +38,9 @@ def _batched(op: Op, core_rank: int, flops: float) -> Rule:
     batch = parallel(op.operands[0].shape[:-core_rank])
 
     def lower(context: ShardContext, *blocks: jax.Array) -> Any:
-        # LAPACK may iterate for ever on NaN, or follow a wild pivot out of its array.
-        return context.apply(*(context.operand(i).mask(x, range(len(batch)), 0) for i, x in enumerate(blocks)))
+        # LAPACK may iterate for ever on NaN, or follow a wild pivot out of its array. It also skips
+        # right-hand sides that are zero, which changes how it rounds the others.
+        return context.apply(*context.with_zero_padding(blocks))
 
     operands, results = ([batch + [None] * (x.rank - len(batch)) for x in side] for side in (op.operands, op.results))
     return Rule(operands, results, work=Work(flops, WorkKind.FACTORIZATION), lower=lower)

@@ -175,7 +175,7 @@ def unstack(op: Op) -> Rule:
     return Rule([[*dims[:axis], None, *dims[axis:]]], [dims] * len(op.results), linear=[[0]])
 
 
-@decomposition("tile")
+@decomposition("tile", params="reps")
 def tile(op: Op) -> Callable[[jax.Array], jax.Array]:
     """Rewrites a tiling as a broadcast followed by a reshape."""
     interleaved = [size for pair in zip(op.params["reps"], op.operands[0].shape, strict=True) for size in pair]

@@ -14,7 +14,6 @@ from typing import Any
 
 import jax
 import jax.numpy as jnp
-import numpy as np
 from jax import lax
 
 from meshcut import jax_compat
@@ -80,9 +79,9 @@ def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:
 
 def _own_groups(sizes: jax.Array, left: ShardInfo, row_dim: int, devices: DeviceGroup) -> tuple[jax.Array, jax.Array]:
     """Returns how many of this device's rows come before its first group, and how many are in each of its groups."""
-    count = ceil_div(sizes.size, devices.size)
-    padded = jnp.pad(sizes.astype(np.int32), (1, count * devices.size - sizes.size))
-    edges = jnp.minimum(jnp.cumsum(padded, dtype=np.int32), left.shape[row_dim])
+    count, dtype = ceil_div(sizes.size, devices.size), left.position_type(row_dim)
+    padded = jnp.pad(sizes.astype(dtype), (1, count * devices.size - sizes.size))
+    edges = jnp.minimum(jnp.cumsum(padded, dtype=dtype), left.shape[row_dim])
     edges = lax.dynamic_slice_in_dim(edges, devices.member * count, count + 1)
     edges = jnp.clip(edges - left.start(row_dim), 0, left.block_shape[row_dim])
     return edges[0], jnp.diff(edges)

@@ -25,7 +25,7 @@ DimFactors = tuple[dict[int, Dim], dict[int, Dim]]
 """The factors of a group's dimensions in the operand and in the result, each as a map from position to factors."""
 
 
-@decomposition("reshape")
+@decomposition("reshape", params="dimensions new_sizes")
 def transpose_first(op: Op) -> Callable[[jax.Array], jax.Array] | None:
     """Rewrites a reshape that also permutes its operand as a transpose followed by a plain reshape."""
     order = op.params["dimensions"]

@@ -135,7 +135,8 @@ def _overwrite(
         return lookups.write(lax.scatter, table, where_rows(wins, addresses, -1), rows), latest
 
     orders = lookups.order().reshape(-1, *[1] * len(lookups.row_shape))
-    never = jnp.full([size if dim in lookups.coordinates else 1 for dim, size in enumerate(table.shape)], -1, np.int32)
+    one_for_each_row = [size if dim in lookups.coordinates else 1 for dim, size in enumerate(table.shape)]
+    never = jnp.full(one_for_each_row, -1, orders.dtype)
     table, latest = access.write(write, (table, never), rows, orders)
     if not writers.sub_axes:
         return table
@@ -143,7 +144,7 @@ def _overwrite(
     return where_rows(jnp.where(overall < 0, writers.member == 0, latest == overall), table, 0)
 
 
-@decomposition(*_KINDS)
+@decomposition(*_KINDS, params="dimension_numbers mode update_jaxpr update_consts indices_are_sorted unique_indices")
 def simpler_scatter(op: Op) -> Callable[..., Any] | None:
     """Rewrites scatters that the rule does not handle, such as those of typed keys, of nothing, or of one slice."""
     addressing = Addressing.of(op)

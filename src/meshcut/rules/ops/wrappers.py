@@ -19,13 +19,15 @@ _BODIES = {
 """For each wrapper, the name of the parameter that holds its jaxpr."""
 
 
-@decomposition(*_BODIES)
+@decomposition("composite", params=f"{_BODIES['composite']} name attributes version")
+@decomposition("linear_call", params="callee transpose_thunk num_callee_consts num_res")
+@decomposition("remat_opt", params="fwd_jaxpr fun_jaxpr_thunk num_consts num_res")
 def body(op: Op) -> Callable[..., Any]:
     """Replaces a wrapper by the code that it wraps."""
     return jaxpr_as_fun(op.params[_BODIES[op.name]])
 
 
-@decomposition("custom_linear_solve")
+@decomposition("custom_linear_solve", params="const_lengths jaxprs")
 def solver(op: Op) -> Callable[..., Any]:
     """Replaces `custom_linear_solve` by its `solve` function.
 
@@ -42,7 +44,7 @@ def scale_then_dot(op: Op) -> Callable[..., Any]:
     return partial(jax_compat.scaled_dot, **op.params)
 
 
-@decomposition("empty", "empty2")
+@decomposition("empty", "empty2", params="shape dtype memory_space")
 def zeros(op: Op) -> Callable[..., Any]:
     """Replaces an uninitialized array by zeros, so that results are the same in every run."""
     return lambda: lax.full(op.results[0].shape, 0, op.results[0].dtype)

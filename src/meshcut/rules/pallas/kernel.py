@@ -89,6 +89,26 @@ def nested_equations(equations: Sequence[JaxprEqn]) -> Iterator[JaxprEqn]:
             yield from nested_equations(jaxpr.eqns)
 
 
+def may_never_end(kernel: Kernel) -> bool:
+    """Tells whether a kernel has a loop that is not sure to end for every input."""
+    equations = (*kernel.jaxpr.eqns, *nested_equations(kernel.jaxpr.eqns))
+    return any(each.primitive.name == "while" and not _counts_up(each) for each in equations)
+
+
+def _counts_up(loop: JaxprEqn) -> bool:
+    """Tells whether a `while` adds one to a counter until that reaches a fixed bound, as `fori_loop` does."""
+    test, body = loop.params["cond_jaxpr"].jaxpr, loop.params["body_jaxpr"].jaxpr
+    if [each.primitive.name for each in test.eqns] != ["lt"]:
+        return False
+    carries = zip(body.invars[loop.params["body_nconsts"] :], body.outvars, strict=True)
+    carried = dict(zip(test.invars[loop.params["cond_nconsts"] :], carries, strict=True))
+    counter, bound = (None if isinstance(atom, Literal) else carried.get(atom) for atom in test.eqns[0].invars)
+    if counter is None or counter[0].aval.dtype.kind not in "iu" or (bound and bound[0] is not bound[1]):
+        return False
+    step = next((each for each in body.eqns if counter[1] in each.outvars and each.primitive.name == "add"), None)
+    return bool(step and step.invars[0] is counter[0] and getattr(step.invars[1], "val", None) == 1)
+
+
 def variables(atoms: Sequence[Any]) -> list[Any]:
     """Returns the atoms that are not literals."""
     return [atom for atom in atoms if not isinstance(atom, Literal)]

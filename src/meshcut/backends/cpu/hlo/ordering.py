@@ -18,6 +18,7 @@ import jax.numpy as jnp
 from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
+from meshcut.backends.interface import RULE_SCOPE
 
 _KERNELS = ("contract", "ragged_contract", "transpose", "fence")
 _COLLECTIVES = ("transfer", "begin", "finish", "open_stream", "take", "give", "close_stream", "rejoin")
@@ -56,11 +57,11 @@ def chain_calls(module: ir.Module) -> None:
 
 
 def fence_barriers(module: ir.Module) -> None:
-    """Replaces optimization barriers with custom calls that do nothing.
+    """Replaces the program's optimization barriers with custom calls that do nothing.
 
     XLA removes barriers before it last merges equal operations and before it schedules, but a custom call stays.
     """
-    for barrier in mlir.operations(module, "stablehlo.optimization_barrier"):
+    for barrier in program_barriers(module):
         results = list(barrier.operands)
         held = [index for index, result in enumerate(barrier.results) if _could_be_merged(results[index], result)]
         if held:
@@ -71,6 +72,16 @@ def fence_barriers(module: ir.Module) -> None:
             for index, value in zip(held, fenced, strict=True):
                 results[index] = value
         mlir.replace(barrier, results)
+
+
+def program_barriers(module: ir.Module) -> list[ir.Operation]:
+    """Returns the barriers that only keep recomputed work apart.
+
+    The others are in a rule's code, such as a user's Pallas kernel. They may be there to stop any of XLA's
+    simplifications, and so must stay as they are.
+    """
+    barriers = mlir.operations(module, "stablehlo.optimization_barrier")
+    return [barrier for barrier in barriers if RULE_SCOPE not in str(barrier.location)]
 
 
 def _could_be_merged(before: ir.Value, after: ir.Value) -> bool:
