@@ -15,5 +15,5 @@ learn that OpenSSL calls `write`.
 certificate of its own. The other tests of etcd now use the secret too.
 
 **Cost.** The default has changed: existing clusters without TLS, and their runs, need `--trust-network`, and cannot be converted.
-`etcd.json` may have a key `secret_file`. The time for TLS was not measured. Meshcut cannot see how a lab's own etcd treats other
-clients.
+`etcd.json` may have a key `secret_file`. The time for TLS was not measured. With a directory of certificates, each command first calls every member
+without one, and refuses an etcd that answers. That takes 2 s for each member that is silent.

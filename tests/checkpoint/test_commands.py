@@ -11,7 +11,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.client import EtcdCluster, refuse_if_open
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import flip_byte, meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
@@ -145,6 +145,7 @@ def test_the_documented_commands_found_a_cluster_with_tls_and_bring_back_a_wiped
     def log_at(index):
         etcd = checkpoint.Etcd.of([members[index]], "run", tls)
         EtcdCluster(etcd, retry_for_s=120).call("/kv/range", {"key": "AA=="})
+        refuse_if_open(etcd)
         return checkpoint.open_log(tmp_path / "run", etcd)
 
     with member(0, "--new"), member(1, "--new"):

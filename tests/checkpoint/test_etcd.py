@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd import client
+from meshcut.checkpoint.etcd import client, wal
 from meshcut.checkpoint.etcd.certificates import tls_files
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.wal import log_end
@@ -143,6 +143,35 @@ def test_etcd_by_itself_would_lose_that_commit(cluster, tmp_path):
     cluster.start_unchecked(0, 2)
     cluster.wait_for(0, 2)
     assert 2 not in steps(tmp_path, cluster.settings(0, 2))
+
+
+def test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack(cluster, tmp_path):
+    """This is why a lost majority returns only with every member: the two have the same logs in either case."""
+
+    def disks():
+        return [wal.entry_digests(cluster.data_dir(index)) for index in (0, 2)]
+
+    start_run(tmp_path, small_schema(), etcd=cluster.settings()).commit(1, CHECKSUMS, keep=None)
+    cluster.kill(0, 1, 2)
+    after_a_power_cut = disks()
+    shutil.copytree(cluster.data_dir(0), tmp_path / "old")
+    cluster.start_unchecked(0, 1)
+    cluster.wait_for(0, 1)
+    log = checkpoint.open_log(tmp_path, cluster.settings(0, 1))
+    log.begin_generation("without member 2")
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.data_dir(0))
+    shutil.move(tmp_path / "old", cluster.data_dir(0))
+    assert disks() == after_a_power_cut
+    assert log_end(cluster.data_dir(1)) > max(log_end(cluster.data_dir(index)) for index in (0, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="The log in etcd is never compacted.")
+def test_the_entries_of_retired_commits_leave_etcd(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    for step in range(1, 101):
+        log.commit(step, CHECKSUMS, keep=2)
+    assert client.EtcdLog(cluster.settings())._from(0, count_only=True).count < 100
 
 
 def test_members_that_cannot_read_their_logs_say_so_and_keep_their_data(cluster):

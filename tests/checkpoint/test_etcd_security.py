@@ -6,11 +6,13 @@ import sys
 import pytest
 
 from meshcut import checkpoint, rpc
+from meshcut.checkpoint.etcd.certificates import make_certificates
 from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.members import Members
 from meshcut.cli.etcd import etcd_settings
 from meshcut.errors import BadInput
 from meshcut.rpc.trust import TRUST_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import meshcut
 from tests.checkpoint.test_commands import background
 from tests.runtime.commands import JOB
@@ -124,6 +126,21 @@ def test_a_run_in_an_etcd_without_tls_is_refused_until_the_network_is_trusted(tm
 def test_every_endpoint_needs_tls_and_a_client_certificate(settings):
     with pytest.raises(BadInput, match="--trust-network"):
         EtcdCluster(settings)
+
+
+def test_a_labs_etcd_with_tls_that_asks_for_no_certificate_is_refused(tmp_path):
+    make_certificates(tls := tmp_path / "tls", ["127.0.0.1"])
+    members = Members((rpc.Address("127.0.0.1", free_ports(2)),), tls)
+    command = members.command(members.addresses[0], tmp_path / "data")
+    lax = [word for word in command if not word.startswith(("--client-cert-auth", "--trusted-ca-file"))]
+    with subprocess.Popen(lax, stderr=subprocess.DEVNULL) as etcd:
+        try:
+            owner = EtcdCluster(checkpoint.Etcd.of(members.endpoints, "", tls), retry_for_s=120)
+            owner.call("/kv/range", {"key": "AA=="})
+            with pytest.raises(BadInput, match="asks for no client certificate"):
+                etcd_settings(tmp_path / "run", members.endpoints[0], "", tls)
+        finally:
+            etcd.kill()
 
 
 def test_submit_reaches_etcd_with_the_jobs_secret_and_with_no_other(tmp_path):

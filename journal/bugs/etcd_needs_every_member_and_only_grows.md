@@ -1,0 +1,22 @@
+# A lost majority needs every member, and the log in etcd only grows
+
+**How it showed.** [Storage](../../docs/storage.md#running-etcd) and [the journal](../etcd.md) admitted both. Neither has a script, and neither loses data.
+
+**Cause.** Suppose that A and C are up with the same log, and B is silent. Either all three stopped in a power cut, or A and B
+then committed more, and A's disk was put back. A and C hold the same logs in both cases, so whatever they do in the first they do in
+the second, where going on loses a commit that only B has, with one lost disk of three. So while a disk may be old, no rule can let them
+start without B.
+
+The log grows because its entries are never deleted, and because members take no snapshots, whose databases have no checksums.
+
+**Fix.** None is possible for the first. Starting B, on an empty disk if its own is gone, is the operator's word that this is the lost one.
+
+The growth is still open, and no fix was built. etcd's own compaction would free nothing, since each key is written once. Deleting retired entries would
+let a paused leader create one of them again and believe that it had committed, so the log's fencing would have to change first.
+With 20,000 entries of 7 kB, as for 512 ranks, a member took 370 MB of memory and a database of 168 MB, twice what it took with 10,000.
+It still rejoined, and the cluster still came back whole after all members were killed. That is 18 kB of memory for each commit, or 0.8 GB a month at one a minute.
+
+**Test.** `test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack` in `tests/checkpoint/test_etcd.py` builds both cases.
+`test_the_entries_of_retired_commits_leave_etcd` is expected to fail.
+
+**Cost.** Nothing has changed.
