@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from meshcut.runtime import read_events
+from meshcut.runtime.launch.slurm_job import SETTLE_S
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.support.needs import needs_slurm
@@ -30,9 +31,9 @@ def digest(tmp_path_factory):
 
 
 class Submitted:
-    def __init__(self, slurm, run_dir, *arguments, steps=STEPS):
+    def __init__(self, slurm, run_dir, *arguments, steps=STEPS, job=JOB):
         self.slurm, self.run_dir = slurm, run_dir
-        self.arguments = ("submit", JOB, "--steps", steps, "--run-dir", run_dir, *arguments)
+        self.arguments = ("submit", job, "--steps", steps, "--run-dir", run_dir, *arguments)
         self.job = meshcut_json(*self.arguments, environment=slurm.environment)["job"]
 
     @property
@@ -122,6 +123,18 @@ def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, 
     assert (large.run_dir / "secret").read_text().strip() not in large.output + (
         large.run_dir / "job.sbatch"
     ).read_text()
+
+
+def test_what_a_job_prints_is_not_taken_for_its_result_when_a_coordinators_node_is_lost(slurm, tmp_path, hurry, digest):
+    (talking := tmp_path / "talking.py").write_text(JOB.read_text() + "\nprint('It has 1,000 weights.', flush=True)")
+    job = Submitted(slurm, tmp_path / "run", *MESH, "--spares", 1, "--set", f"hurry={hurry}", job=talking)
+    job.await_event("commit")
+    lost_at = time.time()
+    slurm.run("scontrol", "update", f"NodeName={slurm.nodes[1]}", "State=DOWN", "Reason=lost")
+    eventually(lambda: job.state != "RUNNING" or job.events("commit", lost_at + 2 * SETTLE_S))
+    assert job.state == "RUNNING", job.output
+    hurry.touch()
+    assert job.result()["state_digest"] == digest
 
 
 @pytest.mark.parametrize("how", ["preemption", "preemption with grace", "time limit"])
