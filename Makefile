@@ -12,14 +12,14 @@ PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
 NEWEST := $(VENV)/newest
 NEWEST_INSTALLED := $(NEWEST)/.installed
 # These tests do not depend on the release of JAX, so `make test` runs them on the oldest alone.
-NOT_ON_NEWEST := accelerators checker checkpoint rpc runtime simulation
+NOT_ON_NEWEST := accelerators checker checkpoint known_issues rpc runtime simulation
 # The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
 ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 DEMO_RUN := runs/demo
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo quick test test-oldest test-newest test-between test-accelerators run-on-newest run-between lint system-packages clean
+.PHONY: demo quick test test-oldest test-newest test-between test-known-issues test-accelerators run-on-newest run-between lint system-packages clean
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -40,10 +40,10 @@ quick: lint
 test: lint
 	$(MAKE) test-oldest
 	$(MAKE) test-newest
-	$(MAKE) test-between
+	$(MAKE) --jobs 2 --output-sync=recurse test-between test-known-issues
 
 test-oldest: system-packages
-	$(call run-tests,$(VENV),--ignore tests/accelerators)
+	$(call run-tests,$(VENV),--ignore tests/accelerators --ignore tests/known_issues)
 
 # $(call with-newest-python,TARGET)
 # Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
@@ -64,6 +64,10 @@ test-between: $(INSTALLED)
 
 run-between: $(NEWEST_INSTALLED)
 	$(NEWEST)/bin/python -m tests.support.between $(RELEASES)
+
+# The open bugs, which are expected to fail. Most of them wait for a timeout, so many can run at once.
+test-known-issues: $(INSTALLED)
+	$(BIN)/pytest -q -n $$((2 * $(PROCESS_JOBS))) --dist worksteal -rX tests/known_issues
 
 # This compiles for GPUs and TPUs, and needs neither.
 test-accelerators: $(INSTALLED) $(ACCELERATORS_INSTALLED)
