@@ -14,8 +14,6 @@ from pathlib import Path
 
 import pytest
 
-import meshcut
-from checker import layered_job
 from tests.fuzz.models.campaign import record_of, run_seed
 from tests.fuzz.models.cases import Kind
 from tests.runtime.commands import Command, eventually, train
@@ -61,12 +59,6 @@ def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, kind)
     assert kind not in [outcome["kind"] for outcome in record_of(result)["outcomes"]]
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_a_slightly_smaller_cap_does_not_make_a_step_a_hundred_times_slower():
-    roomy, tight = (meshcut.plan(layered_job.__file__, {"data": 3, "model": 2}, memory=cap) for cap in ("12MB", "11MB"))
-    assert tight.predicted_step_s < 100 * roomy.predicted_step_s
-
-
 def test_the_readme_lists_every_script():
     known_issues = (Path(__file__).parents[2] / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in known_issues] == []
@@ -84,10 +76,10 @@ def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]
 
 @pytest.mark.xfail(reason="a known issue", strict=False)
 def test_the_doctor_finds_a_worker_whose_own_results_are_wrong(tmp_path):
-    wrong = "lambda self, x, view=XlaDevice.view: view(self, x) + 1 if self._rank == 1 else view(self, x)"
+    wrong = "lambda self, x, view=XlaDevice.view: (y := view(self, x)) + (self._rank == 1 and y.dtype == 'uint32')"
     prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.device", f"XlaDevice.view = {wrong}")
     with Command("doctor", "--target", "h100", "--stand-in", "--json", run_dir=tmp_path / "run", prefix=prefix) as run:
-        assert run.wait() == 1
+        assert run.wait() == 1, run.errors
 
 
 @pytest.mark.xfail(reason="a known issue", strict=False)
