@@ -1,6 +1,9 @@
 import contextlib
 import errno
+import json
+import os
 import tracemalloc
+from pathlib import Path
 from unittest import mock
 
 import jax
@@ -206,3 +209,90 @@ def test_a_run_starts_from_what_orbax_saved(tmp_path, options):
     }
     leaves = [leaf(MESH, name, x.shape, x.dtype.name, *("data", "model")[: x.ndim]) for name, x in state.items()]
     assert_blocks_load(tmp_path / "3", checkpoint.Schema.of(MESH, leaves), state)
+
+
+@pytest.mark.parametrize("write", [export.export_safetensors, export_orbax])
+def test_an_export_is_synced_before_it_appears_and_so_is_its_path_afterwards(tmp_path, monkeypatch, write):
+    out, synced = tmp_path / "run" / "out", set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add((os.fstat(file).st_ino, out.exists())))
+    exported(tmp_path / "run", small_schema(), write)
+    assert {(path.stat().st_ino, False) for path in (out, *out.rglob("*"))} <= synced
+    assert {(path.stat().st_ino, True) for path in (out.parent, tmp_path)} <= synced
+
+
+@pytest.mark.parametrize(
+    ("name", "out"),
+    [("checkpoint", "out"), ("a\\b", "out"), ("w", "a\\b"), ("w", "out.orbax-checkpoint-tmp"), ("w", "out.__lock")],
+)
+def test_an_export_that_orbax_could_not_read_is_refused(tmp_path, name, out):
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, name, (3,), "float32")])
+    assert safetensors.numpy.load_file(exported(tmp_path / "run", schema)).keys() == {name}
+    with checkpoint.read_saved(tmp_path / "run") as reader, pytest.raises(BadInput, match="Orbax c"):
+        export_orbax(reader, tmp_path / out)
+    assert os.listdir(tmp_path) == ["run"]
+
+
+def test_an_export_is_read_back_in_case_orbax_reserves_a_name_that_meshcut_does_not_know(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshcut.checkpoint.formats.orbax._check_names", lambda _: None)
+    with pytest.raises(BadInput, match="could not read"):
+        exported(tmp_path, checkpoint.Schema.of(MESH, [leaf(MESH, "checkpoint", (3,), "float32")]), export_orbax)
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("loss", ["file", "file and index", "array", "end of the index"])
+def test_an_unfinished_download_is_refused(tmp_path, loss):
+    files = {name: f"model-0000{n}-of-00002.safetensors" for n, name in enumerate("ab", 1)}
+    for name, file in files.items():
+        safetensors.numpy.save_file({name: np.ones(3, "float32")}, tmp_path / file)
+    (index := tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": files}))
+    leaves = [leaf(MESH, name, (3,), "float32") for name in files]
+    checkpoint.check_weights(str(tmp_path), leaves)
+    if loss == "array":
+        safetensors.numpy.save_file({}, tmp_path / files["b"])
+    elif loss == "end of the index":
+        index.write_text(index.read_text()[:-1])
+    else:
+        for path in (tmp_path / files["b"], index)[: 1 + ("index" in loss)]:
+            path.unlink()
+    with pytest.raises(BadInput, match=r"(?i)download"):
+        checkpoint.check_weights(str(tmp_path), leaves)
+
+
+def test_the_note_names_each_part_of_the_model_that_is_left_to_init(tmp_path):
+    layers = [f"layer{n}/{name}" for n in range(20) for name in "wb"]
+    loaded = {name: np.ones(1, "float32") for name in layers if name not in ("layer7/w", "layer7/b", "layer9/b")}
+    safetensors.numpy.save_file(loaded, tmp_path / "model.safetensors")
+    leaves = [leaf(MESH, f"{part}/{name}", (1,), "float32") for part in ("opt/mu", "params") for name in layers]
+    _, note = checkpoint.check_weights(f"params={tmp_path}", leaves)
+    assert "Left to `init`: params/layer7 (2 leaves), params/layer9/b, opt (40 leaves)." in note
+
+
+def weights_of(directory: Path, array: np.ndarray, write) -> str:
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", array.shape, array.dtype.name)])
+    with mock.patch("tests.checkpoint.support.state_at", return_value={"w": array}):
+        return str(exported(directory, schema, write))
+
+
+@pytest.mark.parametrize(
+    ("source", "fitting", "unfit", "dtype", "write"),
+    [
+        ("int64", [-(2**31), 2**31 - 1], 5_000_000_000, "int32", export.export_safetensors),
+        ("uint64", [0, 2**63 - 1], 2**63, "int64", export.export_safetensors),
+        ("uint8", [0, 127], 200, "int8", export.export_safetensors),
+        ("int4", [0, 7], -1, "uint4", export.export_safetensors),
+        ("int4", [0, 7], -1, "uint4", export_orbax),
+        ("float32", [65504, -np.inf, np.nan], 65520, "float16", export.export_safetensors),
+        ("float32", [65504], 1e5, "float16", export_orbax),
+        ("bfloat16", [448, np.nan], np.inf, "float8_e4m3fn", export.export_safetensors),
+        ("float8_e5m2", [-448], 512, "float8_e4m3fn", export.export_safetensors),
+        ("float32", [6], 8, "float4_e2m1fn", export.export_safetensors),
+        ("float32", [6], np.nan, "float4_e2m1fn", export.export_safetensors),
+        ("complex128", [1j], 1e300j, "complex64", export.export_safetensors),
+    ],
+)
+def test_weights_are_converted_only_if_the_leaf_can_hold_them(tmp_path, source, fitting, unfit, dtype, write):
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (len(fitting),), dtype)])
+    good, bad = (np.array(values, source) for values in (fitting, [*fitting[1:], unfit]))
+    assert_blocks_load(weights_of(tmp_path / "good", good, write), schema, {"w": np.array(fitting, dtype)})
+    with pytest.raises(BadInput, match=f"w has the value .* {dtype} cannot hold"):
+        checkpoint.check_weights(weights_of(tmp_path / "bad", bad, write), schema.leaves)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from meshcut.checkpoint.disk import Bytes, Disk, publish
+from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
@@ -72,6 +72,13 @@ def draft_of(path: Path) -> Iterator[Path]:
         shutil.rmtree(directory, ignore_errors=True)
 
 
+def put_in_place(draft: Path, path: Path) -> None:
+    """Renames a draft whose contents are synced, and makes its new path survive a power cut."""
+    Disk().rename(draft, path)
+    Disk().sync_directory(path.parent)
+    sync_ancestors(Disk(), path.parent)  # The user may have made those directories a moment ago.
+
+
 def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
     """Yields a leaf in row-major order, as boxes of at most `WINDOW_BYTES` with their data."""
     for box in boxes.strips(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
@@ -98,16 +105,19 @@ def export_safetensors(reader: Reader, path: Path) -> None:
         if leaf.dtype not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype
 
+    header = safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+    if len(header) - safetensors_header.LENGTH.size > safetensors_header.MAX_HEADER_BYTES:
+        raise BadInput("The state has more leaves, or longer names, than safetensors can read. Export with --orbax.")
+
     def content() -> Iterator[Bytes]:
-        yield safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+        yield header
         for leaf in leaves:
             for _, window in windows(reader, leaf):
                 yield boxes.raw_bytes(window)
 
     try:
         with draft_of(path) as draft:
-            publish(disk := Disk(), draft, content(), replace=True)
-            disk.rename(draft, path)
-            disk.sync_directory(path.parent)
+            publish(Disk(), draft, content(), replace=True)
+            put_in_place(draft, path)
     except OSError as error:
         raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None

@@ -21,6 +21,7 @@ from orbax.checkpoint import type_handlers
 from meshcut.checkpoint.formats.export import windows
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
+from meshcut.errors import BadInput
 from meshcut.sharding import Box
 
 
@@ -53,6 +54,22 @@ def save_commit(reader: Reader, directory: Path) -> None:
         )
         with ocp.Checkpointer(handler, multiprocessing_options=alone) as checkpointer:
             checkpointer.save(directory, tree, custom_metadata={"step": reader.commit.step})
+
+
+def check_readable(reader: Reader, directory: Path) -> None:
+    """Raises BadInput unless Orbax finds every leaf of the commit in the checkpoint, with its shape and dtype.
+
+    Which names Orbax can restore is not documented, and changes between its versions, so this asks it.
+    """
+    advice = "Export to safetensors instead, or to a directory with a plainer name."
+    try:
+        found = {name: (array.shape, array.dtype.name) for name, array in open_arrays(directory).items()}
+    except Exception as error:  # Orbax raises errors of many types for a checkpoint that it cannot parse.
+        problem = str(error).partition(" [")[0][:300]
+        raise BadInput(f"Orbax could not read this export back: {problem}. {advice}") from None
+    for leaf in reader.schema.leaves:
+        if found.get(leaf.name or "value") != (leaf.shape, leaf.dtype):
+            raise BadInput(f"Orbax could not read the leaf {leaf.name!r} back. {advice}")
 
 
 def open_arrays(directory: Path) -> dict[str, tensorstore.TensorStore]:

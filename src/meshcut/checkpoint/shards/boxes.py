@@ -48,6 +48,22 @@ def raw_bytes(array: np.ndarray) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
+def widened(array: np.ndarray) -> np.ndarray:
+    """Returns the same values in one of NumPy's own dtypes, if the array has one from ml_dtypes."""
+    if array.dtype.type.__module__ == "numpy":
+        return array
+    return array.astype("int8" if "int" in array.dtype.name else "float32")
+
+
+def convert(source: np.ndarray, out: np.ndarray) -> None:
+    """Copies an array into one of another dtype, even if there is no direct cast, as from int4 to uint4."""
+    if np.can_cast(source.dtype, out.dtype, "unsafe"):
+        out[...] = source
+        return
+    for strip in strips(box := whole(source.shape), np.getbufsize()):  # A wide copy of it all could break the bound.
+        view(out, box, strip)[...] = widened(view(source, box, strip))
+
+
 def strips(box: Box, max_elements: int) -> Iterator[Box]:
     """Cuts a box into smaller boxes, of at most `max_elements` each, that follow one another in row-major order.
 
