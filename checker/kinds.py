@@ -73,6 +73,7 @@ KINDS = {
     "slow-machine": Kind(Abort.NEVER, moves=True),
     "stop-command": Kind(Abort.MAY, exits=(130, 143)),
     "second-train": Kind(Abort.NEVER, exits=(2,), refusal=2),
+    "standby-with-other-flags": Kind(Abort.MAY, exits=KILLED),
     "partition": _CUT,
     "one-way-partition": _CUT,
     "cut-data-link": _CUT,

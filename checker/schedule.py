@@ -65,6 +65,8 @@ CUTS_WITH_PAUSES = ["cut-with-brief-pauses"]
 """So is this."""
 LOST_DISK_FAULTS = ["lost-holder", "read-only-disk", "dead-leader-disk"]
 """And these, which share a run on the layout whose spare takes over soon."""
+OTHER_FLAGS = ["standby-with-other-flags"]
+"""And this, which has a run to itself because the run remembers the flags."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
     "jax": {"diverge-worker", "diverge-at-step-end", "hang-spare-thread", "hang-transfer-thread"},
@@ -102,6 +104,7 @@ def draw_scenarios(
     ordinary = [name for name in ordinary if name not in stalling]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
+    kinds = [kind for kind in kinds if kind not in OTHER_FLAGS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -136,6 +139,8 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-cuts", _draw_singles(CUTS_WITH_PAUSES, rounds, only, ordinary, cuts), cuts)
     disks = random.Random(f"{seed}-disks")
     scenarios += _in_runs(f"{seed}-disks", _draw_singles(LOST_DISK_FAULTS, rounds, only, stalling, disks), disks)
+    flags = random.Random(f"{seed}-flags")
+    scenarios += _in_runs(f"{seed}-flags", _draw_singles(OTHER_FLAGS, rounds, only, ordinary, flags), flags)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

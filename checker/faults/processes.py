@@ -22,6 +22,7 @@ from checker.processes import is_running, send_signal
 DAY_S = 86_400
 LONGEST_BRIEF_PAUSE_S = 3.5
 JUST_BRIEF_S = 3.9
+TAKEOVER_TRIES = 3
 
 
 @fault("kill-worker")
@@ -196,6 +197,28 @@ def second_train(cluster: Cluster):
     yield strike
 
 
+@fault("standby-with-other-flags", several_machines)
+def standby_with_other_flags(cluster: Cluster):
+    """One coordinator comes back with --keep 0. The other, which started without it, must then lead by it."""
+    stale, fresh = cluster.machines[:2]
+    strike = Strike([fresh], lasts=False)
+    since = cluster.mark()
+    fresh.kill()
+    cluster.start(fresh, "--keep=0")
+    if not cluster.wait(lambda: cluster.mark() and cluster.has("coordinator", fresh), PATIENCE_S):
+        raise Stuck(f"{fresh.name} to come back")
+    cluster.await_commits(1)
+    kept = cluster.events("commit", since)[-1]["step"]
+    for _ in range(TAKEOVER_TRIES):
+        if cluster.leader() is not stale:
+            send_signal([cluster.pid_of("coordinator", fresh)], SIGKILL)
+        cluster.await_commits(4)
+        if cluster.leader() is stale:
+            break
+    cluster.export(kept)
+    yield strike
+
+
 @fault("clock-jump")
 def clock_jump(cluster: Cluster):
     machine = cluster.random.choice([cluster.leader(), any_machine(cluster)])
@@ -227,7 +250,7 @@ def _signal_role(cluster: Cluster, role: str, machine: Machine, number: int) -> 
 
 def _signal_in_commit(cluster: Cluster, leader: Machine, number: int) -> float:
     pid = cluster.pid_of("coordinator", leader)
-    return trapped(cluster, leader, pid, shim.SEND if cluster.etcd else shim.SYNC, number, ETCD_PORTS)
+    return trapped(cluster, leader, pid, shim.SEND if cluster.etcd else shim.LOG_SYNC, number, ETCD_PORTS)
 
 
 def _record_leftovers(cluster: Cluster, machine: Machine) -> None:

@@ -54,6 +54,9 @@ def check_exports(record: Record, verdict: Verdict) -> None:
         if line["code"] == 0 and not line.get("chosen_step"):
             detail = f"an export gave step {line['step']}, but step {latest} had been reported as committed"
             verdict.require(line["step"] >= latest, "no-lost-commit", line["time"], detail)
+        if line.get("chosen_step"):
+            detail = f"a commit that the run was told to keep could not be exported: {line['output']}"
+            verdict.require(line["code"] == 0, "no-lost-commit", line["time"], detail)
         if line["code"] != 0:
             verdict.require("state" not in line, "whole-steps", line["time"], "a failed export left a file")
             verdict.require("Traceback" not in line["output"], "exit-codes", line["time"], line["output"])

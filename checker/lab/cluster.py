@@ -79,12 +79,14 @@ class Cluster:
         for machine in (*self.etcd, *self.machines):
             self.start(machine)
 
-    def export(self) -> None:
+    def export(self, step: int | None = None) -> None:
+        """Exports the latest commit, or one that the run's --keep must still hold."""
         if self.layout.local_disks:
             (run_dir := self.scratch / "reader").mkdir(exist_ok=True)
             flags = [*self._etcd_flags(), f"--secret-file={self._secret}"]
         else:
             run_dir, flags = self.machines[0].run_dir, []
+        flags += [] if step is None else ["--step", str(step)]
         command = [*self.system.command, "export", str(run_dir)]
         record_export(self.log, lambda path: [*command, str(path), *flags], env=self.system.environment())
 

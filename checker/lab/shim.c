@@ -18,7 +18,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SYNC = 1, WRITE = 2, SEND = 3, GLOO_HEADER = 4, GLOO_PAYLOAD = 5 };
+enum { SYNC = 1, WRITE = 2, SEND = 3, GLOO_HEADER = 4, GLOO_PAYLOAD = 5, LOG_SYNC = 6 };
 enum { DROP = -1, REPEAT = -2, FLIP = -3 };  // Any other action is a signal.
 
 struct Controls {
@@ -96,6 +96,7 @@ static int spring_trap(int call, int fd) {
 
 static int before_sync(int fd) {
   if (!path_contains(fd, "/events.jsonl")) spring_trap(SYNC, fd);  // Traps are aimed at saves and commits.
+  if (controls->trap_call == LOG_SYNC && path_contains(fd, "/log/0")) spring_trap(LOG_SYNC, fd);
   if (controls->sync_delay_ms) usleep(controls->sync_delay_ms * 1000);
   return fails(SYNC, fd);
 }

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-SYNC, WRITE, SEND, GLOO_HEADER, GLOO_PAYLOAD = 1, 2, 3, 4, 5
+SYNC, WRITE, SEND, GLOO_HEADER, GLOO_PAYLOAD, LOG_SYNC = 1, 2, 3, 4, 5, 6
 DROP, REPEAT, FLIP = -1, -2, -3
 _FIELDS = """clock_offset_s sync_delay_ms failing_call failing_only_shards
     trap_pid trap_call trap_first_port trap_last_port trap_action trap_countdown trap_sprung_ns blocks

@@ -100,6 +100,13 @@ SPOILED = {
     "resume from too far back": ("no-lost-commit", {"resume": event(118, "resume", step=0, generation=2)}),
     "silent fresh start": ("no-lost-commit", {"again": step(140, 1)}),
     "stale export": ("no-lost-commit", {"stale": export(125, 2)}),
+    "a kept commit is gone": (
+        "no-lost-commit",
+        {
+            "old": {**failed_export(125), "chosen_step": True},
+            "fault2": {"fault": "full-disk", "time": 124, "until": 126},
+        },
+    ),
     "etcd forgets": (
         "no-lost-commit",
         {"put": saw(1, "etcd-put", key="k"), "get": saw(3, "etcd-get", started=2, endpoint="e", key="k", found=False)},

@@ -12,10 +12,14 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint import (
     Commit,
+    CommitLog,
     Damaged,
     Disk,
+    Etcd,
     Fenced,
     LogUnavailable,
+    Machine,
+    Placement,
     Save,
     SaveFailed,
     Schema,
@@ -24,10 +28,12 @@ from meshcut.checkpoint import (
     lock_run,
     open_log,
     read_saved,
+    remember_etcd,
 )
 from meshcut.checkpoint.log import entries, files
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.errors import BadInput
+from meshcut.rpc import Address
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import (
     FragileDisk,
@@ -212,6 +218,76 @@ def test_a_log_that_has_lost_its_newest_entries_is_named_and_passed_only_on_requ
     assert open_log(tmp_path).latest.step == 1
 
 
+@pytest.mark.parametrize("has_notes", [True, False])
+def test_the_commits_before_a_lost_generation_can_be_used(tmp_path, has_notes):
+    log, shards = run_with_steps(tmp_path, 2, keep=None)
+    log.begin_generation("leader")
+    save_step(log, shards, 3, keep=None)
+    for path in [*sorted(tmp_path.glob("log/*/*"))[-2:], *([] if has_notes else tmp_path.glob("shards/.log-*"))]:
+        path.unlink()
+    with read_saved(tmp_path, step=2) as reader:
+        assert_holds_step(reader)
+    assert open_log(tmp_path, skip_damaged=True).begin_generation("user", back_to_step=2) > log.generation
+    assert steps(open_log(tmp_path)) == [1, 2]
+
+
+def test_entries_that_take_the_place_of_lost_commits_do_not_hide_the_loss(tmp_path):
+    _, shards = run_with_steps(tmp_path, 2, keep=None)
+    entry_path(tmp_path, 3).unlink()
+    unaware = CommitLog(FileLog(tmp_path / "log", Disk()))
+    for _ in range(3):
+        unaware.begin_generation("leader")
+        shards.collect(unaware.retained)
+    with pytest.raises(Damaged, match=r"entry 3, .* missing"):
+        open_log(tmp_path)
+    log = open_log(tmp_path, skip_damaged=True)
+    log.begin_generation("user")
+    log.record_run(log.run, back_to_step=1)
+    shards.collect(open_log(tmp_path).retained)
+    assert [save.step for save in shards.saves()] == [1, 2]
+    log.roll_back()
+    shards.collect(open_log(tmp_path).retained)
+    assert [save.step for save in shards.saves()] == [1]
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: flip_byte(path, 60)], ids=["missing", "flipped"])
+def test_a_commit_writes_again_the_records_that_its_readers_need(tmp_path, damage):
+    log, shards = run_with_steps(tmp_path, 1, keep=None)
+    log.record_placement(placement := Placement((Machine("a", Address(), (0, 1, 2, 3)),), 1))
+    save_step(log, shards, 2, keep=None)
+    for step, records in [(3, (1, 3)), (4, (5, 6))]:  # The second time it strikes the records that were written again.
+        for index in records:
+            damage(entry_path(tmp_path, index))
+        save_step(log, shards, step, keep=None)
+        assert (open_log(tmp_path).run, open_log(tmp_path).placement) == (log.run, placement)
+        for kept in range(1, step + 1):
+            with read_saved(tmp_path, kept) as reader:
+                assert_holds_step(reader)
+
+
+def test_a_damaged_placement_does_not_keep_a_run_from_resuming(tmp_path):
+    log, shards = run_with_steps(tmp_path, 0, keep=2)
+    log.record_placement(placement := Placement((Machine("a", Address(), (0, 1, 2, 3)),), 1))
+    commit = save_step(log, shards, 1)
+    flip_byte(entry_path(tmp_path, 2), 60)
+    (log := open_log(tmp_path)).begin_generation("leader")
+    log.record_placement(placement)
+    assert (log.checkpoint().current, log.intact_commits()) == (placement, [(commit, None)])
+
+
+@pytest.mark.parametrize("is_refilled", [False, True])
+def test_nothing_is_appended_to_a_log_that_has_gone_back_under_its_writer(tmp_path, is_refilled):
+    log, _ = run_with_steps(tmp_path, 1, keep=2)
+    shutil.rmtree(tmp_path / "shards")
+    entry_path(tmp_path, 2).unlink()
+    if is_refilled:
+        open_log(tmp_path).begin_generation("another")
+    for write in (lambda: log.commit(2, CHECKSUMS), lambda: log.begin_generation("leader")):
+        with pytest.raises(Damaged, match="entry 2"):
+            write()
+    assert not entry_path(tmp_path, 3).exists()
+
+
 def test_a_stray_file_far_beyond_the_end_of_the_log_is_an_error_and_no_hang(tmp_path):
     start_run(tmp_path, small_schema())
     (tmp_path / "log/999999").mkdir()
@@ -365,3 +441,20 @@ def test_a_new_directory_of_entries_makes_the_entry_before_it_durable(monkeypatc
     open_log("/run", disk=disk).begin_generation("successor")
     disk.restart(lambda: False)
     assert open_log("/run", disk=disk).latest.step == 1
+
+
+def test_with_etcd_a_copy_that_goes_on_in_the_originals_place_costs_the_original_no_commit(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshcut.checkpoint.run_dir.etcd_log", lambda _: FileLog(tmp_path / "etcd", Disk()))
+    run_dir, moved = tmp_path / "run", tmp_path / "moved"
+    remember_etcd(run_dir, Etcd(("http://etcd:2379",), "run"))
+    run_with_steps(run_dir, 2, keep=2)
+    shutil.copytree(run_dir.rename(moved), run_dir)
+    log = start_run(run_dir, small_schema())
+    for step in (3, 4, 5):
+        save_step(log, Shards(run_dir), step)
+    for step in (1, 2):
+        with read_saved(moved, step) as reader:
+            assert reader.commit.step == step
+            assert_holds_step(reader)
+        with pytest.raises(BadInput, match="retired"), read_saved(run_dir, step):
+            pass

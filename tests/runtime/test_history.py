@@ -8,10 +8,12 @@ import time
 import pytest
 
 from meshcut import checkpoint
+from meshcut.checkpoint import ownership
 from meshcut.runtime.telemetry import events
 from meshcut.runtime.telemetry.status import run_status
 from tests.checkpoint.support import save_step, small_schema, start_run
-from tests.runtime.commands import eventually
+from tests.runtime.commands import eventually, files_of
+from tests.runtime.test_wrong_directory import point
 
 
 @pytest.mark.parametrize("locked", ["events.jsonl", "events.lock"])
@@ -89,3 +91,22 @@ def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
     status = run_status(tmp_path)
     assert status.goodput_kept == pytest.approx(kept[-1] / (kept[-1] + 40), abs=0.02)
     assert status.steps_missing_from_history == 100 - len(kept)
+
+
+@pytest.mark.parametrize("first", ["run", "other"])
+@pytest.mark.parametrize("moment", ["_try_lock", "is_another_runs"])
+def test_no_swap_of_the_directory_sends_a_line_to_another_run(tmp_path, monkeypatch, first, moment):
+    logs = {name: start_run(tmp_path / name, small_schema()) for name in ("run", "other")}
+    for name, log in logs.items():
+        ownership.claim(checkpoint.Disk(), tmp_path / name, log.identity)
+    point(link := tmp_path / "link", tmp_path / first)
+    before, original = files_of(tmp_path / "other"), getattr(events, moment)
+
+    def swap(*arguments):
+        point(link, tmp_path / ("other" if first == "run" else "run"))
+        return original(*arguments)
+
+    monkeypatch.setattr(events, moment, swap)
+    events.append_lines(link, events.encode_event("abort", {}), logs["run"].run_id)
+    assert files_of(tmp_path / "other") == before
+    assert len(events.read_events(tmp_path / "run")) == (first == "run")

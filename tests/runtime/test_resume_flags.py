@@ -1,5 +1,7 @@
 """A resume that leaves out a flag goes on as the run was started."""
 
+import time
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -9,7 +11,8 @@ from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
 from meshcut.target import Link, Target
-from tests.runtime.commands import JOB, train
+from tests.runtime.commands import JOB, STEPS, eventually, train
+from tests.runtime.test_wrong_directory import Machines
 
 pytestmark = pytest.mark.processes
 
@@ -54,3 +57,17 @@ def test_a_run_that_ended_before_its_first_commit_still_starts_from_its_weights(
         run.result()
     with checkpoint.read_saved(tmp_path / "run") as reader:
         np.testing.assert_array_equal(reader.read_whole("weights/up"), weights)
+
+
+def test_a_leader_ships_the_program_under_the_policy_in_the_log(tmp_path, slowly, hurry, undisturbed):
+    with Machines(tmp_path, coordinators=2) as machines:
+        stale, _ = machines.train(tmp_path / "run", *slowly), machines.agent(tmp_path / "run")
+        stale.await_event("commit")
+        later = machines.train(tmp_path / "run", *slowly, "--eval-every", 100, "--keep", 0, index=1)
+        eventually(lambda: len(later.events("coordinator_started")) == 2)
+        later.kill_all()
+        first = stale.await_event("commit", time.time())["step"]
+        hurry.touch()
+        assert stale.result()["state_digest"] == undisturbed["state_digest"]
+        assert stale.events("eval")[-1]["step"] == STEPS
+    assert first in [commit.step for commit in checkpoint.open_log(tmp_path / "run").commits]

@@ -2,24 +2,31 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import os
 import subprocess
+import threading
+import time
+from unittest import mock
 
 import msgspec
 import pytest
 
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint import open_log
+from meshcut.checkpoint.shards import shard_file
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
 from meshcut.runtime.config import ADMISSION, AgentSetup, CoordinatorSetup, FetchProgram, Hello, PackedProgram, Welcome
+from meshcut.runtime.launch.run_record import claim_directory
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Supervised
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
+from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
 from tests.checkpoint.support import run_of, small_schema, start_run
@@ -43,7 +50,7 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
             secret,
             "here",
             str(tmp_path),
-            2,
+            Policy(),
             None,
             (),
             Welcome(start_run(tmp_path, small_schema()).identity),
@@ -139,7 +146,7 @@ def test_a_program_that_is_larger_than_a_frame_is_sent_in_parts(tmp_path, monkey
         secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
         config = CoordinatorConfig("program", (0,), 10)
         welcome = Welcome(start_run(tmp_path, small_schema()).identity)
-        setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), 2, None, (), welcome)
+        setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), Policy(), None, (), welcome)
         running = asyncio.create_task(CoordinatorService(setup, listener).run(stop))
         channel = await rpc.connect(rpc.Address(*listener.getsockname()), secret, PackedProgram)
         channel.send(FetchProgram())
@@ -170,14 +177,14 @@ def test_a_service_that_keeps_crashing_after_a_while_ends_the_command_but_kills_
 def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_path):
     old = run_of(small_schema())
     ours = start_run(tmp_path, old.schema)
-    assert isinstance(answer(ours, s.BeginGeneration("", True), "a", 2, old.key), s.GenerationBegun)
+    assert isinstance(answer(ours, s.BeginGeneration("", True), "a", old.key), s.GenerationBegun)
     theirs = open_log(tmp_path)
     theirs.begin_generation(ADMISSION)
     ours.refresh()
     theirs.record_run(msgspec.structs.replace(old, seed=1))
     for takeover in (False, True):  # Without a takeover it sees the change only as its own entry lands.
         with pytest.raises(MeshcutError, match="has changed this run"):
-            answer(ours, s.BeginGeneration("", takeover), "a", 2, old.key)
+            answer(ours, s.BeginGeneration("", takeover), "a", old.key)
 
 
 def test_a_service_that_is_not_needed_and_keeps_crashing_gives_up_instead(monkeypatch):
@@ -192,3 +199,53 @@ def test_a_service_that_is_not_needed_and_keeps_crashing_gives_up_instead(monkey
         for _ in range(30):
             service.check(awake_s=0.1, silence_s=60.0)
         assert "keeps dying" in service.done.error
+
+
+def lead(run_dir, requests, others=()) -> list[tuple]:
+    """Has a coordinator's service put these requests to the log, and returns each answer with the notes on disk."""
+
+    async def scenario() -> list[tuple]:
+        welcome = Welcome(start_run(run_dir, small_schema()).identity)
+        config, secret = CoordinatorConfig("program", (0,), 10, num_coordinators=2), rpc.Secret.generate()
+        setup = CoordinatorSetup(config, b"", secret, "here", str(run_dir), Policy(), None, others, welcome)
+        with open_listener(rpc.Address()) as listener:
+            service, answers = CoordinatorService(setup, listener), []
+            service.feed = lambda event: answers.append((event, checkpoint.Shards(run_dir).log_extent()))
+            service._cleanup_thread.submit(released.wait)
+            for request in (s.BeginGeneration("", True), *requests):
+                await service._ask_log(request)
+            released.set()
+            await service.close()
+            return answers
+
+    released = threading.Event()
+    return asyncio.run(scenario())
+
+
+EMPTY_COMMIT = s.WriteCommit(1, (shard_file.NO_FILE,) * 4, "digest")
+
+
+def test_a_commit_is_noted_on_disk_before_it_is_reported(tmp_path):
+    committed, noted = lead(tmp_path, [EMPTY_COMMIT])[-1]
+    assert noted == committed.log.retained.extent
+
+
+@pytest.mark.parametrize(("is_replaced", "kind"), [(True, s.Fenced), (False, s.Committed)])
+def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
+    tmp_path, monkeypatch, is_replaced, kind
+):
+    def commit_and_sleep(*arguments, commit=checkpoint.CommitLog.commit):
+        commit(*arguments)
+        if is_replaced:
+            open_log(tmp_path).begin_generation("successor")
+        time.sleep(0.3)
+
+    monkeypatch.setattr(checkpoint.CommitLog, "commit", commit_and_sleep)
+    assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
+
+
+def test_a_command_whose_log_is_in_etcd_needs_no_room_on_its_own_disk(tmp_path, monkeypatch):
+    log, etcd = start_run(tmp_path / "elsewhere", small_schema()), checkpoint.Etcd(("http://etcd:2379",), "run")
+    monkeypatch.setattr(checkpoint.Disk, "create", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+    monkeypatch.setattr(checkpoint.Shards, "claim", lambda _: None)
+    claim_directory(mock.Mock(run_dir=tmp_path / "full"), mock.Mock(etcd=etcd), log)

@@ -39,7 +39,7 @@ class AgentProcess(Process):
         self.machine, self.world = machine, machine.world
         number = next(self.world.pids)
         self.name = f"{machine.name}/{number}"
-        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing, machine.open_shards().log_length())
+        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing, machine.open_shards().log_extent())
         self.children: dict[int, ChildProcess] = {}
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
         self._connections: dict[int, Connection] = {}

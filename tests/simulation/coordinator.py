@@ -44,7 +44,7 @@ class CoordinatorProcess(Process):
                     self.world.network.send(self, route.agent, route, message)
                 case s.Record(name, fields):
                     self.world.record(name, fields)
-                case s.BeginGeneration() | s.RecordPlacement() | s.WriteCommit() | s.RecordNan() | s.RollBack():
+                case _ if isinstance(effect, s.LogRequest):
                     self.start_thread(self._ask_log, effect)
                 case s.Discard(save):
                     self.start_thread(self._shards.discard, save)
@@ -79,9 +79,7 @@ class CoordinatorProcess(Process):
             if isinstance(request, s.WriteCommit) and self.world.setup.copies:
                 ask = SimulatedPeers(self.machine).ask_all
                 result = check_copies(self._log, request, ask, lambda: self.core.phase is Phase.RUNNING)
-            result = result or answer(
-                self._log, request, self.machine.name, self.world.setup.keep, None, self._proposal_at
-            )
+            result = result or answer(self._log, request, self.machine.name, None, self._proposal_at)
         except checkpoint.Fenced:
             result = s.Fenced()
         except (checkpoint.LogUnavailable, OSError) as error:

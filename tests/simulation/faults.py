@@ -2,9 +2,10 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from meshcut import checkpoint
+from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import events as s
 from tests.checkpoint.support import Node
 from tests.simulation.agent import AgentProcess
@@ -83,7 +84,7 @@ def pause(strike: Strike) -> None:
     """Pauses a process. Its supervisor may replace it before it wakes."""
     victim = strike.victim
 
-    def replace() -> None:
+    def start_another() -> None:
         if victim.alive and not strike.machine.pauses:
             victim.kill()
             strike.machine.start_soon()
@@ -93,7 +94,7 @@ def pause(strike: Strike) -> None:
     strike.undo(victim.wake)
     is_supervised = not isinstance(victim, ChildProcess) and strike.world.random.random() < 0.5
     if strike.lasts_s > REPLACED_AFTER_S and is_supervised:
-        strike.world.operator.later(REPLACED_AFTER_S, replace)
+        strike.world.operator.later(REPLACED_AFTER_S, start_another)
 
 
 def hang(strike: Strike) -> None:
@@ -124,6 +125,23 @@ def stop(strike: Strike) -> None:
     """Sends SIGTERM to a command. The user starts it again."""
     strike.world.excuses |= {"stopped", "before stopping", "Cannot write to the commit log"}
     strike.victim.later(0, strike.victim.feed, s.Stop())
+
+
+def standby_with_other_flags(strike: Strike) -> None:
+    """Starts a coordinator's command again with other flags, which the run then remembers. The others run on."""
+    world, command = strike.world, Process(strike.machine.clock)
+    command.machine = strike.machine
+    keep, commit_every = world.random.choice((None, 3)), world.random.choice((1, 2))
+    world.setup = replace(world.setup, keep=keep, commit_every=commit_every)
+
+    def record_run() -> None:
+        with suppress(checkpoint.LogUnavailable, checkpoint.Fenced):
+            log = world.open_log()
+            log.begin_generation(ADMISSION)
+            log.record_run(world.run_record())
+
+    command.start_thread(record_run)
+    kill(strike)
 
 
 def read_status(strike: Strike) -> None:

@@ -1,12 +1,14 @@
 """Checks the promises during a simulated run. The oracle sees everything, including what would survive a power cut."""
 
+import math
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshcut.checkpoint import Commit, Reader, Shards
+from meshcut.checkpoint import Commit, Reader, Save, Shards
 from meshcut.checkpoint.log import entries
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.policy import Policy
 from tests.simulation import arithmetic
 
 if TYPE_CHECKING:
@@ -40,6 +42,8 @@ class Oracle:
         self._joined_at: dict[tuple[int, int], float] = {}
         self._aborted_at: dict[int, dict[int, float]] = {}
         self._entries_checked = 0
+        self._policies: dict[int, Policy] = {}
+        self._kept: list[Save] = []
         self._writer: tuple[int, str] = (0, "")
 
     # No mixing of steps.
@@ -66,6 +70,18 @@ class Oracle:
             body, ranks = entry.body, self.world.setup.ranks
             if isinstance(body, Commit) and body.shards != arithmetic.shards(ranks, body.step):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
+            if isinstance(body, Commit):
+                self._check_policy(entry.head, body.save)
+
+    def _check_policy(self, head: entries.Head, save: Save) -> None:
+        """A commit retires only what the --keep in the log lets go, whatever its leader was started with."""
+        if head.run_at not in self._policies:
+            self._policies[head.run_at] = Policy.of(self.world.open_log()._run(head.run_at))
+        keep, before = self._policies[head.run_at].keep, self._kept
+        self._kept = [each for each in (*before, save) if each >= head.oldest]
+        retires = head.went_back_at is None and any(each < head.oldest and each.step < save.step for each in before)
+        if retires and len({each.step for each in self._kept}) < (keep or math.inf):
+            raise Violation("durability", f"the commit of step {save.step} retires what --keep {keep or 0} keeps")
 
     def joined(self, worker: "WorkerProcess", join: m.Join) -> None:
         generation = join.lease.generation

@@ -273,3 +273,13 @@ def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:
     setup = replace(setup, slowness=4.0, hosts=setup.hosts + 1, step_s=0.5, last_step=20)
     first = replace(first, after_s=5.0, at_write=None, at_event=("slow", "moved")[seed % 2])
     return play(setup, [first, *others], seed, history)
+
+
+def play_flags_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Like `play_seed`, with standbys, one of which is soon started again with other flags."""
+    setup, schedule = draw(seed)
+    setup = replace(setup, num_coordinators=max(setup.num_coordinators, 2))
+    first = Fault(
+        faults.standby_with_other_flags, (CoordinatorProcess,), lasts_s=0.0, after_s=Random(seed).uniform(0.2, 3)
+    )
+    return play(setup, [first, *schedule], seed, history)

@@ -42,6 +42,7 @@ BUGS = {
         "checkpoint/log/log.py",
         {
             "if winner.writer != self._writer and": "if False and",
+            "if successor.writer != self._writer:": "if False:",
             "if not overtake and self._own_generation != self.generation:": "if False:",
             "if self._head.latest and step < self._head.latest.step:": "if False:",
         },

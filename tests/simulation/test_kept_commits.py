@@ -5,15 +5,16 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from meshcut.checkpoint import CommitLog, Save, SaveFailed, Shards
+from meshcut.checkpoint import CommitLog, Damaged, Save, SaveFailed, Shards
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
 from meshcut.runtime.protocol.messages import Outcome
 from tests.checkpoint.support import Node
 from tests.simulation.kernel import sleep
-from tests.simulation.oracle import Violation
+from tests.simulation.oracle import Oracle, Violation
 from tests.simulation.test_scripted_faults import Scripted
 
 
@@ -240,3 +241,51 @@ def test_the_steps_go_on_while_the_commits_wait_for_a_long_history_to_be_healed(
         while world.commits[-1] == 300 and world.kernel.now < 200:
             world.run(0.1)
         assert world.commits[-1] > 300 and all(world.copies_of(save) == [2, 2] for save in old)
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("stopped", ["coordinator", "agent"])
+def test_a_stop_before_the_first_step_from_step_0_costs_no_commit(copies, stopped):
+    with Rerun(copies=copies) as world:
+        old = [world.save(5), world.save(10)]
+        for machine in world.machines.values():
+            machine.stuck_batch = 1
+        world.again(20, from_step=0)
+        world.run(2)
+        victim = world.coordinator_hosts[0].coordinator if stopped == "coordinator" else world.machines["host0"].agent
+        victim.later(0, victim.feed, s.Stop())
+        world.run(5)
+        assert not victim.alive and world.kept == [5, 10]
+        assert [world.copies_of(save) for save in old] == [[copies or 1] * 2] * 2
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+@pytest.mark.parametrize("earlier_commands", [0, 20])
+def test_a_log_that_has_lost_a_commit_ends_the_command_and_nothing_is_deleted(coordinators, earlier_commands):
+    with Rerun(num_coordinators=coordinators) as world:
+        old, last_commit_at = [world.save(5), world.save(10)], max(world.etcd.entries)
+        world.again(10)
+        world.end()
+        world.etcd.entries = {index: world.etcd.entries[index] for index in range(last_commit_at)}
+        for machine in world.coordinator_hosts:
+            machine.disk.root = Node({})
+        for _ in range(earlier_commands):  # Each makes the log longer, and soon longer than it ever was.
+            world.open_log().begin_generation(ADMISSION)
+        world.oracle = Oracle(world)
+        world.again(20)
+        with pytest.raises(Damaged, match="missing"):
+            world.end()
+        assert [world.copies_of(save) for save in old] == [[2, 2], [2, 2]]
+
+
+def test_a_leader_takes_the_whole_policy_from_the_log():
+    with Scripted(ranks=3, hosts=3, slots=1, copies=2, num_coordinators=2, keep=1, commit_every=10) as world:
+        world.run(3)
+        world.setup = replace(world.setup, keep=None, copies=3, commit_every=7)
+        log = world.open_log()
+        log.begin_generation(ADMISSION)
+        log.record_run(world.run_record())
+        world.run(15)
+        assert len(world.commits) > 10 and all(step % 7 == 0 for step in world.commits[-5:])
+        log = world.open_log()
+        assert log.placement.copies == 3 and len(log.commits) > 5

@@ -13,7 +13,7 @@ from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from tests.simulation import coordinator, faults
 from tests.simulation.oracle import Violation
-from tests.simulation.schedules import play_at_every_write, play_seed
+from tests.simulation.schedules import play_at_every_write, play_flags_seed, play_seed
 
 MOST_SEEDS = 2000
 """As many as CI plays."""
@@ -98,3 +98,12 @@ def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatc
     plant(monkeypatch, FileLog, "last", "self._sync_last_entry(self._root / name)", "pass")
     with pytest.raises(Violation, match="durability"):
         play_at_every_write(faults.read_status, 0.0, copies=None)
+
+
+def test_the_simulator_catches_a_leader_that_keeps_fewer_commits_than_the_log_says(monkeypatch):
+    plant(
+        monkeypatch, CommitLog, "commit", "self._oldest_after(commit.save, keep)", "self._oldest_after(commit.save, 2)"
+    )
+    with pytest.raises(Violation, match="retires"):
+        for seed in range(MOST_SEEDS):
+            play_flags_seed(seed)

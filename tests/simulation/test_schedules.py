@@ -17,6 +17,7 @@ from tests.simulation.schedules import (
     MENU,
     play_at_every_write,
     play_disk_seed,
+    play_flags_seed,
     play_seed,
 )
 from tests.simulation.world import Setup, World
@@ -39,6 +40,11 @@ def test_no_schedule_breaks_a_promise(share):
 def test_read_only_dead_and_lost_disks_among_other_faults_break_no_promise():
     struck = {name for seed in range(150) for name in play_disk_seed(seed).struck}
     assert struck >= {kind.__name__ for _, kind, _ in LOST_DISK_MENU}
+
+
+def test_no_schedule_with_a_standby_that_has_other_flags_breaks_a_promise():
+    for seed in range(150):
+        play_flags_seed(seed)
 
 
 def test_a_seed_replays_exactly_in_another_process():

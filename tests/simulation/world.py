@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
+import msgspec
+
 from meshcut import checkpoint
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.files import FileLog
@@ -13,6 +15,7 @@ from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
+from meshcut.runtime.protocol.policy import Policy
 from tests.checkpoint.support import run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
@@ -39,7 +42,7 @@ class Setup:
     """How many machines keep each shard on local disks, with the log in etcd. None means a shared file system."""
     last_step: int = 1000
     commit_every: int | None = 10
-    keep: int = 2
+    keep: int | None = 2
     stops_on_nan: bool = True
     survives_abort: bool = True
     step_s: float = 0.05
@@ -166,7 +169,7 @@ class World:
         self.disks = [self.shared_disk] if self.shared_disk else [machine.disk for machine in self.machines.values()]
         log = self.open_log()
         log.begin_generation(ADMISSION)
-        log.record_run(run_of(self.schema))
+        log.record_run(self.run_record())
         self.disks[0].restart(lambda: True)
         for machine in self.machines.values():
             machine.start_soon(self.random.uniform(0.001, 0.1) if setup.attended else 0.001)
@@ -201,6 +204,20 @@ class World:
             links=setup.links,
             machine=self.coordinator_hosts[index].name,
         )
+
+    def run_record(self) -> checkpoint.Run:
+        """Returns the record that a command which started now would write, with the policy of its flags."""
+        config = self.coordinator_config(0)
+        policy = Policy(
+            commit_every=config.commit_every,
+            keep=self.setup.keep,
+            on_nan="stop" if config.stops_on_nan else "continue",
+            stall_limit_s=config.stall_limit_s,
+            longest_operation_s=config.longest_operation_s,
+            copies=config.copies or 1,
+        )
+        invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "", {})
+        return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
 
     def backend(self) -> entries.EntryStore:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd

@@ -141,6 +141,25 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The machines that have had ranks since the commit. Healing may have left its only copies with them."""
 
 
+class LogExtent(msgspec.Struct, frozen=True):
+    """How far a commit log has come. Neither number ever falls, so a log that is behind an earlier extent is damaged.
+
+    The length alone would not do: every command appends a few entries, and so hides a loss of as many.
+    """
+
+    length: int = 0
+    """The number of entries."""
+    committed: int = 0
+    """The number of entries up to the last one that committed a step or went back to one."""
+
+    def exceeds(self, other: "LogExtent") -> bool:
+        """Returns whether either number is greater than the other's."""
+        return self.length > other.length or self.committed > other.committed
+
+    def __or__(self, other: "LogExtent") -> "LogExtent":
+        return LogExtent(max(self.length, other.length), max(self.committed, other.committed))
+
+
 class Retained(msgspec.Struct, frozen=True):
     """A summary of the log from which a garbage collector can tell which saves are no longer needed.
 
@@ -150,8 +169,8 @@ class Retained(msgspec.Struct, frozen=True):
     generation: int
     oldest: Save | None
     latest: Save | None
-    log_length: int = 0
-    """The number of entries in the log. Collectors note it on disk, so that a truncated log is noticed."""
+    extent: LogExtent = LogExtent()
+    """How far the log has come. Collectors note it on disk, so that a truncated log is noticed."""
     protected: tuple[Save, ...] = ()
     """Commits that are kept however old they are, because each was the last before a NaN."""
     identity: Identity | None = None
@@ -192,7 +211,7 @@ class Invocation(msgspec.Struct, frozen=True):
     """How `meshcut train` was last called on a run. The next call is compared with it, and inherits from it."""
 
     policy: dict[str, int | float | str | None]
-    """The fields of `runtime.launch.policy.Policy`."""
+    """The fields of `runtime.protocol.policy.Policy`."""
     settings: dict[str, str]
     code_hash: str
     """A hash of the job's source files."""

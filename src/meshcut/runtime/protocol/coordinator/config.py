@@ -1,8 +1,9 @@
-"""The settings of a coordinator, which do not change while it runs."""
+"""The settings of a coordinator. Those that come from the policy are replaced by the log's in each generation."""
 
 import msgspec
 
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
+from meshcut.runtime.protocol.policy import Policy
 
 
 class ExpectedLinks(msgspec.Struct, frozen=True):
@@ -49,3 +50,14 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None
     """What the command found wrong with that commit on a shared file system. The run ends with this error."""
+
+    def under(self, policy: Policy) -> "CoordinatorConfig":
+        """Returns these settings with the choices of a policy."""
+        return msgspec.structs.replace(
+            self,
+            commit_every=policy.commit_every,
+            copies=policy.copies if self.copies else None,
+            stall_limit_s=policy.stall_limit_s,
+            longest_operation_s=policy.longest_operation_s,
+            stops_on_nan=policy.on_nan == "stop",
+        )

@@ -26,6 +26,10 @@ class LogWriteQueue:
         """Whether no request is queued or in flight."""
         return not self._queue and not self._in_flight
 
+    def has(self, kind: type[LogRequest]) -> bool:
+        """Returns whether a request of this kind is queued or in flight."""
+        return any(isinstance(request, kind) for request in self._queue)
+
     def unanswered_s(self, now: float) -> float:
         """Returns for how long the request in flight has had no answer, or 0 if there is none."""
         return now - self._sent_at if self._in_flight else 0.0
