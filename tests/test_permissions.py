@@ -17,7 +17,7 @@ from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
 from meshcut.frontend.load import read_job_file
 from meshcut.runtime.telemetry.events import append_lines
-from tests.runtime.commands import Command, train
+from tests.runtime.commands import JOB, Command, train
 from tests.support.needs import needs_etcd
 from tests.support.stranger import STRANGER, as_stranger, public_directory
 
@@ -126,6 +126,16 @@ def test_train_and_an_agent_refuse_a_strangers_directory(scratch, precious):
     with train(scratch / "run", steps=1) as run, Command("agent", *flags, run_dir=scratch / "run") as agent:
         assert "belongs to" in run.refusal() and "belongs to" in agent.refusal()
     assert os.listdir(scratch / "run") == ["lock"]
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(("flag", "name"), [("--save", "link"), ("--html", "link"), ("--dump", "stages")])
+def test_a_plan_is_not_written_through_a_strangers_link(scratch, precious, flag, name):
+    before = precious.read_bytes()
+    as_stranger('cd "$1"; ln -s "$2" link; mkdir stages; ln -s "$2" stages/step.0-Simplify.txt', scratch, precious)
+    command = [sys.executable, "-m", "meshcut.cli", "plan", JOB, "--mesh", "data=1,model=1", flag, scratch / name]
+    assert subprocess.run(command, capture_output=True).returncode == 2
+    assert precious.read_bytes() == before
 
 
 LOADER = """

@@ -4,7 +4,7 @@
 
 **Cause.** No owner was checked, and the lock file was opened through a link before its mode was changed.
 
-**Fix.** `permissions.py` walks a path as the kernel does. It refuses a name in a public directory that is another user's, and anything that every user can replace or write. The run directory, the job file, the secret, etcd's directory and an export through a link are held to it. Lock files, the history and the batch script are opened with `O_NOFOLLOW`, and a file with contents never gets a lock's mode.
+**Fix.** `permissions.py` walks a path as the kernel does. It refuses a name in a public directory that is another user's, and anything that every user can replace or write. The run directory, the job file, the secret, etcd's directory, an export through a link and the other files that commands write are held to it. Lock files, the history and the batch script are opened with `O_NOFOLLOW`, and a file with contents never gets a lock's mode.
 
 **Test.** `tests/test_permissions.py`, which also covers honest use: `/tmp`, three umasks, a colleague's home and a group's folder.
 

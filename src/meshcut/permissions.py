@@ -63,6 +63,14 @@ def make_own_directory(path: str | Path, mode: int = 0o775) -> None:
     refuse_if_exposed(path)
 
 
+def write_own_file(path: str | Path, data: bytes) -> None:
+    """Creates or overwrites a file that the user has named. It raises BadInput if a stranger was there first."""
+    is_new = not os.path.lexists(path)
+    refuse_if_exposed(path, may_be_missing=is_new)
+    with open(path, "xb" if is_new else "wb") as file:
+        file.write(data)
+
+
 def no_follow(path: str | Path, flags: int) -> int:
     """Is an `opener` for `open` that fails if the file is a symbolic link."""
     return os.open(path, flags | os.O_NOFOLLOW, 0o666)

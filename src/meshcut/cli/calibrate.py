@@ -12,6 +12,7 @@ from meshcut import runtime
 from meshcut.cli import agent as flags
 from meshcut.cli import etcd as disks
 from meshcut.errors import BadInput
+from meshcut.permissions import write_own_file
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import parse_ports
 
@@ -56,5 +57,5 @@ def calibrate(
         )
         links = calibration.calibrate(machines, workers_per_machine, run_dir, cluster)
     text = msgspec.json.format(msgspec.json.encode(links)).decode()
-    out.write_text(text + "\n")
+    write_own_file(out, f"{text}\n".encode())
     print(text)

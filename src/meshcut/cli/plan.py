@@ -10,6 +10,7 @@ from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
+from meshcut.permissions import write_own_file
 
 
 @with_flag_group(PlanFlags)
@@ -46,9 +47,9 @@ def plan(
     if save:
         found.save(save)
     if html:
-        html.write_text(found.html())
+        write_own_file(html, found.html().encode())
     if stablehlo:
-        stablehlo.write_text(found.stablehlo())
+        write_own_file(stablehlo, found.stablehlo().encode())
     if dump:
         dump_stages(found.compiled, dump)
     if as_json:

@@ -5,12 +5,13 @@ from pathlib import Path
 from meshcut.compiler.compiled import Compiled
 from meshcut.ir.printer import print_region
 from meshcut.passes import AddReshardPoints, graph_after_each
+from meshcut.permissions import make_own_directory
 from meshcut.spmd.printer import print_program
 
 
 def dump_stages(compiled: Compiled, folder: Path) -> None:
     """Writes one file for each function and stage, such as step.0-Simplify.txt and step.2-program.txt."""
-    folder.mkdir(parents=True, exist_ok=True)
+    make_own_directory(folder)
     for name, planned in compiled.functions.items():
         graphs = graph_after_each(planned.function.graph, [*planned.rewrites, AddReshardPoints()])
         stages = [

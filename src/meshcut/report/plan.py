@@ -8,6 +8,7 @@ from meshcut.compiler import Compiled
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.proposals.remat import recomputation_instead
 from meshcut.errors import BadInput
+from meshcut.permissions import write_own_file
 from meshcut.planner.explain import advice
 from meshcut.planner.explain.parallelism import describe_parallelism
 from meshcut.report import page, plan_summary, plan_time, text
@@ -116,7 +117,7 @@ class Plan:
 
     def save(self, path: str | Path) -> None:
         """Writes the plan to a file, from which `--plan` can replay it."""
-        Path(path).write_bytes(self.compiled.plan_file)
+        write_own_file(path, self.compiled.plan_file)
 
     def __repr__(self) -> str:
         return text.summary(self)

@@ -13,6 +13,7 @@ import numpy as np
 
 from meshcut.backends.executable import Bucket
 from meshcut.errors import BadInput
+from meshcut.permissions import write_own_file
 from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
 from meshcut.units import describe_bytes
 
@@ -70,9 +71,11 @@ def write_trace(timeline: Timeline, path: Path) -> str:
     data = msgspec.json.encode({"traceEvents": events, "otherData": {"straggler": straggler and straggler._asdict()}})
     verdict = straggler or "This engine does not tell waiting from working, so no straggler can be named."
     try:
-        path.write_bytes(gzip.compress(data, 3) if path.suffix == ".gz" else data)
+        write_own_file(path, gzip.compress(data, 3) if path.suffix == ".gz" else data)
     except OSError as error:
         return f"Cannot write the trace to {path}: {error.strerror}. {verdict}"
+    except BadInput as refusal:
+        return f"The trace was not written. {refusal}\n{verdict}"
     return f"Open {path} at https://ui.perfetto.dev. {verdict}"
 
 

@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from meshcut.checkpoint.etcd_settings import TLS_FILE_NAMES, Etcd
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
 
 
@@ -47,6 +48,7 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
         os.makedirs(tls_dir, mode=0o700)
     except OSError as error:
         raise BadInput(f"Cannot create {tls_dir}: {error.strerror}. Name a new directory.") from None
+    refuse_if_exposed(tls_dir)
     for name, content in zip(TLS_FILE_NAMES, _issue(Secret.generate(), hosts), strict=True):
         (tls_dir / name).touch(mode=0o600)
         (tls_dir / name).write_bytes(content)
