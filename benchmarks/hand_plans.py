@@ -24,15 +24,23 @@ def item_bytes(c) -> int:
     return np.dtype(c.dtype).itemsize
 
 
+def term_bytes(c) -> int:
+    """An element of a partial sum is at least float32."""
+    return max(item_bytes(c), 4)
+
+
 def dense_transformer(c, layer_weights: int, other_weights: int, tokens: int, microbatches: int = 1) -> float:
     """FSDP with Megatron and a sequence-parallel residual stream, at the best degree of tensor parallelism."""
 
-    def elements(tensor: int) -> float:
-        data = DEVICES // tensor
-        weights = microbatches * (3 * c.layers * layer_weights + 2 * other_weights) / tensor * share(data)
-        return weights + (11 * c.layers + 4) * tokens / data * c.width * share(tensor)
+    gather, scatter = item_bytes(c), term_bytes(c)
 
-    return item_bytes(c) * min(map(elements, (1, 2, 4, 8)))
+    def sent(tensor: int) -> float:
+        data = DEVICES // tensor
+        weights = (2 * gather + scatter) * c.layers * layer_weights + (gather + scatter) * other_weights
+        stream = ((6 * c.layers + 2) * gather + (5 * c.layers + 2) * scatter) * tokens / data * c.width
+        return microbatches * weights / tensor * share(data) + stream * share(tensor)
+
+    return min(map(sent, (1, 2, 4, 8)))
 
 
 def decoder(c) -> float:
@@ -52,17 +60,18 @@ def vit(c) -> float:
 
 def moe(c) -> float:
     """The batch over every device, and each expert shared by DEVICES / experts of them. Gathered weights are kept."""
-    dense = 2 * (c.layers * (4 * c.width + c.experts) + c.vocab + c.length) * c.width * share(DEVICES)
-    experts = 2 * c.layers * 2 * c.width * c.hidden * share(DEVICES // c.experts)
+    dense = (c.layers * (4 * c.width + c.experts) + c.vocab + c.length) * c.width * share(DEVICES)
+    experts = c.layers * 2 * c.width * c.hidden * share(DEVICES // c.experts)
     dispatch = 6 * c.layers * c.batch / DEVICES * c.experts * c.capacity * c.width * share(c.experts)
-    return item_bytes(c) * (dense + experts + dispatch)
+    return (item_bytes(c) + term_bytes(c)) * (dense + experts) + item_bytes(c) * dispatch
 
 
 def long_context(c) -> float:
     """Tokens stay where they are. Gathered weights are kept."""
-    weights = 2 * (12 * c.layers * c.width + 2 * c.vocab) * c.width * share(DEVICES)
+    weights = (12 * c.layers * c.width + 2 * c.vocab) * c.width * share(DEVICES)
     halo, summaries = c.block, c.length // c.block * share(DEVICES // c.batch)
-    return item_bytes(c) * (weights + 3 * c.layers * 2 * (halo + summaries) * c.width)
+    gathered = weights + c.layers * 2 * (3 * halo + 2 * summaries) * c.width
+    return item_bytes(c) * gathered + term_bytes(c) * (weights + c.layers * 2 * summaries * c.width)
 
 
 def recommender(c, row_ways: int = 16) -> float:

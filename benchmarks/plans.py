@@ -21,6 +21,8 @@ from runs import Case
 
 GB, MB = 10**9, 10**6
 HAND_PLAN_SLACK = 1.25
+FSDP_LIMIT = 146.4 * GB
+"""110 GB for plain FSDP in bfloat16, and the 36.4 GB that partial sums in float32 add to it."""
 UNANNOTATED = [str(Path(__file__).with_name("unannotated_decoder.py")), "--devices", "512", "--set", "size=full"]
 
 
@@ -44,15 +46,15 @@ def example_row(example: str, mesh: str) -> Row:
 
 def all_rows() -> list[Row]:
     return [
-        decoder_row("full", 64, 8, 110 * GB, "fsdp"),
-        decoder_row("full", 128, 4, 110 * GB, "fsdp"),
-        decoder_row("full", 256, 2, 96 * GB, "one-line"),
-        decoder_row("full", 512, 1, 110 * GB, "one-line"),
+        decoder_row("full", 64, 8, FSDP_LIMIT, "fsdp"),
+        decoder_row("full", 128, 4, FSDP_LIMIT, "fsdp"),
+        decoder_row("full", 256, 2, 134.4 * GB, "one-line"),
+        decoder_row("full", 512, 1, FSDP_LIMIT, "one-line"),
         decoder_row("deep", 64, 8, 291 * MB, "one-line"),
         decoder_row("small", 4, 4, 210 * MB, "one-line"),
-        Row("full, no rules", None, 110 * GB, with_jax=False),
+        Row("full, no rules", None, FSDP_LIMIT, with_jax=False),
         # Counting JAX's traffic for 48 unrolled layers takes many minutes.
-        Row("full, unrolled", Case("decoder_unrolled", "data=64,model=8", "full"), 110 * GB, with_jax=False),
+        Row("full, unrolled", Case("decoder_unrolled", "data=64,model=8", "full"), FSDP_LIMIT, with_jax=False),
         Row("full 512x8", Case("decoder", "data=512,model=8", "full"), None, with_jax=False),
         example_row("gqa_lm", "data=64,model=8"),
         example_row("vit", "data=128,model=4"),

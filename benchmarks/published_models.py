@@ -21,7 +21,7 @@ from runs import EXAMPLES, MESHCUT
 HERE = Path(__file__).resolve().parent
 CHECKPOINT_SLACK = 1.1
 """An example without its checkpoints may be predicted to take this many times as long as with them."""
-EXPERT_BYTES = 108.7 * GB
+EXPERT_BYTES = (108.7 + 36.4) * GB  # Partial sums in float32 add the second figure to JAX's FSDP.
 """What the decoder sends with an expert's shardings. The other rows may send more wherever that saves time."""
 FAMILIES = ("gpt2", "gemma", "bert", "vit", "t5", "whisper")
 CHECKPOINTED_EXAMPLES = {

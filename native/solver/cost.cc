@@ -17,7 +17,8 @@ struct Tiling {
   std::array<Digit, kMaxSubAxes> digits{};
   SubAxisSet split = 0;
   SubAxisSet partial = 0;
-  double block_bytes = 0;
+  double block_bytes = 0;  // With complete elements.
+  double widening = 1;     // How many times as large the block is for being partial. It is sent that large too.
 };
 
 template <typename Visit>
@@ -28,6 +29,7 @@ void for_each_sub_axis(SubAxisSet sub_axes, Visit visit) {
 Tiling tile(const Network& network, const ArrayType& type, const Sharding& sharding) {
   Tiling tiling{.partial = sharding.slots.sub_axes_in(type.rank()),
                 .block_bytes = static_cast<double>(type.item_bytes)};
+  if (tiling.partial) tiling.widening = type.widening(sharding.reduce_op);
   for (int dim = 0; dim < type.rank(); ++dim) {
     std::int64_t place = 1;
     for (auto entry : sharding.slots.in(dim)) {
@@ -63,7 +65,7 @@ double bytes_from_outside(const Network& network, const Tiling& from, const Tili
   const SubAxisSet all = bit(static_cast<int>(network.sub_axis_sizes.size())) - 1;
   const double copies = static_cast<double>(network.num_shards(all & ~apart & ~to.split & ~to.partial));
   const double terms = static_cast<double>(network.num_shards(from.partial & ~to.partial & apart));
-  return to.block_bytes / copies * (terms - fraction_held(network, from, to, apart));
+  return from.widening * to.block_bytes / copies * (terms - fraction_held(network, from, to, apart));
 }
 
 // Returns the sub-axes along which blocks change places.
@@ -119,7 +121,7 @@ double seconds(const Network& network, const Tiling& from, const Tiling& to) {
 Tiling scattered(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to,
                  SubAxisSet kept) {
   const SubAxisSet terms = from.slots.sub_axes_in(type.rank());
-  Sharding middle{from.slots.without(terms & ~kept)};
+  Sharding middle{from.slots.without(terms & ~kept), from.reduce_op};
   for (int dim = 0; dim < type.rank(); ++dim) {
     const auto wanted = to.slots.in(dim);
     const auto held = from.slots.in(dim);
@@ -149,7 +151,8 @@ std::int64_t Network::num_shards(SubAxisSet sub_axes) const {
 }
 
 double block_bytes(const Network& network, const ArrayType& type, const Sharding& sharding) {
-  return tile(network, type, sharding).block_bytes;
+  const Tiling tiling = tile(network, type, sharding);
+  return tiling.widening * tiling.block_bytes;
 }
 
 double transfer_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to) {

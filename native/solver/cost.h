@@ -40,10 +40,18 @@ struct Network {
   std::int64_t num_shards(SubAxisSet sub_axes) const;
 };
 
+// The reductions are numbered as in planner/cost.py, where the sum and the product come first.
+constexpr int kArithmeticReduceOps = 2;
+
 struct ArrayType {
   std::vector<std::int64_t> shape;
   int item_bytes;
+  int term_bytes;  // The size of an element while the array is a partial sum or product. Narrow floats are wider then.
 
+  // Returns how many times as large the terms of a partial array are as its complete elements.
+  double widening(int reduce_op) const {
+    return reduce_op < kArithmeticReduceOps ? static_cast<double>(term_bytes) / item_bytes : 1;
+  }
   int rank() const { return static_cast<int>(shape.size()); }
   auto operator<=>(const ArrayType&) const = default;
 };

@@ -193,15 +193,17 @@ void Labels::add_ports(const Node& node, Kind& kind) {
     std::map<Counts, int> numbers;
     std::vector<const int*> places;
     for (const Counts& label : kind.labels) places.push_back(&numbers[port_counts(port, label)]);
-    PortLabels set{port.type, {}, {}};
+    PortLabels set{port.type, port.reduce_op, {}, {}, {}};
     for (auto& [counts, number] : numbers) {
       number = static_cast<int>(set.counts.size());
       set.counts.push_back(counts);
-      set.block_bytes.push_back(block_bytes(port.type, counts));
+      set.block_bytes.push_back(block_bytes(port, counts));
+      set.complete_bytes.push_back(complete_bytes(port.type, counts));
     }
     auto& of_label = kind.port_labels.emplace_back();
     for (const int* place : places) of_label.push_back(*place);
-    const auto [entry, is_new] = port_set_numbers_.try_emplace({port.type, set.counts}, port_sets_.size());
+    const auto [entry, is_new] =
+        port_set_numbers_.try_emplace({port.type, port.type.widening(port.reduce_op), set.counts}, port_sets_.size());
     if (is_new) port_sets_.push_back(std::move(set));
     kind.port_sets.push_back(entry->second);
   }
@@ -222,14 +224,16 @@ void Labels::tabulate_reshards() {
     const int rows = static_cast<int>(from.counts.size()), columns = static_cast<int>(to.counts.size());
     table.seconds[0].resize(rows * columns), table.seconds[1].resize(rows * columns);
     table.same[0].assign(rows, -1), table.same[1].assign(columns, -1);
-    for (int row = 0; row < rows; ++row)
+    for (int row = 0; row < rows; ++row) {
+      const double wider = widening(from.type, from.reduce_op, from.counts[row]);
       for (int column = 0; column < columns; ++column) {
         const double least =
-            least_reshard_seconds(from.type.rank(), from.counts[row], from.block_bytes[row], to.counts[column],
-                                  to.block_bytes[column], std::get<2>(key), std::get<3>(key));
+            least_reshard_seconds(from.type.rank(), from.counts[row], from.complete_bytes[row], to.counts[column],
+                                  to.complete_bytes[column], wider, std::get<2>(key), std::get<3>(key));
         table.seconds[0][row * columns + column] = table.seconds[1][column * rows + row] = static_cast<float>(least);
         if (least == 0 && from.counts[row] == to.counts[column]) table.same[0][row] = column, table.same[1][column] = row;
       }
+    }
   });
 }
 
@@ -249,7 +253,15 @@ Counts Labels::port_counts(const Port& port, const Counts& label) const {
   return counts;
 }
 
-double Labels::block_bytes(const ArrayType& type, const Counts& counts) const {
+double Labels::widening(const ArrayType& type, int reduce_op, const Counts& counts) const {
+  return shards(counts, type.rank()) > 1 ? type.widening(reduce_op) : 1;
+}
+
+double Labels::block_bytes(const Port& port, const Counts& counts) const {
+  return widening(port.type, port.reduce_op, counts) * complete_bytes(port.type, counts);
+}
+
+double Labels::complete_bytes(const ArrayType& type, const Counts& counts) const {
   double elements = 1;
   for (int dim = 0; dim < type.rank(); ++dim) {
     const std::int64_t count = shards(counts, dim);
@@ -282,15 +294,15 @@ double Labels::own_traffic_seconds(const Node& node, const Counts& label, int sl
   for (const Port& port : node.ports) {
     const auto has_slot = [&](const std::vector<int>& dim) { return std::ranges::find(dim, slot) != dim.end(); };
     if (fraction > 0 && port.is_operand && std::ranges::any_of(port.dims, has_slot))
-      total += fraction * block_bytes(port.type, port_counts(port, label)) / link.bytes_per_s + rounds * link.latency_s;
+      total += fraction * block_bytes(port, port_counts(port, label)) / link.bytes_per_s + rounds * link.latency_s;
   }
   return total;
 }
 
 // Restates `reshard_seconds` in cost.cc, for the best alignment that the counts allow. That is the cheaper of a direct
-// transfer, and a reduce-scatter followed by a gather.
+// transfer, and a reduce-scatter followed by a gather. What is sent while it is partial is `widening` times as large.
 double Labels::least_reshard_seconds(int rank, const Counts& from, double from_bytes, const Counts& to, double to_bytes,
-                                     bool is_same_reduction, Exposure exposure) const {
+                                     double widening, bool is_same_reduction, Exposure exposure) const {
   struct Change {
     int summed, lacking, unused;
   };
@@ -301,7 +313,7 @@ double Labels::least_reshard_seconds(int rank, const Counts& from, double from_b
   std::array<Change, kMaxSubAxes> changes;
   Transfer direct, scatter, gather;
   direct.machine_share = scatter.machine_share = 1 / static_cast<double>(network.num_shards(network.inside_sub_axes & tracked_));
-  double from_shards = 1, to_shards = 1;
+  double from_shards = 1, to_shards = 1, gather_bytes = to_bytes;
   for (std::size_t each = 0; each < classes; ++each) {
     const auto [size, is_inside, members] = classes_[each];
     int moved = 0, lacking = 0, split = 0;
@@ -311,6 +323,7 @@ double Labels::least_reshard_seconds(int rank, const Counts& from, double from_b
     }
     const int partial = from[rank * classes + each];
     const int summed = partial - (is_same_reduction ? std::min<int>(partial, to[rank * classes + each]) : 0);
+    if (summed < partial) gather_bytes = widening * to_bytes;
     changes[each] = {summed, lacking, members - split - partial};
     gather.partners = direct.partners *= power(size, std::max(0, lacking + split - members));
     gather.moved[is_inside] = direct.moved[is_inside] *= power(size, moved);
@@ -324,12 +337,12 @@ double Labels::least_reshard_seconds(int rank, const Counts& from, double from_b
   }
   gather.machine_share = direct.machine_share;
   const double skew = untracked_shards_ > 1 ? 1 : std::max(1.0, from_bytes * from_shards / (to_bytes * to_shards));
-  double least = seconds(network, direct, to_bytes, skew);
+  double least = seconds(network, direct, widening * to_bytes, skew);
 
   // On the way to a reduce-scatter, unused sub-axes may slice the block, but take places that summed ones could have.
   auto try_slices = [&](auto& self, std::size_t each, const Transfer& first, const Transfer& second, double bytes) {
     if (each == classes) {
-      least = std::min(least, seconds(network, first, bytes, 1) + seconds(network, second, to_bytes, 1));
+      least = std::min(least, seconds(network, first, bytes, 1) + seconds(network, second, gather_bytes, 1));
       return;
     }
     const auto [summed, lacking, unused] = changes[each];
@@ -345,7 +358,7 @@ double Labels::least_reshard_seconds(int rank, const Counts& from, double from_b
     }
   };
   const double terms = direct.terms[0] * direct.terms[1];
-  if (terms > 1) try_slices(try_slices, 0, scatter, gather, from_bytes / terms);
+  if (terms > 1) try_slices(try_slices, 0, scatter, gather, widening * from_bytes / terms);
   return least;
 }
 
@@ -358,11 +371,12 @@ std::vector<double> Labels::least_edge_seconds(const Choice& choice) const {
   };
   std::vector<double> least;
   for (const Edge& edge : model_.edges) {
-    const ArrayType& type = model_.nodes[edge.producer].ports[edge.producer_port].type;
+    const Port& port = model_.nodes[edge.producer].ports[edge.producer_port];
+    const ArrayType& type = port.type;
     const Counts from = counts_at(edge.producer, edge.producer_port), to = counts_at(edge.consumer, edge.consumer_port);
-    least.push_back(edge.trips * least_reshard_seconds(type.rank(), from, block_bytes(type, from), to,
-                                                       block_bytes(type, to), is_same_reduction(model_, edge),
-                                                       edge.exposure));
+    least.push_back(edge.trips * least_reshard_seconds(type.rank(), from, complete_bytes(type, from), to,
+                                                       complete_bytes(type, to), widening(type, port.reduce_op, from),
+                                                       is_same_reduction(model_, edge), edge.exposure));
   }
   return least;
 }

@@ -26,8 +26,10 @@ class Labels {
   // The distinct counts that the labels of a node give to one of its ports.
   struct PortLabels {
     ArrayType type;
+    int reduce_op;
     std::vector<Counts> counts;
     std::vector<double> block_bytes;
+    std::vector<double> complete_bytes;  // What each block would take if its terms were no wider than its elements.
   };
 
   // The labels of all the nodes that have the same slots and ports.
@@ -76,11 +78,13 @@ class Labels {
 
   std::int64_t shards(const Counts& counts, std::size_t slot) const;
   Counts port_counts(const Port& port, const Counts& label) const;
-  double block_bytes(const ArrayType& type, const Counts& counts) const;
+  double complete_bytes(const ArrayType& type, const Counts& counts) const;
+  double widening(const ArrayType& type, int reduce_op, const Counts& counts) const;
+  double block_bytes(const Port& port, const Counts& counts) const;
   double least_comm_fraction(const Slot& slot, std::int64_t shards) const;
   double own_traffic_seconds(const Node& node, const Counts& label, int slot) const;
   double least_reshard_seconds(int rank, const Counts& from, double from_bytes, const Counts& to, double to_bytes,
-                               bool is_same_reduction, Exposure exposure) const;
+                               double widening, bool is_same_reduction, Exposure exposure) const;
 
   const Model& model_;
   const std::vector<int>& kind_of_;
@@ -91,7 +95,7 @@ class Labels {
   std::int64_t untracked_shards_ = 1;
   std::vector<Kind> kinds_;
   std::vector<PortLabels> port_sets_;
-  std::map<std::pair<ArrayType, std::vector<Counts>>, int> port_set_numbers_;
+  std::map<std::tuple<ArrayType, double, std::vector<Counts>>, int> port_set_numbers_;
   std::map<std::tuple<int, int, bool, Exposure>, Reshards> reshards_;
   std::vector<const Reshards*> reshards_of_;
 };

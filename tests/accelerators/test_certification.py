@@ -5,11 +5,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import jax
 import jax.numpy as jnp
 import pytest
 from benchmarks.peer import hlo_traffic
 from jax import lax
 from jax.experimental import pallas as pl
+from jax.experimental.pallas import tpu as pltpu
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -106,6 +108,22 @@ def test_a_pallas_kernel_reaches_the_compiler_as_a_kernel():
     options = Options(target=TARGETS["tpu-v4"])
     compiled = compile_function(function, [jnp.zeros((1024, 128))], {"x": 4}, P("x"), P("x"), options)
     assert compiled.sent_bytes == 0 and "tpu_custom_call" in compiled.stablehlo()
+
+
+def test_a_kernel_whose_narrow_sum_is_split_compiles_with_a_float32_output():
+    def kernel(block, result, total):
+        pl.when(pl.program_id(0) == 0)(lambda: total.__setitem__(..., jnp.zeros_like(total)))
+        total[...] += block[...].astype(jnp.float32)
+        pl.when(pl.program_id(0) == 7)(lambda: result.__setitem__(..., total[...].astype(result.dtype)))
+
+    def function(x):
+        rows, whole = pl.BlockSpec((128, 128), lambda i: (i, 0)), pl.BlockSpec((128, 128), lambda i: (0, 0))
+        result, scratch = jax.ShapeDtypeStruct((128, 128), x.dtype), [pltpu.VMEM((128, 128), jnp.float32)]
+        return pl.pallas_call(kernel, result, grid=(8,), in_specs=[rows], out_specs=whole, scratch_shapes=scratch)(x)
+
+    options, x = Options(target=TARGETS["tpu-v4"]), jnp.zeros((1024, 128), jnp.bfloat16)
+    compiled = compile_function(function, [x], {"x": 2}, P("x"), P("x"), options)
+    assert compiled.sent_bytes == 64 * 128 * 4 and "tpu_custom_call" in compiled.stablehlo()
 
 
 def test_a_kernel_that_reads_its_program_id_gets_no_table_on_gpus():

@@ -1,6 +1,6 @@
 """Records the bits that the CPU backend computes, so that they cannot change without the numerics saying so.
 
-If a digest changes on purpose, raise `determinism.KERNELS_VERSION` and record the new ones. Runs that were started with
+If a digest changes on purpose, raise `KERNELS_VERSION` and record the new ones. Runs that were started with
 the old version are then refused, and do not silently continue with other bits.
 """
 
@@ -13,11 +13,12 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.cpu import determinism
+from meshcut.backends.kernels_version import KERNELS_VERSION
 from tests.support import one_device
 
-OWN_KERNELS = {"3": "05957f9b4c15c985"}
+OWN_KERNELS = {"4": "05957f9b4c15c985"}
 """By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
-XLA_KERNELS = {("3", "0.10.2"): "d086bee0645a60cb", ("3", "0.12.2"): "53d017d86d889684"}
+XLA_KERNELS = {("4", "0.10.2"): "d086bee0645a60cb", ("4", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
 
@@ -44,7 +45,7 @@ def digest_of(function):
 
 
 def test_the_bits_of_meshcuts_own_kernels_are_those_of_their_version():
-    assert digest_of(own_kernels) == OWN_KERNELS[determinism.KERNELS_VERSION]
+    assert digest_of(own_kernels) == OWN_KERNELS[KERNELS_VERSION]
 
 
 def test_the_bits_of_xlas_kernels_are_those_of_their_version():

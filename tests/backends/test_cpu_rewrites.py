@@ -47,6 +47,20 @@ def test_long_sums_are_accurate(shape):
     np.testing.assert_allclose(got, 0.1 * shape[0], rtol=3e-5)
 
 
+def test_long_reductions_by_any_function_are_accurate():
+    """One after another, the norm is off by a few percent. A reduction that is split has several operands too."""
+
+    def norm_and_count(left, right):
+        return jnp.hypot(left[0], right[0]), left[1] + right[1]
+
+    def function(x):
+        ones = jnp.ones(x.shape, np.int32)
+        return [lax.reduce(x, 0.0, jnp.hypot, (0,)), *lax.reduce((x, ones), (0.0, 0), norm_and_count, (0,))]
+
+    size = (1 << 22) + 3
+    np.testing.assert_allclose(run(function, np.full(size, 0.7, np.float32)), [*[0.7 * size**0.5] * 2, size], rtol=1e-5)
+
+
 def test_bf16_is_summed_in_f32():
     rows, columns = run(
         lambda x: [lax.reduce_sum(x, (1,)), lax.reduce_sum(x, (0,))], np.ones((1024, 512), jnp.bfloat16)

@@ -80,9 +80,10 @@ CASES = {
 }
 
 
-def programs(case: str, seed: int | None) -> tuple[Program, Program]:
+def programs(case: str, seed: int | None, other_arguments: list[np.ndarray] | None = None) -> tuple[Program, Program]:
     """Without and with overlap, as planned or under random strategies."""
     function, arguments, shardings = CASES[case]
+    arguments = other_arguments or arguments
     problem = problem_of(function, arguments, MESH, shardings, shardings and [P(), *shardings[:-1]])
     if seed is None:
         # Reshards inside a loop and streams beside it tie once both are discounted, and these tests need each kind.
@@ -137,6 +138,19 @@ def test_real_workers_get_the_answer_and_send_exactly_what_was_planned(case, mon
             got = run_on_workers(program, arguments, TARGET, workers)
             assert_all_close(got, run_on_one_device(function, arguments), 1e-4, outline(program))
             assert workers.sent_bytes == traffic(program, TARGET).sent_bytes
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(("case", "kind"), [("scan", Stream), ("scan that gathers", AsyncStart)])
+def test_a_bfloat16_gradient_leaves_in_float32_and_is_rounded_when_it_has_arrived(case, kind):
+    function, arguments = CASES[case][0], [each.astype(jnp.bfloat16) for each in STACKS]
+    program = programs(case, None, arguments)[1]
+    starts = (each for each in program.main.walk() if type(each) is kind)
+    assert any(old.type != new.type for each in starts for old, new in zip(each.operands, each.results, strict=True))
+    with LocalPool() as workers:
+        got = run_on_workers(program, arguments, TARGET, workers)
+        assert workers.sent_bytes == traffic(program, TARGET).sent_bytes
+    assert_all_close(got, run_on_one_device(function, arguments), 5e-2, outline(program))
 
 
 def reverse_slabs(stream: Stream, program: Program) -> None:

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from meshcut.backends.executable import Bucket, Move
+from meshcut.ir import ArrayType
 from meshcut.planner import reshard_path
 from meshcut.sharding import Mesh, Transfer
 from meshcut.target import Link, Target
@@ -24,7 +25,7 @@ every_shape = pytest.mark.parametrize("shape", [(12, 24), (10, 7)], ids=["even",
 
 def routes(shape, pairs):
     for source, destination in pairs:
-        steps = reshard_path(shape, DTYPE.itemsize, source, destination, MESH, LINKS)
+        steps = reshard_path(ArrayType(shape, DTYPE), source, destination, MESH, LINKS)
         larger_end = max(math.prod(sharding.block_shape(shape)) for sharding in (source, destination))
         assert all(math.prod(step.destination_shape) <= larger_end for step in steps)
         yield Transfer(shape, source, destination), steps, DTYPE

@@ -5,11 +5,13 @@ from dataclasses import replace
 
 import jax
 import jax.numpy as jnp
+import numpy as np
 import pytest
 
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
 from meshcut.hardware import TARGETS
+from meshcut.ir import ArrayType
 from meshcut.planner.cost import transfer_seconds
 from meshcut.planner.exposure import exposed_fractions
 from meshcut.planner.reshard import reshard_path
@@ -63,5 +65,5 @@ def test_gpus_of_one_machine_share_a_fetch_only_if_they_are_in_one_group():
 def test_even_reshards_need_no_exchange_of_pieces():
     mesh = Mesh.of({"x": 2, "y": 2, "z": 2})
     for source, destination in itertools.product(list(all_shardings(mesh, 2)), repeat=2):
-        path = reshard_path((1024, 1024), 2, source, destination, mesh, H100)
+        path = reshard_path(ArrayType((1024, 1024), np.dtype(np.float16)), source, destination, mesh, H100)
         assert Kind.EXCHANGE not in [step.kind for step in path], (source, destination)

@@ -4,10 +4,11 @@ import pytest
 
 import meshcut
 
-BEST_HAND_PLAN_BYTES = {"full": 94.7e9, "deep": 291e6, "small": 210e6}
-EXPERT_BYTES = {("full", 128, 4): 108.7e9}
-"""Time is the planner's aim, and on this mesh it may end on plain FSDP. That is held to what JAX sends with an expert's
-constraints, and not to the hand plan that sends least."""
+BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
+"""What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending
+those in float32 adds 38.4 GB to the same plan (docs/hand-plans.md)."""
+EXPERT_BYTES = {("full", 64, 8): 137.1e9}
+"""Time is the planner's aim, and on this mesh it ends on a plan that is held to the one in docs/hand-plans.md."""
 
 
 def plan(size, data, model, job="examples/decoder.py"):

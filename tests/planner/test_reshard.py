@@ -3,8 +3,10 @@
 import itertools
 import math
 
+import numpy as np
 import pytest
 
+from meshcut.ir import ArrayType
 from meshcut.planner import reshard_path
 from meshcut.sharding import Kind, Mesh, Sharding
 from meshcut.sharding.collective_plan import sent_elements
@@ -16,7 +18,7 @@ SHAPE = (1 << 16, 1 << 14)
 
 
 def steps(source, destination, target=Target(), shape=SHAPE):
-    return reshard_path(shape, 4, source, destination, MESH, target)
+    return reshard_path(ArrayType(shape, np.dtype(np.float32)), source, destination, MESH, target)
 
 
 @pytest.mark.parametrize(

@@ -61,3 +61,20 @@ def test_a_job_with_another_state_is_refused_even_on_request(run_dir, tmp_path):
     (job := tmp_path / "job.py").write_text((FIXTURE / "job.py").read_text().replace("arange(6)", "arange(8)"))
     with resume(run_dir, "--allow-change", "plan", job=job) as run:
         assert "total was int32[6], is now int32[8]" in run.refusal()
+
+
+def test_a_run_with_earlier_arithmetic_is_exported_but_resumed_only_on_request(tmp_path):
+    """The run is made by this version, under the number of the last that rounded each share of a sum."""
+    run_dir, job = tmp_path / "run", FIXTURE / "job.py"
+    (tmp_path / "sitecustomize.py").write_text(
+        "from meshcut.backends import kernels_version\nkernels_version.KERNELS_VERSION = '3'\n"
+    )
+    earlier = ("env", f"PYTHONPATH={tmp_path}")
+    with train(run_dir, job=job, mesh="data=2", steps=3, prefix=earlier) as run:
+        run.result()
+    assert_exports_the_state_of(3, run_dir)
+    with resume(run_dir) as run:
+        message = run.refusal()
+        assert "the run has 3" in message and "--allow-change numerics" in message
+    with resume(run_dir, "--allow-change", "numerics") as run:
+        assert run.result()["committed_step"] == 5

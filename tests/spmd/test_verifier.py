@@ -147,3 +147,10 @@ def test_a_carry_that_changes_its_sharding():
     body.instructions.append(reshard(body.results[-1], moved))
     body.results[-1] = moved
     assert_refused(program, "changes as it crosses control flow")
+
+
+def test_a_rule_that_sends_the_terms_of_a_sum_in_16_bits():
+    program = program_of(jnp.cumsum, P(("x", "y")))
+    all_reduce = Transfer((), Sharding((), (X,)), Sharding(()))
+    first(program, Compute, "cumsum").transfers.append((all_reduce, jnp.dtype(jnp.bfloat16)))
+    assert_refused(program, "a partial sum is narrower than float32")

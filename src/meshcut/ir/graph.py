@@ -26,7 +26,7 @@ import jax
 import numpy as np
 
 from meshcut.ir.settings import Settings
-from meshcut.sharding import Sharding
+from meshcut.sharding import ReduceOp, Sharding
 
 _INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}
@@ -80,9 +80,22 @@ class ArrayType(NamedTuple):
         """Returns the type of `rows` such arrays, stacked along a new leading dimension."""
         return ArrayType((rows, *self.shape), self.dtype)
 
+    def as_terms(self, reduce_op: ReduceOp | None = ReduceOp.SUM) -> "ArrayType":
+        """Returns the type of one term of this array, be it a device's or a trip's.
+
+        The terms of a sum or a product of floats are at least float32, and only the complete result is rounded. Terms
+        that nearly cancel would otherwise lose all their digits, or overflow although the result does not.
+        """
+        is_widened = reduce_op in (ReduceOp.SUM, ReduceOp.PROD) and is_narrow_float(self.dtype)
+        return self._replace(dtype=np.dtype(np.float32)) if is_widened else self
+
+    def held_in(self, sharding: Sharding) -> "ArrayType":
+        """Returns the type in which devices hold and send the array, which is that of its terms while it is partial."""
+        return self.as_terms(sharding.reduce_op) if sharding.partial else self
+
     def describe(self, sharding: Sharding, exact: bool = False) -> str:
-        """Writes the type with a sharding, such as "bf16[1024/data, 4096] partial(model)"."""
-        return self.dtype_name + sharding.describe(self.shape, exact)
+        """Writes the type as it is held in a sharding, such as "f32[1024/data, 4096] partial(model)"."""
+        return self.held_in(sharding).dtype_name + sharding.describe(self.shape, exact)
 
     def __str__(self) -> str:
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"

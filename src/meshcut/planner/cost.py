@@ -8,7 +8,7 @@ from meshcut.sharding.machine_traffic import busiest_elements
 from meshcut.target import Link, Target
 
 REDUCE_OPS = list(ReduceOp)
-"""The solver knows a reduction by its position in this list."""
+"""The solver knows a reduction by its position in this list, and that the sum and the product come first."""
 
 
 @cache
@@ -48,5 +48,5 @@ def transfer_seconds(transfer: Transfer, item_bytes: int, mesh: Mesh, target: Ta
         return 0.0
     # An all-reduce is a reduce-scatter and then an all-gather, which the estimate for a whole reshard allows for.
     seconds = _solver.reshard_seconds if kind is Kind.ALL_REDUCE else _solver.transfer_seconds
-    array = _solver.ArrayType(shape=transfer.shape, item_bytes=item_bytes)
+    array = _solver.ArrayType(shape=transfer.shape, item_bytes=item_bytes, term_bytes=item_bytes)
     return seconds(native_network(mesh, target), array, native(transfer.source), native(transfer.destination))

@@ -46,5 +46,5 @@ def _describe_rule(rule: Rule, mesh: Mesh) -> str:
 
 
 def _describe_node(node: Node) -> object:
-    types = [(value.shape, value.dtype.itemsize) for value in node.values]
+    types = [(value.shape, value.dtype.itemsize, value.type.as_terms().dtype.itemsize) for value in node.values]
     return types, node.trips, node.source.is_backward, node.constraint and node.constraint.dims

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from functools import lru_cache
 
+from meshcut.ir import ArrayType
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Kind, Mesh, Sharding, SubAxes, SubAxis, Transfer, num_shards
 from meshcut.target import Target
@@ -26,13 +27,14 @@ _ACCELERATOR_PENALTY = {Kind.EXCHANGE: 100.0}
 
 @lru_cache(maxsize=1 << 14)
 def reshard_path(
-    shape: tuple[int, ...], item_bytes: int, source: Sharding, destination: Sharding, mesh: Mesh, target: Target
+    array: ArrayType, source: Sharding, destination: Sharding, mesh: Mesh, target: Target
 ) -> tuple[Transfer, ...]:
     """Returns the transfers in order.
 
     Making an array partial takes no transfer. So if `destination` is partial over sub-axes that `source` is not, the
     path ends just short of it, and the caller adds a `MakePartial`.
     """
+    shape = array.shape
     stays_partial = source.partial if source.reduce_op is destination.reduce_op else ()
     destination = replace(destination, partial=tuple(each for each in destination.partial if each in stays_partial))
     largest_block = max(math.prod(sharding.block_shape(shape)) for sharding in (source, destination))
@@ -47,6 +49,7 @@ def reshard_path(
         if sharding in settled:
             continue
         settled.add(sharding)
+        item_bytes = array.held_in(sharding).dtype.itemsize
         candidates = list(_next_shardings(sharding, destination, mesh))
         if target.accelerator and sharding.partial == destination.partial:
             candidates.append(_aligned(sharding, destination, mesh))

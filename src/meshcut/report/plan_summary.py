@@ -51,7 +51,7 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
         if key not in found:
             exact = array.describe(transfer.source) == array.describe(transfer.destination)  # Only the order changes.
             before, after = array.describe(transfer.source, exact), array.describe(transfer.destination, exact)
-            sent = int(sent_elements(transfer, mesh, target).max()) * array.dtype.itemsize
+            sent = int(sent_elements(transfer, mesh, target).max()) * array.held_in(transfer.source).dtype.itemsize
             found[key] = Collective(source, kind, before, after, _axes(transfer), sent)
         found[key].trips += trips
         return found[key]
@@ -59,7 +59,7 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
     for number, edge in enumerate(plan.problem.edges):
         producer, consumer = plan.problem.nodes[edge.producer], plan.problem.nodes[edge.consumer]
         array, (old, new) = producer.values[edge.producer_port].type, plan.ends(edge)
-        for step in reshard_path(array.shape, array.dtype.itemsize, old, new, mesh, target) if old != new else ():
+        for step in reshard_path(array, old, new, mesh, target) if old != new else ():
             if step.kind is not Kind.SLICE:
                 source = consumer.source if consumer.source.file else producer.source
                 collective = note(source, step, array, edge.trips, step.kind.value)

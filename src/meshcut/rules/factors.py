@@ -104,6 +104,12 @@ class Rule:
     Padding in the operands may hold anything. If this is None, padding along reduced factors is replaced by the
     identity of `reduce_op`, and the primitive itself is applied to the blocks.
     """
+    keeps_operands_narrow: bool = False
+    """Whether the operation can make float32 terms from narrower operands, as a matmul can.
+
+    Where a result of narrow floats is a partial sum, the operation runs with float32 results (`with_wide_terms`).
+    Unless this is set, its narrow operands are cast to float32 first.
+    """
     why_whole: str = ""
     """Set by a rule that found no way to split the operation, which then counts as having no rule.
 

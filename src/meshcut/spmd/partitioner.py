@@ -119,7 +119,7 @@ class _BodyWriter:
         array, mesh, target = self.arrays[value], self.sharded.mesh, self.sharded.target
         if array.sharding == sharding:
             return array
-        for step in reshard_path(value.shape, value.dtype.itemsize, array.sharding, sharding, mesh, target):
+        for step in reshard_path(value.type, array.sharding, sharding, mesh, target):
             before, array = array, Array(array.value, step.destination)
             self.instructions.append(Reshard([before], [array], [source]))
         if array.sharding != sharding:

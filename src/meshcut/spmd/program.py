@@ -37,13 +37,13 @@ class Array:
 
     @property
     def type(self) -> ArrayType:
-        """The type of the whole array."""
-        return self.value.type
+        """The type of the whole array, as it is held. A partial sum of narrow floats is float32."""
+        return self.value.type.held_in(self.sharding)
 
     @property
     def block_type(self) -> ArrayType:
         """The type of one device's block, padding included."""
-        return ArrayType(self.sharding.block_shape(self.value.shape), self.value.dtype)
+        return ArrayType(self.sharding.block_shape(self.value.shape), self.type.dtype)
 
     def __str__(self) -> str:
         return self.type.describe(self.sharding, exact=True)
@@ -83,7 +83,10 @@ class Compute:
 
 @dataclass(eq=False, slots=True)
 class Reshard:
-    """Moves each operand into the sharding of the matching result. Several travel together as one collective."""
+    """Moves each operand into the sharding of the matching result. Several travel together as one collective.
+
+    An array travels in the operand's type. A sum of narrow floats that this completes is rounded once it has arrived.
+    """
 
     operands: list[Array]
     results: list[Array]
@@ -96,7 +99,7 @@ class Reshard:
     @property
     def transfers(self) -> list[TypedTransfer]:
         return [
-            (Transfer(old.value.shape, old.sharding, new.sharding), old.value.dtype)
+            (Transfer(old.value.shape, old.sharding, new.sharding), old.type.dtype)
             for old, new in zip(self.operands, self.results, strict=True)
         ]
 

@@ -3,15 +3,17 @@
 The verifier shares no logic with the planner or the partitioner. It derives each sharding again from the operation's
 factors. If the program passes, devices that must agree on a branch or a loop's test hold the same data, so all of them
 issue the same collectives in the same order. It also checks that no reshard passes through a block larger than both of
-its ends, which is the guarantee that nothing is replicated as a fallback.
+its ends, which is the guarantee that nothing is replicated as a fallback, and that no term of a sum is held or sent as
+a float of fewer than 32 bits.
 """
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from meshcut.errors import MeshcutError
 from meshcut.ir import Source
+from meshcut.ir.graph import is_narrow_float
 from meshcut.rules.factors import AnyOf, Dim, Factor, factors_of
 from meshcut.sharding import Mesh, ReduceOp, Sharding, SubAxis, Transfer, num_shards
 from meshcut.spmd.program import (
@@ -126,6 +128,7 @@ class _Verifier:
         for array in arrays:
             self.require(array not in self.defined, "an array is defined twice", array.type)
             self.sharding(array.sharding, array.type.shape)
+            self.terms(array.sharding, array.block_type.dtype, array)
             self.defined.add(array)
             visible.add(array)
 
@@ -141,6 +144,10 @@ class _Verifier:
         if sharding not in self.checked_shardings:
             self.distinct([*sharding.split_sub_axes, *sharding.partial], sharding.describe(shape))
             self.checked_shardings.add(sharding)
+
+    def terms(self, sharding: Sharding, dtype: Any, what: object) -> None:
+        is_arithmetic = sharding.partial and sharding.reduce_op in (ReduceOp.SUM, ReduceOp.PROD)
+        self.require(not (is_arithmetic and is_narrow_float(dtype)), "a partial sum is narrower than float32", what)
 
     def distinct(self, sub_axes: list[SubAxis], what: object) -> None:
         self.require(
@@ -171,7 +178,9 @@ class _Verifier:
         op, rule, strategy = instruction.op, instruction.rule, instruction.strategy
         arrays = (*instruction.operands, *instruction.results)
         types = [value.type for value in (*op.operands, *op.results)]
-        self.require([array.type for array in arrays] == types, "operands or results have the wrong types", op.name)
+        self.require(
+            [array.value.type for array in arrays] == types, "operands or results have the wrong types", op.name
+        )
         self.require(len(strategy) == len(rule.factors) + len(rule.linear), "a strategy does not fit its rule", op.name)
         self.distinct([sub_axis for sub_axes in strategy for sub_axis in sub_axes], op.name)
         split = {factor: sub_axes for factor, sub_axes in zip(rule.factors, strategy, strict=False) if sub_axes}
@@ -196,8 +205,9 @@ class _Verifier:
         ]
         self.require(math.inf not in fractions_sent, "a rule forbids this split", op.name)
         self.require(fractions_sent or not instruction.transfers, "a rule communicates without saying so", op.name)
-        for transfer, _ in instruction.transfers:
+        for transfer, dtype in instruction.transfers:
             self.transfer(transfer)
+            self.terms(transfer.source, dtype, op.name)
 
     def dims(self, array: Array, dims: Sequence[Dim], split: dict[Factor, tuple[SubAxis, ...]]) -> None:
         """Checks that each dimension is split by exactly the sub-axes of its factors."""
@@ -226,7 +236,7 @@ class _Verifier:
             self.require(not window or len(window.starts) == num_shards(sub_axes), "a block has no window", transfer)
 
     def reshard(self, old: Array, new: Array) -> None:
-        self.require(old.type == new.type, "a reshard changes a type", old, new)
+        self.require(old.value.type == new.value.type, "a reshard changes a type", old, new)
         self.transfer(Transfer(old.type.shape, old.sharding, new.sharding))
         size = old.block_type.size
         first, largest = self.paths.get(old, _Path(size, size))
@@ -241,9 +251,8 @@ class _Verifier:
             self.require(is_bounded, "a reshard passes through a block larger than both of its ends", array)
 
     def make_partial(self, old: Array, new: Array) -> None:
-        self.require(
-            old.type == new.type and old.sharding.dims == new.sharding.dims, "making a sum partial moves data", old, new
-        )
+        stays = old.value.type == new.value.type and old.sharding.dims == new.sharding.dims
+        self.require(stays, "making a sum partial moves data", old, new)
         are_sums = old.sharding.reduce_op is new.sharding.reduce_op is ReduceOp.SUM
         self.require(
             are_sums and {*old.sharding.partial} <= {*new.sharding.partial},

@@ -17,6 +17,7 @@ from meshcut.backends import lowering, mlir
 from meshcut.backends.accelerator import compiler, traffic
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
+from meshcut.backends.kernels_version import KERNELS_VERSION
 from meshcut.errors import BadInput
 from meshcut.target import Target
 from meshcut.threads import in_background
@@ -40,6 +41,7 @@ class AcceleratorPlatform:
     def detect_numerics(self) -> dict[str, str]:
         return {
             "device": self._accelerator.name,
+            "kernels": KERNELS_VERSION,
             "jaxlib": metadata.version("jaxlib"),
             "compiler": compiler.compiler_version(self._target),
         }

@@ -15,12 +15,7 @@ from importlib import metadata
 from pathlib import Path
 
 from meshcut.backends.host import environment
-
-KERNELS_VERSION = "3"
-"""Raise this with any change to the rewrites, the kernels or XLA's options that changes a result's bits.
-
-tests/backends/test_cpu_golden_digests.py fails if results change while this does not.
-"""
+from meshcut.backends.kernels_version import KERNELS_VERSION
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}
 _CPU_FLAGS = {"avx512": _AVX2 | {"avx512f", "avx512cd", "avx512vl", "avx512bw", "avx512dq"}, "avx2": _AVX2}

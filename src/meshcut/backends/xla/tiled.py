@@ -1,6 +1,5 @@
-"""The lowering of transfers for accelerators. It differs from the one for CPUs (collectives.py) in four ways.
+"""The lowering of transfers for accelerators. It differs from the one for CPUs (collectives.py) in three ways.
 
-- Blocks travel in their planned dtype. A sum of 16-bit floats is therefore rounded on the way, as it is in JAX itself.
 - Collectives are *tiled*: they join or split a real dimension, so XLA can fuse and overlap them with their neighbours.
 - A group lists its devices in mesh order, which is their order on the hardware (tile_layout.py).
 - A gather or a reduce-scatter that spans machines has two stages. On GPUs, the slow one serves a whole bucket.
@@ -10,7 +9,7 @@ message, and gathers that with its 63 counterparts on the other machines, so the
 Seven gathers inside the machine then bring in the other 7/8 of the bytes, over the fast links.
 
 With checksums, nothing is added on the way. A reduce-scatter is then an all-to-all, which sends the same bytes, and a
-local sum in float32. The module fixes that sum's order, so its bits do not depend on how the machines are wired.
+local sum. The module fixes that sum's order, so its bits do not depend on how the machines are wired.
 """
 
 import functools
@@ -26,7 +25,7 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.xla import axes
-from meshcut.backends.xla.collectives import beyond, widened
+from meshcut.backends.xla.collectives import beyond
 from meshcut.backends.xla.primitives import Primitives
 from meshcut.backends.xla.tile_layout import Stage, from_tiles, in_mesh_order, to_tiles
 from meshcut.backends.xla.transfers import SPARE_ELEMENTS, ShardMapCollectives, is_mostly_padding
@@ -52,8 +51,6 @@ class TiledCollectives(ShardMapCollectives):
         """The platform "cpu" lets CPUs stand in for accelerators, and also keeps the collectives in order."""
         super().__init__(mesh, platform_name, checksums)
         self._inside, self._adds_locally = target.inside_sub_axes(mesh), over_gloo or checksums
-        # Only GPU workers have checksums on real devices. CPUs that stand in for any others imitate their rounding.
-        self._add = _sum_widened if checksums and target.platform == "cuda" else _sum_as_a_ring
         # libtpu turns a reduce-scatter of a matrix into an all-reduce, with twice the bytes, but not one of a stack.
         self._scatters_stacks = target.platform == "tpu"
         # It also fuses some with their neighbours, and then finds that it cannot do so for a group of odd size.
@@ -144,7 +141,7 @@ class TiledCollectives(ShardMapCollectives):
         """Gloo's own reduce-scatter is never used, since it overwrites data that it is sending (JAX issue 40830)."""
         is_refused = self._refuses_odd_groups and num_shards(stage.group) % 2
         if self._adds_locally or is_refused:
-            return self._add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
+            return _add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
         if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
         return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
@@ -154,7 +151,7 @@ class TiledCollectives(ShardMapCollectives):
         group, blocks = in_mesh_order(moves[0][0].reduced), [block for _, block in moves]
         joined, count = jnp.concatenate([block.ravel() for block in blocks]), num_shards(group)
         if count == 2 or count * joined.size <= SPARE_ELEMENTS:
-            total = self._add(primitives.all_gather(joined, group))
+            total = _add(primitives.all_gather(joined, group))
         else:
             levels = (tuple(each for each in group if (each in self._inside) == inside) for inside in (True, False))
             stages = [Stage(level, 0) for level in levels if level]
@@ -204,20 +201,9 @@ def _all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) ->
     return from_tiles(tiles, transfer, removed, [join])
 
 
-def _sum_widened(terms: jax.Array) -> jax.Array:
-    """Sums a stack, and rounds once."""
-    return widened(terms).sum(0, promote_integers=False).astype(terms.dtype)
-
-
-def _sum_as_a_ring(terms: jax.Array) -> jax.Array:
-    """Sums a stack, and rounds after every term as a ring of accelerators does. XLA would keep more precision."""
-
-    def add(total: jax.Array, term: jax.Array) -> jax.Array:
-        if not jnp.issubdtype(term.dtype, jnp.floating):
-            return total + term
-        return lax.reduce_precision(total + term, jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
-
-    return functools.reduce(add, terms)
+def _add(terms: jax.Array) -> jax.Array:
+    """Sums a stack. The terms of a sum of floats are at least float32 already."""
+    return terms.sum(0, promote_integers=False)
 
 
 def _splits(transfer: Transfer) -> list[SubAxes]:

@@ -28,7 +28,7 @@ from meshcut.ir.graph import Renaming
 from meshcut.passes.stages.lifting import Lifter, stage_op
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.tiling import Site, Split, Tiling
-from meshcut.passes.tiling.loops import Writer, accumulator_type, rounded
+from meshcut.passes.tiling.loops import Writer, rounded
 from meshcut.passes.tiling.tiles import tile_type
 from meshcut.passes.tracing import call
 from meshcut.rules import identity
@@ -138,7 +138,8 @@ class PipelineWriter:
         flows = []
         for link in carries:
             if self.split.is_term(param := link.results[0]):  # Each stage adds up its own terms, in `_collect`.
-                body.tiles[param] = self._call(partial(lax.full, param.shape, 0, param.dtype), [], body.ops)
+                zeros = partial(lax.full, param.shape, 0, param.type.as_terms().dtype)
+                body.tiles[param] = self._call(zeros, [], body.ops)
             else:
                 flows.append(self._add_flow(link))
         return flows
@@ -208,7 +209,7 @@ class PipelineWriter:
             in_tile = tiling.shifted(tile.rank - value.rank)
             return partial(self._join, value, by_tick, in_tile, value.shape[tiling.dim])
         reduce_op = self.split.tiled[site].reduce_op or ReduceOp.SUM
-        total = accumulator_type(tile.type, reduce_op).stacked(1 if is_result else self.schedule.rows)
+        total = tile.type.stacked(1 if is_result else self.schedule.rows)
         fill = partial(lax.full, (self.schedule.stages, *total.shape), identity(reduce_op, total.dtype), total.dtype)
         initial = self.shared.lifter.declare(self._call(fill, [], self.before))
         in_tick, in_layer, row = Value(total), Value(total), constant(np.int32(0)) if is_result else self.row
@@ -240,9 +241,12 @@ class PipelineWriter:
 
     def _add_to_carry(self, final: Value, totals: Value) -> None:
         initial = self.split.sites.producers[final].operands[0]
-        total = self._call(partial(lax.reduce_sum, axes=(0, 1)), [totals], self.after)
-        narrow = rounded(total, final.dtype, self.scan.source, self.after)
-        self.shared.wholes[final] = self._call(lax.add, [initial, narrow], self.after)
+
+        def add(initial: jax.Array, totals: jax.Array) -> jax.Array:
+            return lax.add(lax.convert_element_type(initial, totals.dtype), lax.reduce_sum(totals, (0, 1)))
+
+        total = self._call(add, [initial, totals], self.after)
+        self.shared.wholes[final] = rounded(total, final.dtype, self.scan.source, self.after)
 
 
 def _without_dim(array: ArrayType, dim: int | None) -> ArrayType:

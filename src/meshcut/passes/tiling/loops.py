@@ -18,7 +18,7 @@ from jax import lax
 
 from meshcut.ir import ArrayType, Cond, Op, Region, Scan, Source, Value, While
 from meshcut.ir.build import ScanBuilder, constant, in_dependency_order
-from meshcut.ir.graph import Renaming, is_narrow_float
+from meshcut.ir.graph import Renaming
 from meshcut.ir.keys import from_stored, stored_type
 from meshcut.passes.tiling.sites import Site
 from meshcut.passes.tiling.split import Split
@@ -65,22 +65,11 @@ def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> l
             wholes[value] = call(join, [loop.output(tile)], site.op.source, after)
         else:
             reduce_op = split.tiled[site].reduce_op or ReduceOp.SUM
-            total = accumulator_type(tile.type, reduce_op)
-            fill = partial(lax.full, total.shape, identity(reduce_op, total.dtype), total.dtype)
-            initial, param = call(fill, [], site.op.source, before), Value(total)
-            update = call(partial(_accumulate, reduce_op), [param, tile], site.op.source, body.ops)
+            fill = partial(lax.full, tile.shape, identity(reduce_op, tile.dtype), tile.dtype)
+            initial, param = call(fill, [], site.op.source, before), Value(tile.type)
+            update = call(COMBINE[reduce_op], [param, tile], site.op.source, body.ops)
             wholes[value] = rounded(loop.carry(initial, param, update), value.dtype, site.op.source, after)
     return [*before, loop.build(), *after]
-
-
-def accumulator_type(term: ArrayType, reduce_op: ReduceOp) -> ArrayType:
-    """Narrow floats are added up in float32, so that the error does not grow with the number of trips."""
-    is_widened = is_narrow_float(term.dtype) and reduce_op is ReduceOp.SUM
-    return term._replace(dtype=np.dtype(np.float32)) if is_widened else term
-
-
-def _accumulate(reduce_op: ReduceOp, total: jax.Array, term: jax.Array) -> jax.Array:
-    return COMBINE[reduce_op](total, lax.convert_element_type(term, total.dtype))
 
 
 def _in_first_trip(whole: jax.Array, trip: jax.Array) -> jax.Array:
@@ -89,7 +78,7 @@ def _in_first_trip(whole: jax.Array, trip: jax.Array) -> jax.Array:
 
 
 def rounded(total: Value, dtype: Any, source: Source, ops: list[Op]) -> Value:
-    """Converts an accumulator back. Each device may round its own term, so that what it then sends is narrow."""
+    """Converts the sum of all the trips' terms to the type that the user wrote."""
     if total.dtype == dtype:
         return total
     narrow = call(partial(lax.convert_element_type, new_dtype=dtype), [total], source, ops)
@@ -133,7 +122,9 @@ class Writer:
             if site.link:
                 self._add_opened(op)
             elif (tiled := self.split.tiled.get(site)) and tiled.code:
-                results = instantiate(tiled.code, [self.trip, *self._operands(site)], op.source, self.ops, op.origin)
+                wanted = zip(self._operands(site), tiled.code.params[1:], strict=True)
+                operands = [self._converted(value, param.dtype, op.source) for value, param in wanted]
+                results = instantiate(tiled.code, [self.trip, *operands], op.source, self.ops, op.origin)
                 self.tiles.update(zip(op.results, results, strict=True))
             else:
                 self.ops.append(op.clone(dict(zip(op.operands, self._operands(site), strict=True))))
@@ -161,14 +152,23 @@ class Writer:
             return self._read(value, tiled.tilings[port] if tiled else None, source)
         if value in self.tiles and self.split.is_term(value):
             return self.tiles[value]
-        return call(_in_first_trip, [self.whole(value), self.trip], source, self.ops)
+        term = self._converted(self.whole(value), value.type.as_terms().dtype, source)
+        return call(_in_first_trip, [term, self.trip], source, self.ops)
+
+    def _converted(self, value: Value, dtype: Any, source: Source) -> Value:
+        """Widens an array that meets the terms of a sum. A constant stays one, since rules look at its value."""
+        if value.dtype == dtype:
+            return value
+        if value.constant is not None:
+            return constant(np.asarray(value.constant, dtype))
+        return call(partial(lax.convert_element_type, new_dtype=dtype), [value], source, self.ops)
 
     def _operands(self, site: Site) -> list[Value]:
         return [self.operand(site, port) for port in range(len(site.operands))]
 
     def define(self, old: Value) -> Value:
         """Returns a new value for the result of a link."""
-        new = Value(tile_type(old, self.split.made.get(old)))
+        new = Value(old.type.as_terms() if self.split.is_term(old) else tile_type(old, self.split.made.get(old)))
         (self.tiles if old in self.split.made else self.wholes)[old] = new
         return new
 

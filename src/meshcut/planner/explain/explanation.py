@@ -70,7 +70,7 @@ class Explanation:
     def buffer(self, node: int, port: int) -> LiveBuffer:
         """Describes the block at one port of one node."""
         value, sharding = self.problem.nodes[node].values[port], self.sharding(node, port)
-        size = math.prod(sharding.block_shape(value.shape)) * value.dtype.itemsize
+        size = math.prod(sharding.block_shape(value.shape)) * value.type.held_in(sharding).dtype.itemsize
         source = self.problem.nodes[self.problem.producers.get(value, (node,))[0]].source
         return LiveBuffer(value, sharding, size, source, self._kinds.get(value, BufferKind.TEMPORARY))
 

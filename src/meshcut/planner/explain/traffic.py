@@ -19,7 +19,8 @@ def reshard_bytes(solver: Solver, choice: Choice, edges: Sequence[Edge] | None =
         source = producer.sharding(edge.producer_port, strategies[edge.producer])
         destination = consumer.sharding(edge.consumer_port, strategies[edge.consumer])
         if source != destination:
-            shape, dtype = producer.values[edge.producer_port].type
-            for step in reshard_path(shape, dtype.itemsize, source, destination, mesh, solver.target):
-                sent += sent_elements(step, mesh, solver.target) * (dtype.itemsize * edge.trips)
+            array = producer.values[edge.producer_port].type
+            for step in reshard_path(array, source, destination, mesh, solver.target):
+                item_bytes = array.held_in(step.source).dtype.itemsize
+                sent += sent_elements(step, mesh, solver.target) * (item_bytes * edge.trips)
     return int(sent.max())

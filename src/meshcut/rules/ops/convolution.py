@@ -126,7 +126,8 @@ def convolve(op: Op) -> Rule:
         filter_dims[filter_dim], output_dims[output_dim] = (swept, None) if is_summed else (None, swept)
     inputs, weights, outputs = ([dims[dim] for dim in sorted(dims)] for dims in (input_dims, filter_dims, output_dims))
     flops = 2 * math.prod(output) * math.prod(filters) / max(filters[filter_spec[0]], 1)
-    return Rule([inputs, weights], [outputs], ReduceOp.SUM, work=Work(flops), lower=partial(_lower, groups, spatial))
+    lower = partial(_lower, groups, spatial)
+    return Rule([inputs, weights], [outputs], ReduceOp.SUM, work=Work(flops), lower=lower, keeps_operands_narrow=True)
 
 
 def _lower(groups: _FeatureGroups, spatial: list[_Spatial], context: ShardContext, *blocks: jax.Array) -> jax.Array:

@@ -12,9 +12,11 @@ from collections.abc import Callable
 
 import jax
 import jax.numpy as jnp
+import numpy as np
 from jax import lax
 
 from meshcut.ir import Op
+from meshcut.ir.graph import is_narrow_float
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.helpers.groups import DeviceGroup
@@ -49,6 +51,9 @@ def _lower(context: ShardContext, block: jax.Array) -> jax.Array:
     if operand.num_shards(axis) == 1 or block.size == 0:
         return context.apply(block)
     combine, reduce_op = _OPERATORS[context.op.name]
+    dtype = block.dtype
+    if is_narrow_float(dtype) and context.op.name not in ("cummax", "cummin"):
+        block = block.astype(np.float32)  # A block's totals are partial sums, so they are not rounded.
     neutral = identity(reduce_op, block.dtype)
     # Padding comes last, so only a reverse scan could carry it into real positions.
     running = scanned = context.apply(operand.mask(block, [axis] if reverse else [], neutral))
@@ -60,7 +65,7 @@ def _lower(context: ShardContext, block: jax.Array) -> jax.Array:
         exists = (previous >= 0) & (previous < stage.size)
         before = lax.select(exists, slice_dim(running, axis, previous, 1), filled(total.shape, neutral, total.dtype))
         scanned = combine(before, scanned)
-    return scanned
+    return scanned.astype(dtype)
 
 
 def _gather_totals(context: ShardContext, total: jax.Array, stage: SubAxes) -> jax.Array:

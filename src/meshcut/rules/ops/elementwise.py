@@ -28,7 +28,7 @@ _AFTER_JAX_0_10 = (
     "acospi asinpi atan2pi atanpi cospi exp2m1 fma fmuladd log2 log2p1 one_minus_square polynomial sinpi tanpi"
 )
 ROUND_TERMS = "round_terms"
-"""The name of a narrowing cast that a pass has added after a sum, and that may be applied to each device's term."""
+"""The name of a narrowing cast that a pass has added after a sum, and that can wait until the sum is complete."""
 MATERIALIZE = "materialize"
 """The name of the operation that stores a complete array, so that all its users read the same bits."""
 _LARGEST_SCALE = 2
@@ -118,8 +118,8 @@ def convert(op: Op) -> Rule:
 def round_terms(op: Op) -> Rule:
     """Splits the cast that narrows the float32 accumulator of a tiled loop (passes/tiling/loops.py).
 
-    The sum was narrow as the user wrote it, so its terms would have been rounded had there been no loop. They may be
-    here too, if no range is lost, and the all-reduce then sends half as much.
+    Had there been no loop, the sum could have stayed partial beyond this point. So it may here too, if no range is
+    lost. Like any partial sum it then stays in float32, and is rounded once it is complete.
     """
     keeps_range = jnp.finfo(op.results[0].dtype).maxexp == jnp.finfo(op.operands[0].dtype).maxexp
     return elementwise(op, [[0]] if keeps_range else [])

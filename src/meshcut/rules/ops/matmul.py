@@ -28,4 +28,4 @@ def dot(op: Op) -> Rule:
     ]
     flops = 2 * op.results[0].type.size * math.prod(op.operands[0].shape[dim] for dim in left_summed)
     reduce_op = ReduceOp.OR if op.results[0].dtype == np.bool_ else ReduceOp.SUM
-    return Rule([left, right], [result], reduce_op, work=Work(flops))
+    return Rule([left, right], [result], reduce_op, work=Work(flops), keeps_operands_narrow=True)

@@ -69,7 +69,9 @@ def ragged_dot(op: Op) -> Rule:
 
     columns = [size for size, factor in zip(op.operands[1].shape, right, strict=True) if factor not in (*left, groups)]
     flops = 2 * op.operands[0].type.size * math.prod(columns)
-    return Rule([left, right, [None]], [result], ReduceOp.SUM, work=Work(flops), lower=lower)
+    return Rule(
+        [left, right, [None]], [result], ReduceOp.SUM, work=Work(flops), lower=lower, keeps_operands_narrow=True
+    )
 
 
 def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:

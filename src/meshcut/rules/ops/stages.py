@@ -70,6 +70,7 @@ def per_stage(op: Op) -> Rule:
         results=[with_stage(dims, 0) for dims in inner_rule.results],
         work=inner_rule.work._replace(amount=stage.size * inner_rule.work.amount),
         lower=lower,
+        keeps_operands_narrow=True,  # The wrapped operation casts them if it must.
     )
 
 
@@ -125,7 +126,7 @@ def update_row(op: Op) -> Rule:
     """Splits `update_row(stack, row, is_wanted, new)`, in which each stage for which it is wanted changes one row.
 
     The row is combined with `new` by the parameter `reduce_op`, or replaced by it if that is None. An unwanted `new` is
-    dropped by selection, so it may hold NaN. It may be a narrower float than the stack.
+    dropped by selection, so it may hold NaN.
     """
     stages, rows, *shape = op.operands[0].shape
     stage, dims, reduce_op = StageFactor(stages), parallel(shape), op.params["reduce_op"]
@@ -135,7 +136,7 @@ def update_row(op: Op) -> Rule:
             old = _row(stack, n, row[n])
             updated = lax.reshape(_at(new, n), old.shape)
             if reduce_op:
-                updated = COMBINE[reduce_op](old, lax.convert_element_type(updated, old.dtype))
+                updated = COMBINE[reduce_op](old, updated)
             updated = lax.select(is_wanted[n], updated, old)
             stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, row[n]), allow_negative_indices=False)
         return stack

@@ -17,8 +17,10 @@ from jax import lax
 from jax.extend.core import JaxprEqn
 
 from meshcut import jax_compat
+from meshcut.ir import ArrayType
 from meshcut.rules.pallas.kernel import Kernel, bind, evaluate, needed_for
 from meshcut.rules.pallas.splits import Split
+from meshcut.rules.pallas.wide_terms import bind_widely
 
 _FIRST_BLOCK, _GRID_SIZE, _HEADER = 0, 1, 2
 """A table of steps starts with the device's first block and the axis's original size."""
@@ -34,9 +36,12 @@ class Share(NamedTuple):
 
 
 def local_call(
-    kernel: Kernel, shares: Sequence[Share], operands: Sequence[jax.Array], result_shapes: Sequence[tuple[int, ...]]
+    kernel: Kernel, shares: Sequence[Share], operands: Sequence[jax.Array], results: Sequence[ArrayType]
 ) -> tuple[list[jax.Array], dict[str, Any]]:
-    """Returns the operands and parameters of the `pallas_call` that computes this device's results."""
+    """Returns the operands and parameters of the `pallas_call` that computes this device's results.
+
+    A result that is a share of a sum may be wider than the kernel's own.
+    """
     mapping = kernel.mapping
     remaining = iter(operands)
     grid = [size if isinstance(size, int) else next(remaining) for size in mapping.grid]
@@ -51,8 +56,8 @@ def local_call(
         else:
             grid[share.split.axis] = share.num_blocks
 
-    shapes = [*(array.shape for array in inputs), *result_shapes]
-    params = jax_compat.resized_pallas_call(kernel.params, grid, shapes)
+    types = [*(ArrayType(array.shape, array.dtype) for array in inputs), *results]
+    params = jax_compat.resized_pallas_call(kernel.params, grid, types)
     params["interpret"] = bool(params["interpret"])  # Pallas's simulators of accelerators call back into Python.
     if scheduled:
         params = _with_schedules(kernel, params, scheduled, schedules)
@@ -104,6 +109,8 @@ def _with_schedules(
 
     rank, num_tables = len(kernel.mapping.grid), kernel.num_tables
     by_axis = {share.split.axis: position for position, share in enumerate(shares)}
+    summed = [array for array in kernel.outputs if any(array not in share.split.dims for share in shares)]
+    is_widened = [each.dtype for each in params["out_avals"]] != [each.dtype for each in kernel.params["out_avals"]]
 
     def index_map(array: int, *arguments: Any) -> list[Any]:
         ids, tables, steps = list(arguments[:rank]), arguments[rank:][:num_tables], arguments[rank + num_tables :]
@@ -126,6 +133,8 @@ def _with_schedules(
             for number, axis in enumerate(kernel.visible_axes)
             if axis in by_axis
         }
+        state = [*(blocks[array] for array in summed), *blocks[kernel.outputs.stop :]]
+        run = partial(bind_widely, state if is_widened else [])
 
         def apply(equation: JaxprEqn, operands: list[Any]) -> list[Any]:
             if (axis := kernel.queried_axis(equation)) in by_axis:
@@ -136,11 +145,11 @@ def _with_schedules(
                 if share.split.accumulation and any(equation is each for each in share.split.accumulation.contributions)
             ]
             if not conditions:
-                return bind(equation, operands)
+                return run(equation, operands)
 
             @pl.when(reduce(jnp.logical_and, conditions))
             def contribute() -> None:
-                bind(equation, operands)
+                run(equation, operands)
 
             return [None] * len(equation.outvars)
 

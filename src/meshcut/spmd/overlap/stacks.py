@@ -75,7 +75,7 @@ def _acts_on_rows(instruction: Instruction | None) -> TypeGuard[Reshard]:
 
 
 def _row_of(stack: Array) -> Array:
-    value = Value(ArrayType(stack.type.shape[1:], stack.type.dtype), stack.value.name)
+    value = Value(ArrayType(stack.value.shape[1:], stack.value.dtype), stack.value.name)
     return Array(value, replace(stack.sharding, dims=stack.sharding.dims[1:]))
 
 

@@ -24,6 +24,8 @@ def stream_stacks(body: Body, scan: ScanLoop, estimates: Estimates) -> None:
     sink_outputs(body, scan, quick_ones)
     for is_outgoing, chains in ((False, input_chains), (True, output_chains)):
         steps = [chain[0] for chain in chains(body, scan).values() if chain and _is_bulky(chain[0], estimates)]
+        # A scan reads the rows of a stream as they arrive, so a sum that is still to be rounded cannot be one.
+        steps = [step for step in steps if is_outgoing or step.operands[0].type == step.results[0].type]
         bulk_s = sum(map(estimates.bulk_s, steps))
         count = min(scan.op.length, MOST_SLABS)
         while count > 1 and bulk_s / count < estimates.least_work_s:

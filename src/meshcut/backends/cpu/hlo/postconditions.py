@@ -13,6 +13,7 @@ from meshcut.backends.cpu.hlo import bf16, ordering, reduction
 from meshcut.backends.interface import RULE_SCOPE
 
 _CONTRACTIONS = ("dot", "dot_general", "ragged_dot", "einsum", "convolution", "dynamic_conv")
+_ARITHMETIC = ("add", "subtract", "multiply", "divide")
 
 
 def check_no_barriers(module: ir.Module) -> None:
@@ -27,16 +28,17 @@ def check(module: ir.Module) -> None:
     names = {op.name.rpartition(".")[2] for op in ops}
     expect("call" not in names, "every function call is inlined")
     expect(names.isdisjoint(_CONTRACTIONS), "every matmul and convolution is replaced by Meshcut's kernel")
-    sums = (op for op in ops if op.name.endswith(".reduce") and _adds_floats(op))
+    sums = (op for op in ops if op.name.endswith(".reduce") and _rounds_floats(op))
     expect(all(_terms(op) <= reduction.MAX_SUM_TERMS for op in sums), "long sums of floats are taken in stages")
     moved = (result for op in ops if op.name in bf16.MOVING_OPERATIONS for result in op.results)
     expect(not any(map(bf16.is_bf16, moved)), "bf16 arrays are moved as integers")
     _check_order([op for op in ops if op.name.endswith(".custom_call")])
 
 
-def _adds_floats(op: ir.Operation) -> bool:
-    body = [inner.operation.name.rpartition(".")[2] for inner in op.regions[0].blocks[0].operations]
-    return body == ["add", "return"] and isinstance(mlir.element(op.results[0]), ir.FloatType | ir.ComplexType)
+def _rounds_floats(op: ir.Operation) -> bool:
+    body = (inner.operation for inner in op.regions[0].blocks[0].operations)
+    results = (inner.result for inner in body if inner.name.rpartition(".")[2] in _ARITHMETIC)
+    return any(isinstance(mlir.element(result), ir.FloatType | ir.ComplexType) for result in results)
 
 
 def _terms(op: ir.Operation) -> int:

@@ -48,7 +48,9 @@ class NativeStreams:
             scratch_bytes = self._collectives.scratch_bytes(bucket)
             table.append((bucket_key(bucket), slab.start, len(slab), scratch_total, scratch_bytes))
             scratch_total += ceil_div(scratch_bytes, SCRATCH_ALIGNMENT_BYTES) * SCRATCH_ALIGNMENT_BYTES
-        made = [jax.ShapeDtypeStruct(*each.block_type) for each in (*stream.operands[len(sources) :], *stream.results)]
+        made = [jax.ShapeDtypeStruct(*each.block_type) for each in stream.operands[len(sources) :]]
+        ends = zip(stream.operands, stream.results, strict=True)
+        made += [jax.ShapeDtypeStruct(new.block_type.shape, old.type.dtype) for old, new in ends]
         made.append(jax.ShapeDtypeStruct((scratch_total,), np.uint8))
         attributes = {"site": site, "table": np.array(table, np.int64).ravel(), "is_outgoing": stream.is_outgoing}
         token, *buffers = token_call("meshcut_open_stream", [token, *sources], [placeholder()], made, attributes)
