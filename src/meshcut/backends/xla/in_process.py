@@ -95,7 +95,8 @@ class InProcessBackend:
         code = hashlib.sha256(f"{module} {in_shardings} {out_shardings} {numerics}".encode()).digest()
         if code not in self.loaded:
             compiled = self._compile(lowered, platform_name, numerics)
-            accept_packed_arguments(compiled)
+            if platform_name == "cpu":
+                accept_packed_arguments(compiled)
             self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
         peak_bytes = _peak(self.loaded[code].compiled, platform_name)
