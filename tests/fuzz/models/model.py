@@ -73,6 +73,8 @@ class Model:
     derivative: str = "first"
     closes_over_key: bool = False
     """Whether the layers' key comes from a typed key that is a constant of the step."""
+    opposed_dtype: str | None = None
+    """The 16-bit type of a further metric, if there is one: a sum over the batch whose shares cancel."""
 
     @property
     def weight_dtype(self) -> np.dtype:
@@ -174,7 +176,8 @@ class Model:
             case "hinge":
                 is_label = labels[..., None] == jnp.arange(self.classes)
                 loss = jax.nn.relu(1 + jnp.where(is_label, -1e4, logits).max(-1) - (logits * is_label).sum(-1)).mean()
-        return loss + penalty, {"loss": loss, "penalty": penalty}
+        opposed = {"opposed": _opposed_sum(batch, self.opposed_dtype)} if self.opposed_dtype else {}
+        return loss + penalty, {"loss": loss, "penalty": penalty, **opposed}
 
     def _layer(self, carry: Any, weights: Any) -> Any:
         x, key, penalty = carry
@@ -216,8 +219,19 @@ class Model:
             yield replace(self, blocks=self.blocks[:index] + self.blocks[index + 1 :])
         simplest: dict[str, Any] = {"accumulates": False, "optimizer": "none", "checkpoint": "none", "depth": 2}
         simplest |= {"stack": "scanned", "loss": "squared_error", "examples": 4, "length": 8, "width": 8}
-        simplest |= {"derivative": "first", "closes_over_key": False}
+        simplest |= {"derivative": "first", "closes_over_key": False, "opposed_dtype": None}
         yield from (replace(self, **{name: value}) for name, value in simplest.items() if getattr(self, name) != value)
+
+
+def _opposed_sum(batch: Any, dtype: str) -> jax.Array:
+    """Multiplies whole numbers, so that float32 is exact in any order, and any share that is rounded shows.
+
+    Examples pull against their neighbours, and against the other half of the batch, which covers trips and devices.
+    """
+    position = jnp.arange(len(batch["labels"]))[:, None, None]
+    pull = jnp.where(position % 2 == 0, 31, -31) + jnp.where(2 * position < len(position), 21, -21)
+    inputs, slopes = (batch[name][..., None] % np.array([2, 3, 4], np.int32) for name in ("tokens", "labels"))
+    return jnp.einsum("bti,btj->ij", (inputs + 1).astype(dtype), (slopes + pull).astype(dtype))
 
 
 def _parts_over_time(h: jax.Array, trips: jax.Array) -> tuple[jax.Array, jax.Array]:
@@ -277,4 +291,5 @@ def with_late_features(model: Model, rng: Random) -> Model:
         checkpoint="by_hand" if rng.random() < 0.2 else model.checkpoint,
         derivative=derivative,
         closes_over_key=rng.random() < 0.2,
+        opposed_dtype=rng.choice([None, None, "bfloat16", "float16"]),
     )

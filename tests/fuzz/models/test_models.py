@@ -64,6 +64,14 @@ def test_the_fuzzer_finds_a_gradient_that_a_recomputed_maximum_loses(rewrite, mo
     assert first_outcome_with(rewrite).kind == Kind.WRONG
 
 
+def test_the_fuzzer_finds_a_share_of_a_sum_that_is_rounded(monkeypatch):
+    model, cases = replace(SCANNED, depth=1, opposed_dtype="bfloat16"), [Case(None, {"microbatches": 2}, DISTURBANCE)]
+    assert list(run_cases(model, ON_TWO, cases, seed=0))[-1].kind == Kind.CLEAN
+    monkeypatch.setattr("meshcut.ir.ArrayType.as_terms", lambda array, reduce_op=None: array)
+    monkeypatch.setattr("meshcut.spmd.verifier.is_narrow_float", lambda dtype: False)
+    assert list(run_cases(model, ON_TWO, cases, seed=0))[-1].kind == Kind.WRONG
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_drawn_models(seed):
     outcomes = list(run_seed(seed))
