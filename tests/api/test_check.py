@@ -18,6 +18,7 @@ from meshcut.api.checking.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
 from meshcut.frontend import from_jaxpr
 from meshcut.jax_compat import abstract_mesh
+from meshcut.rules.context import COMBINE
 from tests.runtime.commands import JOB
 
 MESH = {"data": 3, "model": 2}
@@ -97,7 +98,7 @@ def layered_job():
 
 
 def test_a_wrong_rewrite_fails_although_this_size_does_not_need_it(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.tiling.loops._accumulate", lambda reduce_op, total, term: term)
+    monkeypatch.setattr("meshcut.passes.tiling.loops.COMBINE", dict.fromkeys(COMBINE, lambda total, term: term))
     result = meshcut.check(layered_job(), virtual=True)
     assert not result.bundle.rewrites and all(each.passed for each in result.comparisons)
     assert "step 1 with microbatches" in {each.stage for each in result.failures} and not result

@@ -106,7 +106,7 @@ def number_pieces_as_if_contiguous(patch):
 
 
 def keep_only_the_last_term(patch):
-    patch.setattr(loops, "_accumulate", lambda reduce_op, total, term: term.astype(total.dtype))
+    patch.setattr(loops, "COMBINE", dict.fromkeys(loops.COMBINE, lambda total, term: term))
 
 
 @pytest.mark.parametrize(

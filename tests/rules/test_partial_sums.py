@@ -13,7 +13,6 @@ from jax.experimental.pallas import tpu as pltpu
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.planner.explain.traffic import reshard_bytes
 from meshcut.planner.solver import Solver
@@ -157,7 +156,7 @@ def shared_weights(x, g):
 def test_shares_of_microbatches_are_not_rounded(function, dtype):
     arguments = opposed(ALTERNATE, dtype)
     program = with_microbatches(as_written(function, *arguments), 2).candidate(None).lower().program
-    assert_is_rounded_once(VirtualMesh(program)(*arguments), function, arguments, outline(program))
+    assert_is_rounded_once(run_poisoned(program, arguments), function, arguments, outline(program))
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
