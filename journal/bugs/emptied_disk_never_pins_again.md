@@ -4,7 +4,7 @@
 
 **Cause.** `DIR/lock` was made only when the agent started, and a pin without it holds nothing.
 
-**Fix.** The file is made with each pin. `DIR/address` is likewise put back with the next save.
+**Fix.** A pin makes the file if it is missing. `DIR/address` is likewise put back with the next save.
 
 **Test.** `test_an_export_pins_its_commit_on_every_machine_even_one_whose_disk_was_emptied`.
 

@@ -5,7 +5,7 @@ out of reach.
 
 **Cause.** The copy service opened `DIR/lock` for writing as it started.
 
-**Fix.** It makes the file only when it is asked for a pin, and does without if it cannot. Nothing is collected on such a disk.
+**Fix.** It makes the file only when a pin lacks it, and does without if it cannot. Nothing is collected on such a disk.
 
 **Test.** `test_a_read_only_disk_offers_its_copies`, and the fault `read-only-disk` in the checker and the simulator.
 

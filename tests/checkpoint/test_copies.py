@@ -166,6 +166,15 @@ def test_directories_on_one_device_are_one_disk_unless_there_are_too_few_devices
 
 
 @on_machines
+async def test_a_second_export_writes_nothing_and_so_cannot_wait_for_a_frozen_disk(machines, monkeypatch):
+    await machines.commit(1)
+    await machines.export()
+    monkeypatch.setattr(locks, "allow_pins", mock.Mock())
+    await machines.export()
+    locks.allow_pins.assert_not_called()
+
+
+@on_machines
 async def test_a_read_only_disk_offers_its_copies(machines, monkeypatch):
     await machines.commit(1)
     shutil.rmtree(machines.shards[0].run_dir)
