@@ -775,6 +775,8 @@ our cure for older commits. With 100 to 200 of them, each recovery held the next
 
 This is not cured. We suspect, but have not measured, that the coordinator's reading of the log dominates: it reads every kept entry from etcd, one at a time, in each generation.
 A range read, a cache of entries, and skipping shards whose size and time are unchanged are the things to try.
+[Healing has since been rewritten](bugs/long_history_stops_training_after_a_lost_machine.md). That run's job and recorder were not kept, so it has not been repeated unchanged.
+A like run, of seven machines as processes with `--keep 0` and about 300 commits, had all its copies again after each of six faults: a pause, a disk cut short, and four emptied.
 
 It also saw a coordinator that regained the lead report a stale `failure`, and a false `links` event during healing. And its job under a cap of 11 MB now gets 1,500 microbatches,
 predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB the plan is ordinary. We have not traced which change to the compiler did that.
