@@ -69,6 +69,7 @@ KINDS = {
     "diverge-worker": _CUT,
     "diverge-at-step-end": _CUT,
     "diverge-in-trips": _CUT,
+    "diverge-in-memory": _CUT,
     "slow-worker": HARMLESS,
     "slow-machine": Kind(Abort.NEVER, moves=True),
     "stop-command": Kind(Abort.MAY, exits=(130, 143)),

@@ -5,6 +5,7 @@ in the background. The batch sets a loop's trips, so machines can be made to dis
 """
 
 import os
+import sys
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -26,6 +27,26 @@ def _trips() -> int:
     return 2
 
 
+def _alter_trips_after_hashing() -> None:
+    """For another note, the trips change in this machine's memory, where only the engine can notice."""
+    controls = os.environ.get("CHECKER_CONTROLS")
+    for note in Path(controls).parent.glob("memory-trips-*") if controls else ():
+        note.unlink()
+        _alter_next_block("trips", int(note.name.removeprefix("memory-trips-")))
+
+
+def _alter_next_block(name: str, value: int) -> None:
+    ring = sys.modules["meshcut.runtime.input.ring"]
+    block_of = ring.block_of
+
+    def altered(whole, leaf, rank):
+        if leaf.name == name:
+            vars(ring)["block_of"], whole = block_of, np.full_like(whole, value)
+        return block_of(whole, leaf, rank)
+
+    vars(ring)["block_of"] = altered
+
+
 def build(mesh, pace_s="0.15"):
     def init(key):
         layers = jax.random.normal(key, (LAYERS, WIDTH, WIDTH)) / WIDTH**0.5
@@ -33,6 +54,7 @@ def build(mesh, pace_s="0.15"):
 
     def batch(number):
         time.sleep(float(pace_s))
+        _alter_trips_after_hashing()
         draws = np.random.default_rng(number)
         x, ids = draws.standard_normal((ROWS, WIDTH), np.float32), draws.integers(0, BUCKETS, ROWS, np.int32)
         return {"x": x, "ids": ids, "trips": np.int32(_trips())}

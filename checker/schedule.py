@@ -67,6 +67,8 @@ LOST_DISK_FAULTS = ["lost-holder", "read-only-disk", "dead-leader-disk"]
 """And these, which share a run on the layout whose spare takes over soon."""
 OTHER_FLAGS = ["standby-with-other-flags"]
 """And this, which has a run to itself because the run remembers the flags."""
+MEMORY_FAULTS = ["diverge-in-memory"]
+"""And this."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
     "jax": {"diverge-worker", "diverge-at-step-end", "hang-spare-thread", "hang-transfer-thread"},
@@ -141,6 +143,8 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-disks", _draw_singles(LOST_DISK_FAULTS, rounds, only, stalling, disks), disks)
     flags = random.Random(f"{seed}-flags")
     scenarios += _in_runs(f"{seed}-flags", _draw_singles(OTHER_FLAGS, rounds, only, ordinary, flags), flags)
+    memory = random.Random(f"{seed}-memory")
+    scenarios += _in_runs(f"{seed}-memory", _draw_singles(MEMORY_FAULTS, rounds, only, layered, memory), memory)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

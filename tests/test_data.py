@@ -1,9 +1,12 @@
+import os
+
 import numpy as np
+import psutil
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshcut import data
+from meshcut import corpus, data
 from meshcut.errors import BadInput
 
 
@@ -79,3 +82,53 @@ def test_a_dataset_may_reuse_one_buffer_for_every_example():
 
     batch = data.Examples(Reusing(), batch_size=4)(1)
     assert [np.asarray(batch[name]).ravel().tolist() for name in "xy"] == [[4, 5, 6, 7]] * 2
+
+
+def test_token_files_keep_few_files_open(tmp_path):
+    for number in range(300):
+        np.save(tmp_path / f"{number:03}.npy", np.arange(5) + number)
+    before = psutil.Process().num_fds()
+    batch = data.TokenFiles(tmp_path / "*", batch_size=300, length=4)(0)
+    assert sorted(batch["inputs"][:, 0]) == list(range(300))
+    assert psutil.Process().num_fds() - before < 100
+
+
+def test_a_token_file_may_be_touched_but_not_changed_while_it_is_in_use(tmp_path):
+    np.save(file := tmp_path / "a.npy", np.arange(9))
+    batch = data.TokenFiles(file, batch_size=2, length=4, seed=None)
+    batch.hash_corpus()
+    os.utime(file, (0, 0))
+    assert batch(0)["inputs"][:, 0].tolist() == [0, 4]
+    np.save(file, np.arange(9) + 1)
+    with pytest.raises(BadInput, match="has changed"):
+        np.asarray(batch(1)["inputs"])
+
+
+def test_the_cached_hash_of_a_file_serves_only_while_the_file_and_the_entry_are_unchanged(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(corpus, "SETTLED_AFTER_S", -1)
+    (file := tmp_path / "tokens").write_bytes(bytes(corpus.LEAST_CACHED_BYTES))
+    first = corpus.hash_file(str(file))
+    (entry,) = (tmp_path / "cache/meshcut/file-hashes").iterdir()
+    entry.write_text("a" * 64)
+    assert corpus.hash_file(str(file)) == "a" * 32
+    entry.write_text("a" * 40)
+    assert corpus.hash_file(str(file)) == first
+    file.write_bytes(b"x" * corpus.LEAST_CACHED_BYTES)
+    os.utime(file, (0, 0))
+    assert corpus.hash_file(str(file)) != first
+
+
+@pytest.mark.parametrize("kind", ["list", "array", "grain", "stream"])
+def test_a_source_identifies_every_record_that_it_has_in_memory(kind):
+    def hash_of(numbers: list[int]) -> int:
+        if kind in ("list", "array"):
+            records = np.array(numbers) if kind == "array" else [{"label": number} for number in numbers]
+            return data.Examples(records, batch_size=2).hash_corpus()
+        dataset = pytest.importorskip("grain").MapDataset.source(numbers).shuffle(seed=0).repeat().map(np.int32)
+        source = data.Examples(dataset, 2) if kind == "grain" else data.Stream(dataset.to_iter_dataset().batch(2))
+        return source.hash_corpus()
+
+    numbers = list(range(1000))
+    assert hash_of(numbers) == hash_of(numbers.copy())
+    assert len({hash_of(each) for each in (numbers, numbers[:-1], [*numbers[:501], 0, *numbers[502:]])}) == 3

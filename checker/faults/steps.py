@@ -63,18 +63,26 @@ def diverge_at_step_end(cluster: Cluster):
 
 @fault("diverge-in-trips", lambda layout: several_machines(layout) and layout.job == "layered")
 def diverge_in_trips(cluster: Cluster):
-    """One machine's batch asks for more or fewer trips of a loop with a collective.
+    """One machine's batch asks for more or fewer trips of a loop with a collective."""
+    yield _change_trips(cluster, note="trips")
 
-    Batches are made ahead, so good steps follow. The fault begins no sooner than the last of them ended.
-    """
+
+@fault("diverge-in-memory", lambda layout: several_machines(layout) and layout.job == "layered")
+def diverge_in_memory(cluster: Cluster):
+    """The same, but the number changes after the batch was hashed, so that the engine has to find it."""
+    yield _change_trips(cluster, note="memory-trips")
+
+
+def _change_trips(cluster: Cluster, note: str) -> Strike:
+    """Batches are made ahead, so good steps follow. The fault begins no sooner than the last of them ended."""
     machine, trips, since = any_machine(cluster), cluster.random.choice([0, 1, 3]), cluster.mark()
     strike = Strike([machine], lasts=False, details={"trips": trips})
-    (machine.directory / f"trips-{trips}").touch()
+    (machine.directory / f"{note}-{trips}").touch()
     cluster.wait(lambda: cluster.events("abort", since), AIMING_S)
     aborted = min((event["time"] for event in cluster.events("abort", since)), default=0)
     good = [event["time"] - REPORT_DELAY_S for event in cluster.events("step", since) if event["time"] < aborted]
     strike.time = max([strike.time, *good])
-    yield strike
+    return strike
 
 
 def _frozen_at_work(worker: Worker, name: str) -> contextlib.AbstractContextManager:

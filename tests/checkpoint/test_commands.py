@@ -128,8 +128,10 @@ def test_token_files_resume_at_the_right_batch_and_each_machine_loads_its_own_ro
     meshcut("export", tmp_path / "run", tmp_path / "out")
     assert (load_file(tmp_path / "out")["seen"] == 1).all()
     loaded = sorted(path.read_text() for path in (tmp_path / "witness").iterdir())
-    # The two commands and every batch loader first load row 0, as a sample by which they check the job's data.
-    assert loaded == ["0" + rows for rows in ("", "", "01" * 3, "01" * 7, "23" * 3, "23" * 7)]
+    # Every process first loads row 0 of batch(0), to identify the data, and a command does so twice. The one that
+    # resumes then identifies it for the commit, and loads that commit's batch.
+    commands, loaders = ("0", "0" + "0" + "0123"), ("01" * 3, "01" * 7, "23" * 3, "23" * 7)
+    assert loaded == ["0" + rows for rows in (*commands, *loaders)]
 
 
 @needs_etcd

@@ -1,6 +1,7 @@
 """A job is compiled once, so it is accepted exactly when `jax.jit` would run the same program at every step."""
 
 import dataclasses
+from collections import OrderedDict
 
 import jax
 import jax.numpy as jnp
@@ -126,6 +127,13 @@ def test_a_batch_that_would_change_the_program_is_refused_even_after_a_resume():
 def test_a_batch_may_not_change_the_program_through_the_state():
     job = job_of([np.zeros(4, np.int32), 2], lambda s, gain: [s[0] + PIXELS * s[1], gain], [2, np.int32(2)].__getitem__)
     with pytest.raises(meshcut.BadInput, match='"1" is first weakly typed'):
+        with_checked_batches(job).batch(1)
+
+
+def test_a_batch_may_not_bring_its_leaves_in_another_order():
+    views = [("left", np.int32(1)), ("right", np.int32(100))]
+    job = job_of(PIXELS, lambda s, batch: s + next(iter(batch.values())), lambda n: OrderedDict(views[:: 1 - 2 * n]))
+    with pytest.raises(meshcut.BadInput, match="in another order"):
         with_checked_batches(job).batch(1)
 
 

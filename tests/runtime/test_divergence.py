@@ -23,16 +23,19 @@ def digest(tmp_path_factory) -> str:
         return run.result()["state_digest"]
 
 
+@pytest.mark.parametrize("where", ["batch", "memory"])
 @pytest.mark.parametrize("step", [3, STEPS])
-def test_a_machine_that_leaves_out_a_collective_aborts_the_step(tmp_path, digest, engine, step):
+def test_a_machine_that_leaves_out_a_collective_aborts_the_step(tmp_path, digest, engine, step, where):
     """In the last step it then has nothing more to do. In another, its next collective could pass for that one."""
     flags = "--set", f"marker={tmp_path / 'marker'}", "--set", f"diverges_at={step}", "--commit-every", 1
+    flags += "--set", f"diverges_in={where}"
     with Lab(tmp_path, hosts=2, coordinators=1, job_flags=flags, engine=engine, **TRAINING) as lab:
         run, _ = lab.start(0), lab.start(1)
         run.await_event("step")
         began_at = run.events("step")[0]["time"]
         run.await_aborts(RANKS, began_at - 1)
         assert run.result()["state_digest"] == digest
+        assert ('the leaf "trips"' in run.events("failure")[0]["reason"]) == (where == "batch")
         resumed_at = run.events("resume")[0]["time"]
         assert all(event["step"] < step for event in run.events("step") if event["time"] < resumed_at)
 

@@ -119,7 +119,8 @@ class LoaderProcess(ChildProcess):
         obstacle = next((step for step in steps if step in (machine.stuck_batch, machine.crashing_batch)), None)
         made_until = feed.last if obstacle is None else obstacle - 1
         if made_until >= feed.first:
-            self.tell(m.BatchesReady(feed.generation, made_until))
+            hashes = {step: machine.batch_hashes(step) for step in range(feed.first, made_until + 1)}
+            self.tell(m.BatchesReady(feed.generation, made_until, hashes=hashes))
         self._feed = None if obstacle is None else replace(feed, first=obstacle)
         if obstacle is not None and obstacle == machine.crashing_batch:
             self.kill()

@@ -257,3 +257,54 @@ def test_a_batch_that_raises_everywhere_ends_the_run_even_while_a_machine_is_awa
     world.machines["host0"].has_data = False
     world.run(60)
     assert "no data" in world.outcome(0).error
+
+
+def test_a_batch_on_which_machines_disagree_once_aborts_and_is_made_again():
+    world = Scripted(commit_every=100, last_step=60)
+    world.machines["host1"].wrong_batches = {18: 1}
+    world.run(15)
+    assert reported_steps(world) == list(range(1, 61)) and world.commits == [17, 60]
+    assert sorted(event["rank"] for event in world.events("abort")) == [0, 1, 2, 3]
+
+
+def test_machines_that_keep_disagreeing_end_the_run_with_every_earlier_step_committed():
+    world = Scripted(commit_every=100)
+    world.machines["host1"].wrong_batches = {18: 100}
+    world.run(15)
+    assert reported_steps(world) == list(range(1, 18)) and world.outcome(0).committed_step == 17
+    assert 'the leaf "x" of batch(17) has other values on host0 than on host1' in world.outcome(0).error
+
+
+def test_a_step_is_not_replayed_with_another_batch_even_if_all_machines_agree_on_it():
+    world = Scripted(commit_every=1000)
+    world.run(3)
+    assert reported_steps(world)[-1] > 9
+    for machine in world.machines.values():
+        machine.wrong_batches = {9: 100}
+    world.worker(1).kill()
+    world.run(20)
+    assert reported_steps(world).count(9) == 1 and world.outcome(0).committed_step == 8
+    assert 'the leaf "x" of batch(8) has other values than it had before' in world.outcome(0).error
+
+
+def test_a_spare_with_another_corpus_runs_no_step_and_does_not_end_the_run():
+    world = Scripted(hosts=3, last_step=10**6)
+    world.machines["host2"].corpus = 1
+    world.run(3)
+    world.machines["host1"].power_off()
+    stopped_at = reported_steps(world)[-1]
+    world.run(60)
+    assert reported_steps(world)[-1] <= stopped_at + 2
+    assert "on host2, the corpus has other values" in world.events("failure")[-1]["reason"]
+    world.machines["host1"].power_on()
+    assert_goes_on(world)
+
+
+def test_a_standby_that_takes_over_knows_the_corpus_from_the_commit():
+    world = Scripted(num_coordinators=2, last_step=10**6)
+    world.run(3)
+    world.coordinator_hosts[0].power_off()
+    for machine in world.machines.values():
+        machine.corpus = 1
+    world.run(60)
+    assert "the corpus has other values than it had before" in world.outcome(1).error

@@ -14,6 +14,7 @@ from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
 from tests.checkpoint.support import run_of
@@ -87,7 +88,17 @@ class Machine:
         """If this is False, every batch raises an error on this machine."""
         self.crashing_batch: int | None = None
         """The step whose batch kills the process that makes it."""
+        self.corpus = 0
+        """The hash of this machine's corpus."""
+        self.wrong_batches: dict[int, int] = {}
+        """For some steps, how many more times this machine is to make another batch than the others."""
         self._set_clock()
+
+    def batch_hashes(self, step: int) -> BatchHashes:
+        is_wrong = self.wrong_batches.get(step, 0) > 0
+        if is_wrong:
+            self.wrong_batches[step] -= 1
+        return {(("corpus", "the corpus"), 0): self.corpus, (("batch", 'the leaf "x"'), 0): 2 * step + is_wrong}
 
     @property
     def powered(self) -> bool:

@@ -31,6 +31,8 @@ class Save(NamedTuple):
 
 NanCounts = tuple[tuple[str, int], ...]
 """The names of leaves, each with a number of NaNs."""
+DataHashes = tuple[tuple[tuple[str, str], int], ...]
+"""The items of a `Totals` (see runtime/protocol/batch_hashes.py)."""
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -57,11 +59,15 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     """A hash of the whole state that does not depend on the mesh (see shards/digest.py)."""
     nans: NanCounts = ()
     """The NaNs that training has added to this state, so that a resume does not report them as new."""
+    data: DataHashes = ()
+    """Hashes of the corpus, of batch(0) and of this step's batch, by which a resume notices other data."""
 
     @staticmethod
-    def of(save: Save, checksums: Sequence[int], digest: str = "", nans: NanCounts = ()) -> "Commit":
+    def of(
+        save: Save, checksums: Sequence[int], digest: str = "", nans: NanCounts = (), data: DataHashes = ()
+    ) -> "Commit":
         """Returns the commit of a save whose shards have these checksums, in the order of their ranks."""
-        return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest, nans)
+        return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest, nans, data)
 
     @property
     def save(self) -> Save:
@@ -215,8 +221,8 @@ class Invocation(msgspec.Struct, frozen=True):
     settings: dict[str, str]
     code_hash: str
     """A hash of the job's source files."""
-    data_sample: dict[str, bytes]
-    """Some values of the first batch."""
+    data_hash: str = ""
+    """A hash of the first batch, as of when the data was last allowed to change. It tells two commands' data apart."""
     weights: InitialWeights | None = None
 
 
@@ -241,13 +247,13 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     @property
     def key(self) -> bytes:
         """A hash that two records share if shards that were computed under one may be committed under the other."""
-        called = self.invocation or Invocation({}, {}, "", {})
+        called = self.invocation or Invocation({}, {}, "")
         inputs = (
             self.seed,
             called.weights and called.weights.arrays,
             called.settings,
             called.code_hash,
-            called.data_sample,
+            called.data_hash,
         )
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
         return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()

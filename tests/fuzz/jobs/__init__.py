@@ -9,7 +9,8 @@ bound. It imports nothing from Meshcut, so it cannot share a wrong assumption wi
              flags)                      export and check, as commands) -+
 
 Every command that exits with 2 or 3 must leave the run as it was, and mistakes.py provokes such refusals. With
-`--other-jax DIR`, some of those are resumes under another release of JAX.
+`--other-jax DIR`, some of those are resumes under another release of JAX. inputs.py gives one machine other
+data, and changes the data, the settings and a helper module between resumes.
 
 `python -m tests.fuzz.jobs --cases 2000` runs a campaign, and `--seed N --cases 1 --keep DIR` repeats one case.
 """

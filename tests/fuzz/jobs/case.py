@@ -52,6 +52,7 @@ class Case:
     cap_share: float | None = None
     """If given, `--memory` is this share of what the plan needs without a cap."""
     runs_check: bool = False
+    changes_inputs: bool = False
 
     @property
     def last_step(self) -> int:
@@ -79,6 +80,7 @@ def draw_case(seed: int, dropped: frozenset[int] = frozenset()) -> Case:
         case.resumes.append(Resume(case.last_step + rng.randint(1, 3), left_out, new_mesh, rng.random() < 0.2))
     case.cap_share = rng.choice((1.0, 1.0, 0.8)) if rng.random() < 0.2 else None
     case.runs_check = not first.is_large and rng.random() < 0.15
+    case.changes_inputs = not first.is_large and rng.random() < 0.15
     return case
 
 

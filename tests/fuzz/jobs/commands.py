@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -130,6 +131,33 @@ class Workspace:
         changed = {path for path, *_ in files ^ self._saved_files()}
         events += self._new_events()
         return Outcome(exit_code, output.read_text(), errors.read_text(), events, peak_bytes, changed)
+
+    def beside(self, name: str) -> "Workspace":
+        """Returns a workspace for another run of the same case, whose commands join this one's script."""
+        (self.directory / name).mkdir()
+        other = Workspace(self.directory / name, self._case, self._python)
+        other.script = self.script
+        self.script.append(f"cd {name}")
+        return other
+
+    @contextlib.contextmanager
+    def agent(self, coordinator: str, machine: str, workers: int, settings: dict[str, str]) -> Iterator[Path]:
+        """Runs a second machine with these environment variables, and yields the file that has its secret."""
+        secret = self.directory / "secret"
+        secret.touch(mode=0o600)
+        secret.write_text(os.urandom(32).hex())
+        words = ["agent", "--run-dir=run", f"--coordinators={coordinator}", f"--machine={machine}"]
+        words += [f"--workers={workers}", f"--secret-file={secret}"]
+        self.script.append(shlex.join([*map("=".join, settings.items()), "meshcut", *words]) + " &")
+        streams = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
+        command = [self._python, "-m", "meshcut.cli", *words]
+        process = psutil.Popen(command, cwd=self.directory, env=self._environment | settings, **streams)
+        try:
+            yield secret
+            with contextlib.suppress(psutil.TimeoutExpired):
+                process.wait(10)
+        finally:
+            _kill_family(process)
 
     def fork_run(self) -> None:
         """Makes the directory `fork` a copy of the run's."""

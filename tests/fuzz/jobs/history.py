@@ -6,7 +6,8 @@ from random import Random
 
 from tests.fuzz.jobs.case import IDENTITY, Case, Flags, Resume
 from tests.fuzz.jobs.commands import Outcome, Workspace
-from tests.fuzz.jobs.judge import Finding, judge_export, judge_memory, judge_metrics, require
+from tests.fuzz.jobs.inputs import change_inputs
+from tests.fuzz.jobs.judge import Finding, expect, judge_export, judge_memory, judge_metrics, require
 from tests.fuzz.jobs.mistakes import TRAIN, Mistake, draw_mistakes
 
 DEFAULT_KEEP = 2
@@ -37,8 +38,11 @@ class History:
         self._judge_exports()
         if self._case.runs_check and goes_on and self._case.changes_program_at is None:
             flags = {flag: value for flag, value in self._flags.items() if flag in (*PLAN_FLAGS, "--seed")}
-            _expect(self._workspace.meshcut("check", "job.py", "--steps", 2, flags=flags), 0, "check fails a right job")
+            expect(self._workspace.meshcut("check", "job.py", "--steps", 2, flags=flags), 0, "check fails a right job")
             self.notes.add("checked")
+        if self._case.changes_inputs and goes_on and self._case.changes_program_at is None:
+            change_inputs(self._case, self._workspace.beside("inputs"))
+            self.notes.add("changed the inputs")
 
     def _plan_under_cap(self) -> bool:
         """Sets `--memory` from what the plan needs without a cap. Returns whether there is a job to train."""
@@ -46,16 +50,16 @@ class History:
         if uncapped.exit_code == 2 and self._case.changes_program_at == 1:
             self.notes.add("refused: the program changes")
             return False
-        _expect(uncapped, 0, "plan failed")
+        expect(uncapped, 0, "plan failed")
         self._flags["--memory"] = int(uncapped.summary["peak_bytes"] * self._case.cap_share)
         capped = self._plan()
         if capped.exit_code == 3 and self._case.cap_share < 1:
             refused = self._train(self._case.steps, self._flags)
-            _expect(refused, 3, "train runs what plan refuses")
+            expect(refused, 3, "train runs what plan refuses")
             require(not refused.named("worker_started"), "train runs what plan refuses", "it started workers")
             self.notes.add("refused: over the cap")
             return False
-        _expect(capped, 0, "refused a job that fits")
+        expect(capped, 0, "refused a job that fits")
         self._plan_hash = capped.summary["plan_hash"]
         self.notes.add("capped")
         return True
@@ -68,14 +72,14 @@ class History:
         return self._workspace.meshcut("train", "job.py", "--run-dir", "run", "--json", "--steps", steps, flags=flags)
 
     def _make_mistakes(self) -> None:
-        """Runs commands that must be refused. `_expect` requires that they change nothing."""
+        """Runs commands that must be refused. `expect` requires that they change nothing."""
         workspace = self._workspace
         rng = Random(f"{self._case.seed}-mistakes")
         for mistake in draw_mistakes(rng, self._flags, workspace.directory, workspace.other_jax):
             flags = self._flags | mistake.flags if mistake.command[0] == "train" else {}
             outcome = workspace.meshcut(*mistake.command, flags=flags, packages=mistake.packages)
             is_over_cap = outcome.exit_code == 3 and "--memory" in flags  # Another mesh or engine may need more.
-            _expect(outcome, 3 if is_over_cap else mistake.exit_code, "a mistake was not refused")
+            expect(outcome, 3 if is_over_cap else mistake.exit_code, "a mistake was not refused")
             self.notes.add(f"refused: {mistake.name}")
             if mistake.packages and not is_over_cap:
                 require(re.search("jaxlib|scipy", outcome.errors), "unclear refusal", outcome.errors)
@@ -88,7 +92,7 @@ class History:
         self._workspace.fork_run()
         flags = flags | {"--run-dir": "fork", "--allow-change": changes, "--steps": self._case.steps}
         outcome = self._workspace.meshcut(*TRAIN[:2], flags=flags, packages=mistake.packages)
-        _expect(outcome, 0, "advice does not work")
+        expect(outcome, 0, "advice does not work")
         require(not outcome.changed, "a fork changed the run", str(outcome.changed))
         self.notes.add("followed advice")
 
@@ -115,7 +119,7 @@ class History:
         flags = {flag: value for flag, value in self._flags.items() if flag not in resume.left_out} | allowances
         outcome = self._train(resume.steps, flags)
         if outcome.exit_code == 2 and not outcome.events and resume.left_out.intersection(IDENTITY):
-            _expect(outcome, 2, "unclear refusal")
+            expect(outcome, 2, "unclear refusal")
             self.notes.add("refused: a resume differs")
             flags |= {flag: self._flags[flag] for flag in IDENTITY if flag in self._flags}
             outcome = self._train(resume.steps, flags)
@@ -130,7 +134,7 @@ class History:
         changes_at = self._case.changes_program_at
         meets_nan = self._nan_step is not None and start < self._nan_step <= steps
         if changes_at and changes_at <= steps and outcome.exit_code in (1, 2) and not outcome.named("nan"):
-            _expect(outcome, outcome.exit_code, "unclear refusal")
+            expect(outcome, outcome.exit_code, "unclear refusal")
             done = max(self._commits, default=0)
             require(done == changes_at - 1 or not outcome.named("step"), "lost steps", f"it committed step {done}")
             self.notes.add("refused: the program changes")
@@ -138,11 +142,11 @@ class History:
         if meets_nan:
             self._judge_nan_event(outcome)
         if outcome.named("nan") and outcome.exit_code == 1 and (flags.get("--on-nan") != "continue" or changes_at):
-            _expect(outcome, 1, "unclear refusal")
+            expect(outcome, 1, "unclear refusal")
             self.notes.add("stopped by a NaN")
             return False
         require(not meets_nan or "--on-nan" in self._flags, "a NaN did not stop the run", f"at step {self._nan_step}")
-        _expect(outcome, 0, "train failed")
+        expect(outcome, 0, "train failed")
         self._judge_finished(outcome, range(start + 1, steps + 1), flags)
         return True
 
@@ -157,7 +161,7 @@ class History:
     def _judge_nan_event(self, outcome: Outcome) -> None:
         steps = [event["step"] for event in outcome.named("nan")]
         if self._nan_step not in steps:
-            _expect(outcome, 0, "train failed")
+            expect(outcome, 0, "train failed")
             raise Finding("unreported NaN", f"the state gains one at step {self._nan_step}, and events name {steps}")
         self.notes.add("met a NaN")
 
@@ -191,16 +195,9 @@ class History:
             if outcome.exit_code == 2 and "__metadata__" in wanted and "__metadata__" in outcome.errors:
                 self.notes.add("refused: safetensors reserves a leaf's name")
                 return
-            _expect(outcome, 0, "lost commit")
+            expect(outcome, 0, "lost commit")
             judge_export(path, wanted, self._reference.rounded_state, step)
             self.notes.add("exported")
-
-
-def _expect(outcome: Outcome, exit_code: int | None, kind: str) -> None:
-    """Requires this exit code, that no message is a traceback, and that a refusal has changed nothing."""
-    detail = f"exit code {outcome.exit_code}\n{outcome.output[-600:]}{outcome.errors[-1500:]}"
-    require(outcome.exit_code == exit_code and "Traceback" not in outcome.errors, kind, detail)
-    require(exit_code not in (2, 3) or not outcome.changed, "a refusal changed the run", f"{outcome.changed}\n{detail}")
 
 
 def _mesh_flag(mesh: dict[str, int]) -> str:

@@ -36,6 +36,13 @@ def require(condition: object, kind: str, detail: str) -> None:
         raise Finding(kind, detail)
 
 
+def expect(outcome: Outcome, exit_code: int | None, kind: str) -> None:
+    """Requires this exit code, that no message is a traceback, and that a refusal has changed nothing."""
+    detail = f"exit code {outcome.exit_code}\n{outcome.output[-600:]}{outcome.errors[-1500:]}"
+    require(outcome.exit_code == exit_code and "Traceback" not in outcome.errors, kind, detail)
+    require(exit_code not in (2, 3) or not outcome.changed, "a refusal changed the run", f"{outcome.changed}\n{detail}")
+
+
 def judge_export(path: Path, wanted: Arrays, rounded: set[str], step: int) -> None:
     """Reads an export with the safetensors library, and requires the reference's names, types and bits."""
     try:

@@ -1,5 +1,6 @@
 """A seeded share of the job fuzzer's work, and proof that it can fail. `python -m tests.fuzz.jobs` runs more."""
 
+import dataclasses
 import itertools
 
 import pytest
@@ -16,6 +17,12 @@ pytestmark = pytest.mark.processes
 def test_a_fuzzed_job_keeps_every_promise(seed):
     verdict = run_case(draw_case(seed))
     assert verdict.kind == CLEAN, verdict.report
+
+
+def test_no_change_of_a_fuzzed_jobs_inputs_goes_unnoticed():
+    cases = (case for case in map(draw_case, itertools.count()) if case.changes_inputs and len(case.mesh) > 1)
+    verdict = run_case(dataclasses.replace(next(cases), resumes=[]))
+    assert verdict.kind == CLEAN and "changed the inputs" in verdict.notes, verdict.report
 
 
 IGNORE_STATIC_FIELDS = """

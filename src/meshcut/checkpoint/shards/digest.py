@@ -45,11 +45,11 @@ def _of_piece(piece: Piece, array: np.ndarray) -> int:
     total = 0
     for index in range(words.shape[-1]):
         weight = xxhash.xxh3_64_intdigest(piece.leaf.name.encode(), seed=index) | 1
-        total += weight * _weighted_sum(words[..., index], piece.box or ((0, 1),))
+        total += weight * weighted_sum(words[..., index], piece.box or ((0, 1),))
     return total
 
 
-def _weighted_sum(words: np.ndarray, box: Box) -> int:
+def weighted_sum(words: np.ndarray, box: Box) -> int:
     """Returns the sum of the words, each multiplied by the weights of its indices in the whole leaf."""
     total, (first, last) = 0, box[-1]
     for start in range(first, last, MAX_WEIGHTS):

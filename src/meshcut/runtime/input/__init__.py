@@ -6,6 +6,6 @@ It writes the batches of the next few steps into a ring buffer in shared memory 
     job.batch(n) -> batch loader -> ring buffer -> workers
 
 Both ends copy blocks with `block_files`, as the callers and workers of a `LocalPool` do.
-The loader builds the job from frozen source (`job_code`), and checks that it sees the run's data (`data_sample`).
+The loader builds the job from frozen source (`job_code`), and hashes each batch so that it can be compared (`hashing`).
 For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`).
 """

@@ -41,6 +41,7 @@ def coordinator_setup(
         is_open=bool(cluster.secret_file),
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
+        commit_of_other_data=prepared.commit_of_other_data,
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(

@@ -49,7 +49,7 @@ class Server:
     def serve(self) -> None:
         """Handles requests, and returns when the client asks for the end or has gone."""
         while True:
-            readable, _, _ = select.select([self._socket.fileno(), self._wakeups], [], [])
+            readable = processes.wait_readable([self._socket.fileno(), self._wakeups])
             if self._wakeups in readable:
                 os.read(self._wakeups, 4096)
                 self._reap()

@@ -5,6 +5,7 @@ import enum
 import mmap
 import os
 import resource
+import select
 import signal
 import subprocess
 import sys
@@ -43,6 +44,14 @@ def start_module(
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def wait_readable(fds: Sequence[int], timeout_s: float | None = None) -> list[int]:
+    """Waits until some of these can be read, and returns those. Unlike `select`, it takes descriptors over 1,023."""
+    poller = select.poll()
+    for fd in fds:
+        poller.register(fd, select.POLLIN)
+    return [fd for fd, _ in poller.poll(None if timeout_s is None else 1000 * timeout_s)]
 
 
 def open_standard_streams() -> None:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from meshcut.checkpoint import Save
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 from meshcut.runtime.protocol.policy import Policy
 
@@ -46,6 +47,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     has_stages: bool = False
     """Whether the plan is a pipeline, whose machines load their links unequally."""
     links: ExpectedLinks | None = None
+    commit_of_other_data: Save | None = None
+    """The commit that the command starts from, if it has been allowed to go on with other batches."""
     verifies_last_commit: bool = False
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None

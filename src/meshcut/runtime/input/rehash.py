@@ -1,0 +1,47 @@
+"""A short-lived process that builds a job as a batch loader does, and hashes the data that a commit has recorded.
+
+Its argument is an in-memory file that holds a `Request`, which it replaces by the totals.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+import msgspec
+
+from meshcut.corpus import recording_sources
+from meshcut.errors import MeshcutError
+from meshcut.frontend import JobSpec, as_target, load_job
+from meshcut.runtime.config import JobSource
+from meshcut.runtime.input.hashing import commit_totals
+from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.os import processes
+
+
+class Request(msgspec.Struct, frozen=True):
+    """The job to build, and the step of the commit."""
+
+    source: JobSource
+    code: JobCode
+    step: int
+
+
+def main(file: Path) -> int:
+    """Answers the request, and returns the exit code."""
+    processes.die_with_parent()
+    request = msgspec.msgpack.decode(file.read_bytes(), type=Request)
+    source = request.source
+    request.code.install()
+    spec = JobSpec(source.path, source.settings, request.code.job_file.text, source.accelerator)
+    try:
+        with as_target(source.accelerator):
+            with recording_sources() as sources:
+                job = load_job(spec, source.mesh)
+            file.write_bytes(msgspec.msgpack.encode(commit_totals(job, sources, request.step)))
+    except MeshcutError:
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    os._exit(main(Path("/proc/self/fd", sys.argv[1])))  # It must not wait for threads that the job has started.

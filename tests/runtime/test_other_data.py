@@ -1,0 +1,150 @@
+"""`meshcut train` with data that differs between machines, between a step and its replay, or at a resume."""
+
+import contextlib
+import os
+import resource
+import signal
+
+import numpy as np
+import pytest
+
+from meshcut.rpc import Address, Secret
+from meshcut.runtime.os.addresses import open_listener
+from tests.runtime.commands import Command, eventually, files_of, train
+
+pytestmark = pytest.mark.processes
+
+JOB = """
+import os, pathlib, time
+import jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+from meshcut.data import Rows, TokenFiles
+
+folder = pathlib.Path(os.environ["DATA"])
+
+def build(mesh, kind="array", rule="data", waits_at=""):
+    table, generator = np.load(folder / "table.npy"), np.random.default_rng(0)
+    tokens = TokenFiles(folder / "tokens*.npy", 4, 2) if kind == "tokens" else None
+    make = {
+        "array": lambda n: table[n],
+        "rows": lambda n: Rows((4,), "int32", table[n].__getitem__),
+        "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
+        "generator": lambda n: generator.integers(0, 1000, 4),
+        "rounds": lambda n: table[n] + np.float32(1e-6 * ("PJRT_NPROC" in os.environ)),
+        "by_mesh": lambda n: table[n] + mesh["data"],
+    }[kind]
+
+    def batch(n):
+        if str(n) == waits_at and not (folder / "go").exists():
+            (folder / "loader").write_text(str(os.getpid()))
+            time.sleep(3600)
+        return {"x": make(n)}
+
+    step = lambda total, batch: (3 * total + batch["x"].sum(), {})
+    return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)})
+"""
+
+
+def write_data(folder, changed=np.s_[:0]):
+    folder.mkdir(exist_ok=True)
+    table = np.zeros((8, 4), np.int32)
+    table[changed] = 1
+    np.save(folder / "table.npy", table)
+    np.save(folder / "tokens.npy", np.concatenate([np.arange(5000), table.ravel(), np.arange(5000)]))
+    return folder
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    """Starts a command on the data in `tmp_path / "data"`. Keywords become settings."""
+    (tmp_path / "job.py").write_text(JOB)
+    monkeypatch.setenv("DATA", str(write_data(tmp_path / "data")))
+    with contextlib.ExitStack() as stack:
+
+        def start(*flags, steps=6, mesh="data=2", **settings) -> Command:
+            sets = [f"--set={key}={value}" for key, value in settings.items()]
+            command = train(tmp_path / "run", *flags, *sets, job=tmp_path / "job.py", mesh=mesh, steps=steps)
+            return stack.enter_context(command)
+
+        yield start
+
+
+@pytest.mark.parametrize(
+    ("kind", "rule", "what", "committed"),
+    [
+        ("rows", "", 'the leaf "x" of batch(3)', [3]),
+        ("array", "data", 'the leaf "x" of batch(3)', [3]),
+        ("tokens", "data", "the corpus", []),
+    ],
+    ids=["a block that both hold", "rows that one holds", "a token that no batch has yet"],
+)
+def test_a_machine_with_a_stale_file_ends_the_run_after_the_steps_before(tmp_path, start, kind, rule, what, committed):
+    Secret.generate().write(tmp_path / "secret")
+    with open_listener(Address()) as free:
+        address = Address(*free.getsockname())
+    shared = "--secret-file", tmp_path / "secret", "--workers", 1
+    stale = "env", f"DATA={write_data(tmp_path / 'stale', changed=np.s_[3, 2])}"
+    with Command("agent", "--coordinators", address, "--machine=b", *shared, run_dir=tmp_path / "run", prefix=stale):
+        run = start("--listen", address, "--machine=a", "--commit-every=100", *shared, kind=kind, rule=rule)
+        assert f"{what} has other values on a than on b" in run.refusal(exit_code=1)
+    assert [event["step"] for event in run.events("commit")] == committed
+    assert len(run.events("step")) == max(committed, default=0) and run.events("abort")
+
+
+@pytest.mark.parametrize("kind", ["array", "rows"])
+def test_a_resume_on_another_mesh_notices_one_value_that_changed_after_the_first_batch(tmp_path, start, kind):
+    start(steps=3, kind=kind).result()
+    write_data(tmp_path / "data", changed=np.s_[2:, 3])
+    before = files_of(tmp_path / "run")
+    message = start("--allow-change=mesh", mesh="data=3", kind=kind).refusal()
+    assert 'data: the leaf "x" of batch(2) has other values' in message and files_of(tmp_path / "run") == before
+    write_data(tmp_path / "data")
+    start("--allow-change=mesh", mesh="data=3", kind=kind).result()
+
+
+def test_a_resume_notices_a_change_anywhere_in_the_corpus_unless_that_is_allowed(tmp_path, start):
+    start(steps=2, kind="tokens").result()
+    write_data(tmp_path / "data", changed=np.s_[7, 3])
+    assert "data: the corpus has other values" in start(kind="tokens").refusal()
+    start("--allow-change=data", kind="tokens").result()
+
+
+@pytest.mark.xfail(strict=True, reason="Only Meshcut's own sources are compared whole (README, Known issues).")
+def test_a_resume_notices_a_change_in_any_batch_that_was_trained_on(tmp_path, start):
+    start(steps=3).result()
+    write_data(tmp_path / "data", changed=np.s_[1::3])
+    assert start().wait() == 2
+
+
+@pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])
+def test_a_resume_is_not_refused_for_the_commands_own_rounding_or_for_what_the_mesh_changes(start, kind, mesh):
+    start(steps=2, kind=kind).result()
+    assert start("--allow-change=mesh", mesh=mesh, kind=kind).result()["committed_step"] == 6
+
+
+@pytest.mark.parametrize(("victim", "changed"), [(None, np.s_[4:]), ("coordinator_started", np.s_[2])])
+def test_a_new_loader_must_make_the_batches_that_the_old_one_made(tmp_path, start, victim, changed):
+    """If the coordinator is lost too, the steps are replayed, and only the agent remembers their first time."""
+    run = start("--commit-every=100", kind="rows", waits_at=5)
+    eventually(lambda: len(run.events("step")) == 5 and (tmp_path / "data/loader").exists())
+    write_data(tmp_path / "data", changed)
+    (tmp_path / "data/go").touch()
+    if victim:
+        os.kill(run.pid(victim), signal.SIGKILL)
+        run.await_event("resume")
+    os.kill(int((tmp_path / "data/loader").read_text()), signal.SIGKILL)
+    committed = 2 if victim else 5
+    assert f'the leaf "x" of batch({2 if victim else 4}) has other values' in run.refusal(exit_code=1)
+    assert run.events("commit")[-1]["step"] == committed
+
+
+def test_a_batch_that_draws_from_one_generator_is_refused(start):
+    assert "Two calls of batch(0) gave different values" in start(kind="generator").refusal()
+
+
+def test_a_command_that_holds_thousands_of_files_can_train(tmp_path):
+    if resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 2048:
+        pytest.skip("the hard limit on open files is too low")
+    script = 'ulimit -Sn 2048; for n in {3..1100}; do eval "exec $n</dev/null"; done; exec "$@"'
+    with train(tmp_path, steps=2, prefix=("bash", "-c", script, "-")) as run:
+        assert run.result()["committed_step"] == 2
