@@ -42,6 +42,7 @@ A replacement loader imported the file again, and one run silently switched data
 That leaves configuration files and the data itself. For those, every loader compares a sample of `batch(0)` with the
 command's. I first meant to compare a hash. But the command and the loaders run with different XLA flags and on different
 processors, so a batch from `jax.random.normal` could differ in its last bit. The sample therefore holds values, with a tolerance.
+It missed too much, and [hashes have replaced it](bugs/replicas_that_disagree_are_committed.md).
 
 ## Flags that a resume leaves out
 

@@ -15,6 +15,8 @@ import jax
 import numpy as np
 import xxhash
 
+from meshcut.ir.keys import to_stored
+
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
 """The hash of a file of at least this size is kept in the user's cache, so that a large corpus is read only once."""
@@ -82,7 +84,7 @@ def hash_dataset(dataset: Any) -> int:
     for root in _roots(dataset):
         if isinstance(root, np.memmap) and root.filename:
             hasher.update(f"{root.shape} {hash_file(str(root.filename))}".encode())
-        elif isinstance(root, np.ndarray) and not root.dtype.hasobject:
+        elif isinstance(root, jax.Array) or (isinstance(root, np.ndarray) and not root.dtype.hasobject):
             _add_record(hasher, root)
         elif hasattr(root, "__len__") and hasattr(root, "__getitem__"):
             count, is_in_memory = len(root), isinstance(root, list | tuple | np.ndarray)
@@ -92,8 +94,13 @@ def hash_dataset(dataset: Any) -> int:
     return hasher.intdigest()
 
 
+def is_from_grain(dataset: Any) -> bool:
+    """Returns whether a dataset is one of Grain's, without importing that."""
+    return any(kind.__module__.startswith("grain.") for kind in type(dataset).__mro__)
+
+
 def _roots(dataset: Any) -> Iterator[Any]:
-    if not any(kind.__module__.startswith("grain.") for kind in type(dataset).__mro__):
+    if not is_from_grain(dataset):
         yield dataset
     elif parents := getattr(dataset, "parents", None):
         for parent in parents:
@@ -105,6 +112,8 @@ def _roots(dataset: Any) -> Iterator[Any]:
 def _add_record(hasher: xxhash.xxh3_64, record: Any) -> None:
     """Hashes a record's arrays, numbers and text. Absolute paths are left out, since machines may differ in those."""
     for leaf in jax.tree.leaves(record):
+        if isinstance(leaf, jax.Array):
+            leaf = np.asarray(to_stored(leaf))
         if isinstance(leaf, np.ndarray | np.generic) and not leaf.dtype.hasobject and leaf.dtype.kind not in "SU":
             hasher.update(np.ascontiguousarray(leaf).reshape(-1).view(np.uint8).data)
         elif isinstance(leaf, int | float | bytes) or (isinstance(leaf, str) and not os.path.isabs(leaf)):

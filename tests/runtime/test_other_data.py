@@ -43,6 +43,7 @@ def build(mesh, kind="array", rule="data", waits_at=""):
     step = lambda total, batch: (3 * total + batch["x"].sum(), {})
     return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)})
 """
+ONLY_ONE_LOADS_THEM = pytest.mark.xfail(strict=True, reason="Nothing is compared with them (README, Known issues).")
 
 
 def write_data(folder, changed=np.s_[:0]):
@@ -75,8 +76,9 @@ def start(tmp_path, monkeypatch):
         ("rows", "", 'the leaf "x" of batch(3)', [3]),
         ("array", "data", 'the leaf "x" of batch(3)', [3]),
         ("tokens", "data", "the corpus", []),
+        pytest.param("rows", "data", 'the leaf "x" of batch(3)', [3], marks=ONLY_ONE_LOADS_THEM),
     ],
-    ids=["a block that both hold", "rows that one holds", "a token that no batch has yet"],
+    ids=["a block that both hold", "rows that one holds", "a token that no batch has yet", "lazy rows that one holds"],
 )
 def test_a_machine_with_a_stale_file_ends_the_run_after_the_steps_before(tmp_path, start, kind, rule, what, committed):
     Secret.generate().write(tmp_path / "secret")

@@ -13,7 +13,7 @@ import numpy as np
 import xxhash
 
 from meshcut.checkpoint import digest
-from meshcut.corpus import Source
+from meshcut.corpus import Source, recording_sources
 from meshcut.data import Rows
 from meshcut.frontend import named_leaves, user_code
 from meshcut.ir.keys import to_stored
@@ -72,9 +72,11 @@ def hash_first_batch(job: Any) -> BatchHashes:
 
 def identify(job: Any, sources: Iterable[Source]) -> BatchHashes:
     """Returns the identity of a job's data, given the sources that were made while the job was built."""
+    with recording_sources() as made_on_demand:
+        first = hash_first_batch(job)
     with user_code("reading the corpus", remedy=""):
-        corpora = {source.hash_corpus() for source in sources}
-    return ({(("corpus", "the corpus"), 0): digest.combine(corpora)} if corpora else {}) | hash_first_batch(job)
+        corpora = {source.hash_corpus() for source in (*sources, *made_on_demand)}
+    return ({(("corpus", "the corpus"), 0): digest.combine(corpora)} if corpora else {}) | first
 
 
 def commit_totals(job: Any, sources: Iterable[Source], step: int) -> Totals:

@@ -12,7 +12,7 @@ import xxhash
 
 from meshcut import checkpoint
 from meshcut.backends.registry import worker_environment
-from meshcut.corpus import Source
+from meshcut.corpus import Source, recording_sources
 from meshcut.errors import BadInput
 from meshcut.frontend import Job
 from meshcut.runtime.config import JobSource
@@ -37,7 +37,9 @@ class DataCheck:
         start: checkpoint.Checkpoint | None,
         allows_change: bool,
     ) -> None:
-        first = hashing.hash_first_batch(job)
+        with recording_sources() as made_on_demand:
+            first = hashing.hash_first_batch(job)
+        sources = [*sources, *made_on_demand]
         if hashing.hash_first_batch(job) != first:
             raise BadInput(
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
