@@ -11,6 +11,7 @@ remembers its own hashes, which covers a new leader and a replaced loader. A maj
 
 **Test.** `tests/runtime/test_other_data.py`, the last five in `tests/simulation/test_batches.py`, and `tests/fuzz/jobs/inputs.py`.
 `test_commands.py` lists the rows that each process loads. Its two commands now load more, and its loaders the same as before.
+`test_ranks_return_to_the_slow_machine_from_a_spare_that_is_stuck` armed its fault up to 1 ms after the move, and the new messages shifted the simulation so that the spare had its batch by then. It now arms the same fault beforehand.
 
 **Cost.** `Status`, `MakeBatches` and `BatchesReady` have a new field each, and a commit has `data`. `Invocation.data_sample` is replaced by
 `data_hash`, so earlier versions cannot read a newer run. An older run resumes, but its data is compared only from its next commit on.

@@ -206,8 +206,10 @@ def test_ranks_return_to_the_slow_machine_from_a_spare_that_is_stuck():
     world = training(stall_limit_s=10.0)
     world.machines["host1"].slowness = 4.0
     while not world.events("moved"):
+        # The spare may be asked for its first batch within a millisecond of the move, so the fault must be ready.
+        world.machines["host3"].stuck_batch = reported_steps(world)[-1] + 1
         world.run(0.001)
-    world.machines["host3"].stuck_batch = world.events("moved")[0]["step"] + 1
+    assert world.machines["host3"].stuck_batch == world.events("moved")[0]["step"] + 1
     world.run(20)
     assert hosts_at_work(world) == {"host0", "host1", "host2"}
 
