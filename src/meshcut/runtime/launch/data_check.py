@@ -18,66 +18,66 @@ from meshcut.frontend import Job
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input import hashing, rehash
 from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.launch.policy import starts_afresh
+from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.batch_hashes import Totals, find_change
 from meshcut.sharding import Mesh
 
 
 class DataCheck:
-    """Compares a job's data with that of `start`, the commit that the command is to go on from, if there is one.
+    """Compares a job's data with that of the commit which the command is to go on from.
 
-    A batch may depend on the mesh. So it is enough if `compared`, the job for the run's own mesh, has that data.
+    Until a commit has recorded any, only the first batch is compared, with the last command's. A batch may depend on
+    the mesh, so it is enough if `compared`, the job for the run's own mesh, has the run's data.
     """
 
     def __init__(
-        self,
-        job: Job,
-        compared: Job,
-        sources: Sequence[Source],
-        start: checkpoint.Checkpoint | None,
-        allows_change: bool,
+        self, job: Job, compared: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog
     ) -> None:
+        self.commit_of_other_data: checkpoint.Save | None = None
+        """The commit, if the run may go on from it with other batches."""
         with recording_sources() as made_on_demand:
-            first = hashing.hash_first_batch(job)
-        sources = [*sources, *made_on_demand]
-        if hashing.hash_first_batch(job) != first:
+            self.data_hash = _hash_first_batch(job)
+            """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
+        if _hash_first_batch(job) != self.data_hash:
             raise BadInput(
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
-        self._first_hash = xxhash.xxh3_64_hexdigest(repr(sorted(first.items())).encode())
-        self._start, self._allows_change = start, allows_change
+        recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
+        start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
+        self._start = start if start and start.commit.data else None
         self._change: str | None = None
-        self._has_same_data = not allows_change
-        if start and start.commit.data and not allows_change:
-            commit = start.commit
-            self._change = self._compare(commit, hashing.commit_totals(job, sources, commit.step))
-            self._has_same_data = not self._change or start.schema.mesh == Mesh.of(job.mesh)
-            if self._change and compared is not job:
-                self._change = self._compare(commit, hashing.commit_totals(compared, sources, commit.step))
+        if "data" in training.allow_changes:
+            self.commit_of_other_data = start.commit.save if start else None
+        elif start and self._start:
+            sources, commit = [*sources, *made_on_demand], start.commit
+            self._change = _compare(commit, hashing.commit_totals(job, sources, commit.step))
+            if self._change and start.schema.mesh != Mesh.of(job.mesh):
+                self.commit_of_other_data = commit.save
+                self._change = _compare(commit, hashing.commit_totals(compared, sources, commit.step))
+            else:
+                self.data_hash = recorded_hash or self.data_hash
+        elif recorded_hash not in ("", self.data_hash) and recorded_hash != _hash_first_batch(compared):
+            self._change = "batch(0) has other values than it had before"
 
     def find_change(self, source: JobSource, code: JobCode | None) -> str | None:
-        """Describes how the data differs from the commit's, for the job as it is built for the commit's mesh."""
+        """Describes how the data differs from the run's, if it does."""
         if not self._change or not self._start or code is None:
             return self._change
         commit = self._start.commit
         request = rehash.Request(msgspec.structs.replace(source, mesh=self._start.schema.mesh.sizes), code, commit.step)
         totals = _hash_as_a_loader(request)
-        return self._change if totals is None else self._compare(commit, totals)
+        return self._change if totals is None else _compare(commit, totals)
 
-    @property
-    def commit_of_other_data(self) -> checkpoint.Save | None:
-        """The commit, if the run may go on from it with other batches, as those that depend on the mesh are."""
-        return self._start.commit.save if self._start and not self._has_same_data else None
 
-    def data_hash(self, recorded: checkpoint.Run | None) -> str:
-        """Returns the `Invocation.data_hash` to record. It stays the run's own while the data does."""
-        kept = recorded.invocation.data_hash if recorded and recorded.invocation else ""
-        return kept if kept and self._start and not self._allows_change else self._first_hash
+def _compare(commit: checkpoint.Commit, totals: Totals) -> str | None:
+    return find_change(dict(commit.data), totals, commit.step)
 
-    @staticmethod
-    def _compare(commit: checkpoint.Commit, totals: Totals) -> str | None:
-        return find_change(dict(commit.data), totals, commit.step)
+
+def _hash_first_batch(job: Job) -> str:
+    return xxhash.xxh3_64_hexdigest(repr(sorted(hashing.hash_first_batch(job).items())).encode())
 
 
 def _hash_as_a_loader(request: rehash.Request) -> Totals | None:
