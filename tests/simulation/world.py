@@ -227,7 +227,7 @@ class World:
             longest_operation_s=config.longest_operation_s,
             copies=config.copies or 1,
         )
-        invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "", {})
+        invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
 
     def backend(self) -> entries.EntryStore:
